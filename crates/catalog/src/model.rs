@@ -1,0 +1,262 @@
+//! The records that the catalog keeps and hands out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{
+    Digest, Error, JobId, Layout, NodeId, Peer, Placement, Program, Region, Schema, ShardId,
+    StageId,
+};
+use serde::{Deserialize, Serialize};
+
+/// A set of keepers. Versions name groups, so losing a node changes a few groups and no version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+/// The holder of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// Their name.
+    pub name: String,
+    /// Whether they are the administrator.
+    pub admin: bool,
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Who and where it is.
+    pub peer: Peer,
+    /// Whether the leader has heard from it lately. A hint, never a proof.
+    pub alive: bool,
+}
+
+/// The root of one version's manifest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// The array's name.
+    pub name: String,
+    /// Counted from 1 for each name, and never reused, even after the name is removed.
+    pub number: u64,
+    /// What the array is.
+    pub schema: Schema,
+    /// How it is stored.
+    pub layout: Layout,
+    /// The stage whose shards hold its cells.
+    pub cells: StageId,
+    /// Its coordinates and attributes.
+    pub labels: LabelsRef,
+    /// Who made it.
+    pub user: String,
+    /// How it was made: a copy of [`Submission::description`].
+    pub description: String,
+    /// When it was committed.
+    pub created_ms: u64,
+    /// The size of one copy on disk.
+    pub stored_bytes: u64,
+}
+
+/// Stored labels. Outputs share their source's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabelsRef {
+    /// The hashes of the pieces of their stored form, in order.
+    pub pieces: Vec<Digest>,
+    /// The region that they label, which may be wider than the array.
+    pub region: Region,
+}
+
+/// Where some shards of a version are now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    /// The hash of each shard's page.
+    pub pages: BTreeMap<u32, Digest>,
+    /// Its group's settled members, then those still filling, then former members that may have it.
+    pub placement: Placement,
+}
+
+/// Where a job's cells come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Input {
+    /// A version, which stays readable to the job until the job ends.
+    Version {
+        /// Its name.
+        name: String,
+        /// Its number.
+        number: u64,
+        /// Its [`Version::cells`].
+        cells: StageId,
+    },
+    /// Nowhere: the job makes a new array on these keepers. Emptied when the job ends.
+    Fresh(Placement),
+}
+
+/// A job, as it is handed in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Submitting the same user's same id again returns the first job.
+    pub request_id: String,
+    /// Who asks.
+    pub user: String,
+    /// The name to commit to.
+    pub output: String,
+    /// The request as JSON, for people and for resubmitting.
+    pub description: String,
+    /// What it reads.
+    pub input: Input,
+    /// What it runs.
+    pub program: Program,
+    /// The layout of its input and output.
+    pub layout: Layout,
+    /// The output's labels.
+    pub labels: LabelsRef,
+    /// Whether it may use earlier work.
+    pub reuse: bool,
+}
+
+/// A job's record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    /// Its id.
+    pub id: JobId,
+    /// What was asked.
+    pub submission: Submission,
+    /// When.
+    pub submitted_ms: u64,
+    /// When it ended.
+    pub ended_ms: Option<u64>,
+    /// The node that coordinates it. An upload has none until all its cells are in.
+    pub coordinator: Option<Peer>,
+    /// Raised at each change of coordinator. Only the holder of the current one can end the job.
+    pub fence: u64,
+    /// How it stands.
+    pub state: JobState,
+    /// What it cost. Filled in when it ends.
+    pub stats: Stats,
+}
+
+/// A job leaves `Running` once, and never changes again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    /// It may still commit.
+    Running,
+    /// It made this version of its output.
+    Committed(Box<Version>),
+    /// It can no longer commit.
+    Failed {
+        /// Why.
+        error: Error,
+        /// Boxes of chunk indices, counted from the output's first chunk.
+        unfinished: Vec<Region>,
+    },
+    /// A user stopped it.
+    Cancelled,
+}
+
+/// What a job cost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Totals over all nodes, such as `chunks_reused` and `bytes_sent`.
+    pub counts: BTreeMap<String, u64>,
+    /// Seconds by phase.
+    pub seconds: BTreeMap<String, f64>,
+}
+
+/// A node's word that it has synced a whole shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The node.
+    pub node: NodeId,
+    /// Its [`Duties::incarnation`] at the time.
+    pub incarnation: u64,
+}
+
+/// One shard of a finished output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedShard {
+    /// The hash of its page.
+    pub page: Digest,
+    /// One for each copy.
+    pub receipts: Vec<Receipt>,
+}
+
+/// How a coordinator ends its job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Make the last stage's shards the output's next version.
+    Commit {
+        /// Every shard of the output.
+        shards: BTreeMap<u32, FinishedShard>,
+        /// See [`Version::stored_bytes`].
+        stored_bytes: u64,
+    },
+    /// See [`JobState::Failed`].
+    Fail {
+        /// Why.
+        error: Error,
+        /// The chunks that were not finished.
+        unfinished: Vec<Region>,
+    },
+}
+
+/// The catalog's answer to an [`Outcome`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The job has ended, now or earlier, and perhaps not as asked.
+    Ended(Box<Job>),
+    /// These nodes have restarted or been retired since their receipts. Nothing changed.
+    Stale(Vec<NodeId>),
+    /// Another coordinator has the job.
+    Fenced,
+}
+
+/// What the leader last told this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// Raised each time that this node registers: at every start, and on return from retirement.
+    pub incarnation: u64,
+    /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
+    pub jobs: BTreeMap<JobId, u64>,
+    /// Changes when it may have something to delete or to fill.
+    pub holdings_clock: u64,
+}
+
+/// All that one node must keep, from one snapshot of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The groups of which it is a member or a former member.
+    pub groups: Vec<HeldGroup>,
+    /// Jobs that may still commit. All that they wrote must stay.
+    pub running: BTreeSet<JobId>,
+    /// Ended jobs with uncommitted work worth reusing: all stages of a failed job, and the stages
+    /// before the last of a committed one. Each has the number of such stages.
+    pub reusable: BTreeMap<JobId, u32>,
+    /// Jobs from this one on are newer than the snapshot, and so count as running.
+    pub next_job: JobId,
+}
+
+/// A group, as one of its nodes sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldGroup {
+    /// Which.
+    pub id: GroupId,
+    /// Raised when its members change or one restarts.
+    pub epoch: u64,
+    /// This node's part in it.
+    pub standing: Standing,
+    /// The number of members that are settled and alive. The lowest is the most endangered.
+    pub safe_copies: u32,
+    /// The other nodes that may have its shards, best first.
+    pub others: Vec<Peer>,
+    /// Its shards in every version that is readable or read by a running job, with their pages.
+    pub shards: Vec<(ShardId, Digest)>,
+}
+
+/// A node's part in a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has every shard.
+    Settled,
+    /// It is new to the group, has restarted, or has found damage. It must check and fill.
+    Filling,
+    /// It has left, and keeps what it has until every member is settled.
+    Former,
+}

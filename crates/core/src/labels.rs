@@ -1,0 +1,125 @@
+//! Coordinates and attributes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DType, Region, Result, Schema, copy_cells, ensure, limits};
+
+/// Attributes, as JSON.
+pub type Attrs = serde_json::Map<String, serde_json::Value>;
+
+/// What describes an array's cells.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Labels {
+    /// The array's own attributes.
+    #[serde(with = "json_text")]
+    pub attrs: Attrs,
+    /// Its coordinates.
+    pub coords: Vec<Coord>,
+}
+
+/// A coordinate over any of the array's dimensions, or none. Times stay numbers with CF `units`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coord {
+    /// Its name.
+    pub name: String,
+    /// Its dimensions, in its own order.
+    pub dims: Vec<String>,
+    /// Its values, in C order.
+    pub values: CoordValues,
+    /// Its attributes.
+    #[serde(with = "json_text")]
+    pub attrs: Attrs,
+}
+
+/// A coordinate's values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CoordValues {
+    /// Little-endian cells of this type.
+    Numbers(DType, Bytes),
+    /// Names, such as stations'.
+    Text(Vec<String>),
+}
+
+impl Coord {
+    /// The part of an array's region that lies along this coordinate's dimensions.
+    pub fn project(&self, schema: &Schema, region: &Region) -> Result<Region> {
+        self.dims.iter().map(|dim| Ok(region.0[schema.axis(dim)?].clone())).collect()
+    }
+}
+
+impl Labels {
+    /// Refuses labels that do not fit the array, and returns their stored form.
+    pub fn encode(&self, schema: &Schema) -> Result<Vec<u8>> {
+        for (i, coord) in self.coords.iter().enumerate() {
+            let name = &coord.name;
+            ensure!(
+                self.coords[..i].iter().all(|c| c.name != *name),
+                Invalid,
+                "coordinate {name:?} is given twice"
+            );
+            let cells = coord.project(schema, &schema.region)?.cells();
+            let fits = match &coord.values {
+                CoordValues::Numbers(dtype, bytes) => {
+                    bytes.len() as u64 == cells.saturating_mul(dtype.size() as u64)
+                }
+                CoordValues::Text(names) => names.len() as u64 == cells,
+            };
+            ensure!(fits, Invalid, "coordinate {name:?} must have {cells} values");
+        }
+        let bytes = postcard::to_stdvec(self)?;
+        let most = limits::LABEL_BYTES;
+        ensure!(
+            bytes.len() <= most,
+            Invalid,
+            "coordinates and attributes are past the limit of {} MiB",
+            most >> 20
+        );
+        Ok(bytes)
+    }
+
+    /// Reads the stored form.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// The labels of `schema`'s region, given that these label the wider region `whole`.
+    pub fn select(&self, whole: &Region, schema: &Schema) -> Result<Self> {
+        let coords = self.coords.iter().map(|coord| {
+            let (from, to) =
+                (coord.project(schema, whole)?, coord.project(schema, &schema.region)?);
+            let values = match &coord.values {
+                CoordValues::Numbers(dtype, bytes) => {
+                    let mut part = vec![0; to.cells() as usize * dtype.size()];
+                    copy_cells((&from, bytes), (&to, &mut part), dtype.size());
+                    CoordValues::Numbers(*dtype, part.into())
+                }
+                CoordValues::Text(names) => CoordValues::Text(
+                    to.points().map(|p| names[from.place(&p) as usize].clone()).collect(),
+                ),
+            };
+            Ok(Coord {
+                values,
+                name: coord.name.clone(),
+                dims: coord.dims.clone(),
+                attrs: coord.attrs.clone(),
+            })
+        });
+        Ok(Self { attrs: self.attrs.clone(), coords: coords.collect::<Result<_>>()? })
+    }
+}
+
+/// The stored form is not self-describing, so free-form attributes go in it as JSON text.
+mod json_text {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+
+    use super::Attrs;
+
+    pub fn serialize<S: Serializer>(attrs: &Attrs, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(attrs).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Attrs, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}

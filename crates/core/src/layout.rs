@@ -1,0 +1,189 @@
+//! How an array is stored: cut into bricks, bricks cut into tiles, and bricks dealt into shards.
+//!
+//! A layout is chosen when an array is created, and every output made from it inherits it. An
+//! output's brick is therefore its source's brick, clipped, and is made where that one is kept.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BrickId, Region, Schema};
+
+/// Cells in a tile. A tile, its output and their encodings fit in a core's second-level cache.
+const TILE_CELLS: u64 = 1 << 16;
+
+/// How one axis is cut.
+///
+/// A brick either *joins* an aligned power-of-two run of chunks, and so is a subtree of the tree
+/// of totals, or is one *piece* of a chunk. Pieces start afresh at each chunk, and tiles at each brick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Cells in a chunk.
+    pub chunk: u64,
+    /// Cells in a brick.
+    pub brick: u64,
+    /// Cells in a tile.
+    pub tile: u64,
+}
+
+impl Cut {
+    /// Bricks to a leaf of the tree of totals: 1, unless chunks are cut into pieces.
+    pub fn pieces(&self) -> u64 {
+        self.chunk.div_ceil(self.brick)
+    }
+
+    fn leaf(&self) -> u64 {
+        self.chunk.max(self.brick)
+    }
+
+    /// The bricks that these cells touch.
+    pub fn bricks(&self, cells: &Range<u64>) -> Range<u64> {
+        let brick = |x: u64| x / self.leaf() * self.pieces() + x % self.leaf() / self.brick;
+        brick(cells.start)..brick(cells.end - 1) + 1
+    }
+
+    /// The cells of a brick, before it is clipped to the array.
+    pub fn cells(&self, brick: u64) -> Range<u64> {
+        let leaf_start = brick / self.pieces() * self.leaf();
+        let start = leaf_start + brick % self.pieces() * self.brick;
+        start..(start + self.brick).min(leaf_start + self.leaf())
+    }
+
+    /// Where the first tile starts in the brick that holds this cell.
+    fn tile_origin(&self, cell: u64) -> u64 {
+        cell - cell % self.leaf() % self.brick
+    }
+
+    fn halved(self) -> Self {
+        Self { brick: self.brick.div_ceil(2), ..self }
+    }
+}
+
+/// The cuts of every axis, and the numbering of bricks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// One for each axis.
+    pub cuts: Vec<Cut>,
+    /// Bricks on each axis of the array as it was created.
+    counts: Vec<u64>,
+    /// The axis that varies slowest in brick numbers, so that growing it renumbers nothing.
+    time_axis: usize,
+    /// The number of shards.
+    shards: u32,
+}
+
+impl Layout {
+    /// Chooses bricks of at most `brick_bytes` with the least surface, since only surfaces travel.
+    pub fn choose(schema: &Schema, brick_bytes: u64, shards: u32) -> Self {
+        let (shape, time_axis) = (schema.region.shape(), schema.time_axis());
+        let axes = 0..shape.len();
+        // Scans mostly follow time, and stencils the last two of the other axes.
+        let is_horizontal = |axis| {
+            axis != time_axis && (axis + 1..shape.len()).filter(|&a| a != time_axis).count() < 2
+        };
+        let weights = |time: f64, other: f64| -> Vec<f64> {
+            let weight = |axis| if is_horizontal(axis) { 1.0 } else { other };
+            axes.clone().map(|axis| if axis == time_axis { time } else { weight(axis) }).collect()
+        };
+
+        let whole = |(&chunk, &len): (&u64, &u64)| Cut {
+            chunk,
+            brick: chunk * len.div_ceil(chunk).next_power_of_two(),
+            tile: 0,
+        };
+        let mut cuts: Vec<Cut> = schema.chunks.iter().zip(&shape).map(whole).collect();
+        let extents = |cuts: &[Cut]| -> Vec<u64> {
+            cuts.iter().zip(&shape).map(|(cut, &len)| cut.brick.min(len)).collect()
+        };
+        let brick_weights = weights(8.0, 0.125);
+        let brick_cells = (brick_bytes / schema.dtype.size() as u64).max(1);
+        while let Some(axis) = axis_to_halve(&extents(&cuts), &brick_weights, brick_cells) {
+            cuts[axis] = cuts[axis].halved();
+        }
+
+        let mut tile = extents(&cuts);
+        let mut tile_weights = weights(0.5, 1.0 / 32.0);
+        // Long rows keep vectors full.
+        tile_weights[shape.len() - 1] = 4.0;
+        while let Some(axis) =
+            axis_to_halve(&tile, &tile_weights, TILE_CELLS.min(brick_cells.div_ceil(8)))
+        {
+            tile[axis] = tile[axis].next_power_of_two() / 2;
+        }
+        cuts.iter_mut().zip(tile).for_each(|(cut, tile)| cut.tile = tile);
+
+        let counts =
+            cuts.iter().zip(&schema.region.0).map(|(cut, cells)| cut.bricks(cells).end).collect();
+        Self { cuts, counts, time_axis, shards }
+    }
+
+    /// Axes from the one that varies fastest in brick numbers, leaving out time.
+    fn minor_axes(&self) -> impl DoubleEndedIterator<Item = usize> {
+        (0..self.cuts.len()).rev().filter(|&axis| axis != self.time_axis)
+    }
+
+    /// The number of the brick at this position in the grid of bricks.
+    pub fn brick_at(&self, position: &[u64]) -> BrickId {
+        let number = |high, axis: usize| high * self.counts[axis] + position[axis];
+        BrickId(self.minor_axes().rev().fold(position[self.time_axis], number))
+    }
+
+    /// A brick's position in the grid of bricks.
+    pub fn position(&self, BrickId(mut number): BrickId) -> Vec<u64> {
+        let mut position = vec![0; self.cuts.len()];
+        for axis in self.minor_axes() {
+            position[axis] = number % self.counts[axis];
+            number /= self.counts[axis];
+        }
+        position[self.time_axis] = number;
+        position
+    }
+
+    /// The positions of the bricks that a region touches.
+    pub fn positions(&self, region: &Region) -> Region {
+        self.cuts.iter().zip(&region.0).map(|(cut, cells)| cut.bricks(cells)).collect()
+    }
+
+    /// The bricks that a region touches, in C order.
+    pub fn bricks(&self, region: &Region) -> impl Iterator<Item = BrickId> + use<'_> {
+        self.positions(region).points().map(|position| self.brick_at(&position))
+    }
+
+    /// The cells of a brick that lie within a region.
+    pub fn clip(&self, brick: BrickId, within: &Region) -> Option<Region> {
+        let cells: Region =
+            self.cuts.iter().zip(self.position(brick)).map(|(cut, i)| cut.cells(i)).collect();
+        cells.intersect(within)
+    }
+
+    /// The shard that a brick belongs to. Dealing in turn balances bytes better than hashing.
+    pub fn shard_of(&self, brick: BrickId) -> u32 {
+        (brick.0 % u64::from(self.shards)) as u32
+    }
+
+    /// The positions of the tiles that `part`, which lies in one brick, touches.
+    pub fn tiles(&self, part: &Region) -> Region {
+        let tiles = |(cut, cells): (&Cut, &Range<u64>)| {
+            let origin = cut.tile_origin(cells.start);
+            (cells.start - origin) / cut.tile..(cells.end - origin).div_ceil(cut.tile)
+        };
+        self.cuts.iter().zip(&part.0).map(tiles).collect()
+    }
+
+    /// The cells of `part`, which lies in one brick, that are in the tile at this position.
+    pub fn tile(&self, part: &Region, position: &[u64]) -> Region {
+        let cells = |((cut, cells), i): ((&Cut, &Range<u64>), &u64)| {
+            let start = cut.tile_origin(cells.start) + i * cut.tile;
+            start.max(cells.start)..(start + cut.tile).min(cells.end)
+        };
+        self.cuts.iter().zip(&part.0).zip(position).map(cells).collect()
+    }
+}
+
+/// The axis that is longest for its weight, while the box has more than `cells`.
+fn axis_to_halve(extents: &[u64], weights: &[f64], cells: u64) -> Option<usize> {
+    let length = |axis: usize| extents[axis] as f64 / weights[axis];
+    let cuttable = (0..extents.len()).rev().filter(|&axis| extents[axis] > 1);
+    let longest = cuttable.max_by(|&a, &b| length(a).total_cmp(&length(b)));
+    longest.filter(|_| Region::of_shape(extents).cells() > cells)
+}

@@ -1,0 +1,33 @@
+//! Grids, layouts and plans: the arithmetic of Halocline, with no I/O.
+//!
+//! Every [`Region`] is in *grid coordinates*: an array's index plus its grid origin. A selection
+//! keeps its coordinates, so an output lines up with its source and no cell has to move.
+//!
+//! - A [`Schema`] says what an array is: dimensions, type, region and chunk grid.
+//! - A [`Layout`] says how it is stored: bricks made of tiles, and dealt into shards.
+//! - A list of [`Step`]s is what a user asks for. [`plan`] turns it into a [`Program`] of [`Stage`]s.
+
+mod dtype;
+mod error;
+mod ids;
+mod labels;
+mod layout;
+pub mod limits;
+mod placement;
+mod planner;
+mod program;
+mod region;
+mod schema;
+mod step;
+
+pub use dtype::DType;
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{BrickId, Digest, JobId, NodeId, Peer, ShardId, StageId};
+pub use labels::{Attrs, Coord, CoordValues, Labels};
+pub use layout::{Cut, Layout};
+pub use placement::Placement;
+pub use planner::{Locate, plan};
+pub use program::{Op, Program, Scan, ScanKind, Smooth, Stage};
+pub use region::{Region, copy_cells};
+pub use schema::{Schema, check_name};
+pub use step::{IndexRange, Label, LabelRange, Missing, Step};

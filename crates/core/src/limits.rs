@@ -1,0 +1,20 @@
+//! The bounds on what users may ask for, in one place.
+
+/// Dimensions of an array.
+pub const DIMS: usize = 8;
+/// Cells along one dimension, and in a chunk's side.
+pub const AXIS_CELLS: u64 = 1 << 40;
+/// Bytes of an array: a pebibyte.
+pub const ARRAY_BYTES: u64 = 1 << 50;
+/// Bytes of an array's, a dimension's or a user's name.
+pub const NAME_BYTES: usize = 200;
+/// Bytes of an array's coordinates and attributes.
+pub const LABEL_BYTES: usize = 64 << 20;
+/// Steps in one request.
+pub const STEPS: usize = 64;
+/// Passes of one smoothing step.
+pub const PASSES: u32 = 1024;
+/// Bytes of cells in one read. Clients split larger reads.
+pub const READ_BYTES: u64 = 64 << 20;
+/// Bytes of a brick of a new array.
+pub const BRICK_BYTES: u64 = 64 << 20;

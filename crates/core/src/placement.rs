@@ -1,0 +1,49 @@
+//! Which nodes keep which shards.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Peer;
+
+/// The keepers of some shards, best first. Each node is spelled out once, to keep orders small.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    nodes: Vec<Peer>,
+    shards: BTreeMap<u32, Vec<u32>>,
+}
+
+impl Placement {
+    /// Every node that keeps a shard.
+    pub fn nodes(&self) -> &[Peer] {
+        &self.nodes
+    }
+
+    /// The shards, in order.
+    pub fn shards(&self) -> impl Iterator<Item = u32> {
+        self.shards.keys().copied()
+    }
+
+    /// A shard's keepers.
+    pub fn keepers(&self, shard: u32) -> Vec<Peer> {
+        let places = self.shards.get(&shard).into_iter().flatten();
+        places.map(|&place| self.nodes[place as usize].clone()).collect()
+    }
+}
+
+impl<K: IntoIterator<Item = Peer>> FromIterator<(u32, K)> for Placement {
+    fn from_iter<I: IntoIterator<Item = (u32, K)>>(shards: I) -> Self {
+        let (mut placement, mut places) = (Self::default(), BTreeMap::new());
+        for (shard, keepers) in shards {
+            let keepers = keepers.into_iter().map(|peer| {
+                *places.entry(peer.id).or_insert_with(|| {
+                    placement.nodes.push(peer);
+                    placement.nodes.len() as u32 - 1
+                })
+            });
+            let keepers = keepers.collect();
+            placement.shards.insert(shard, keepers);
+        }
+        placement
+    }
+}

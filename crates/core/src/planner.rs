@@ -1,0 +1,182 @@
+//! From a user's steps to a program. The cost depends on the steps alone, not on the array.
+
+use std::ops::Range;
+
+use crate::{
+    DType, IndexRange, LabelRange, Missing, Op, Program, Result, Scan, ScanKind, Schema, Smooth,
+    Stage, Step, ensure, limits,
+};
+
+/// Passes in one stage. The cost of a wider halo grows with its square.
+const STAGE_PASSES: u32 = 16;
+
+/// Finds the indices that a range of labels covers on one dimension of a selection, counted from
+/// the selection's start.
+pub type Locate<'a> = &'a dyn Fn(&Schema, &str, &LabelRange) -> Result<Range<u64>>;
+
+/// Checks the steps against the source, and orders only the work that the final selection needs.
+pub fn plan(source: &Schema, steps: &[Step], locate: Locate) -> Result<Program> {
+    ensure!(steps.len() <= limits::STEPS, Invalid, "a request has at most {} steps", limits::STEPS);
+    let mut planner = Planner { source, current: source.clone(), stages: Vec::new() };
+    for step in steps {
+        planner.add(step, locate)?;
+    }
+    let last_is_whole = planner.stages.last().is_some_and(can_overflow);
+    let is_cut = planner.stages.last().is_some_and(|last| last.output != planner.current.region);
+    if planner.stages.is_empty() || (last_is_whole && is_cut) {
+        planner.push(Op::Copy);
+    }
+    let Planner { current: output, mut stages, .. } = planner;
+    let mut wanted = output.region.clone();
+    for stage in stages.iter_mut().rev() {
+        if !can_overflow(stage) {
+            stage.output = wanted;
+        }
+        wanted = stage.reads();
+    }
+    Ok(Program { stages, output })
+}
+
+/// Such a sum must fail on any prefix that does not fit, even one that a later step leaves out.
+fn can_overflow(stage: &Stage) -> bool {
+    let Op::Scan(Scan { kind: ScanKind::Sum { .. }, axis, .. }) = stage.op else { return false };
+    let bits = stage.input.size() as u32 * 8 + stage.domain.len(axis).ilog2() + 1;
+    !stage.input.is_float() && bits > 63
+}
+
+struct Planner<'a> {
+    source: &'a Schema,
+    current: Schema,
+    stages: Vec<Stage>,
+}
+
+impl Planner<'_> {
+    fn add(&mut self, step: &Step, locate: Locate) -> Result<()> {
+        match step {
+            Step::Isel { ranges } => ranges.iter().try_for_each(|(dim, range)| {
+                let len = self.current.region.len(self.current.axis(dim)?);
+                self.select(dim, clip(*range, len))
+            }),
+            Step::Sel { ranges } => ranges.iter().try_for_each(|(dim, range)| {
+                self.current.axis(dim)?;
+                self.select(dim, locate(&self.current, dim, range)?)
+            }),
+            Step::Cumsum { dim, missing, dtype, reverse } => {
+                self.scan(dim, sum(self.current.dtype, *missing, *dtype)?, *reverse)
+            }
+            Step::Cummax { dim } => self.scan(dim, ScanKind::Max, false),
+            Step::Cummin { dim } => self.scan(dim, ScanKind::Min, false),
+            Step::Ffill { dim, limit } => self.fill(dim, *limit, false),
+            Step::Bfill { dim, limit } => self.fill(dim, *limit, true),
+            Step::Smooth { dims, passes, periodic, center_weight } => {
+                self.smooth(dims, *passes, periodic, *center_weight)
+            }
+        }
+    }
+
+    fn push(&mut self, op: Op) {
+        let region = self.current.region.clone();
+        let stage = Stage { op, input: self.current.dtype, domain: region.clone(), output: region };
+        self.current.dtype = stage.output_dtype();
+        self.stages.push(stage);
+    }
+
+    fn select(&mut self, dim: &str, range: Range<u64>) -> Result<()> {
+        let axis = self.current.axis(dim)?;
+        let (len, Range { start, end }) = (self.current.region.len(axis), range);
+        ensure!(
+            start < end && end <= len,
+            Invalid,
+            "the selection on {dim:?} is empty: it runs from index {start} to {end}, of {len}"
+        );
+        let origin = self.current.region.0[axis].start;
+        self.current.region.0[axis] = origin + start..origin + end;
+        Ok(())
+    }
+
+    fn scan(&mut self, dim: &str, kind: ScanKind, reverse: bool) -> Result<()> {
+        let axis = self.current.axis(dim)?;
+        self.push(Op::Scan(Scan { kind, axis, reverse }));
+        Ok(())
+    }
+
+    fn fill(&mut self, dim: &str, limit: Option<u64>, reverse: bool) -> Result<()> {
+        ensure!(limit != Some(0), Invalid, "a fill's limit must be 1 or more");
+        if !self.current.dtype.is_float() {
+            return self.current.axis(dim).map(drop);
+        }
+        let len = self.current.region.len(self.current.axis(dim)?);
+        self.scan(dim, ScanKind::Fill { limit: limit.filter(|&limit| limit < len) }, reverse)
+    }
+
+    fn smooth(
+        &mut self,
+        dims: &[String],
+        passes: u32,
+        wrapped: &[String],
+        center_weight: f64,
+    ) -> Result<()> {
+        ensure!(
+            dims.len() == 2 && dims[0] != dims[1],
+            Invalid,
+            "smooth takes two different dimensions, not {dims:?}"
+        );
+        ensure!(
+            (1..=limits::PASSES).contains(&passes),
+            Invalid,
+            "passes must be 1 to {}, not {passes}",
+            limits::PASSES
+        );
+        ensure!(
+            center_weight.is_finite() && center_weight > 0.0,
+            Invalid,
+            "center_weight must be finite and above 0, not {center_weight}"
+        );
+        let mut axes = [self.current.axis(&dims[0])?, self.current.axis(&dims[1])?];
+        axes.sort_unstable();
+        for dim in wrapped {
+            let axis = self.current.axis(dim)?;
+            ensure!(
+                dims.contains(dim),
+                Invalid,
+                "periodic dimension {dim:?} is not one of those smoothed, {dims:?}"
+            );
+            ensure!(
+                self.current.region.0[axis] == self.source.region.0[axis],
+                Invalid,
+                "{dim:?} cannot be periodic after a selection has cut it; smooth first, then select"
+            );
+        }
+        let periodic = axes.map(|axis| wrapped.contains(&self.current.dims[axis]));
+        for done in (0..passes).step_by(STAGE_PASSES as usize) {
+            let passes = STAGE_PASSES.min(passes - done);
+            self.push(Op::Smooth(Smooth { axes, periodic, passes, center_weight }));
+        }
+        Ok(())
+    }
+}
+
+fn sum(input: DType, missing: Missing, asked: Option<DType>) -> Result<ScanKind> {
+    if input.is_float() {
+        let output = asked.unwrap_or(input);
+        ensure!(
+            output.is_float(),
+            Invalid,
+            "a sum of floats gives float32 or float64, not {output}"
+        );
+        return Ok(ScanKind::Sum { missing, output });
+    }
+    let output = if input.is_unsigned() { DType::UInt64 } else { DType::Int64 };
+    ensure!(
+        asked.is_none_or(|asked| asked == output),
+        Invalid,
+        "a sum of {input} is exact, and gives {output}; leave out dtype"
+    );
+    Ok(ScanKind::Sum { missing: Missing::Skip, output })
+}
+
+fn clip(range: IndexRange, len: u64) -> Range<u64> {
+    let index =
+        |i: i64| if i < 0 { len.saturating_sub(i.unsigned_abs()) } else { len.min(i as u64) };
+    range.start.map_or(0, index)..range.stop.map_or(len, index)
+}

@@ -1,0 +1,109 @@
+//! What an array is, apart from its cells and labels.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DType, Region, Result, ensure, error, limits};
+
+/// An array's dimensions, type and chunk grid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// The name of each axis.
+    pub dims: Vec<String>,
+    /// The type of a cell.
+    pub dtype: DType,
+    /// Its cells. The region's start is the grid origin.
+    pub region: Region,
+    /// The chunk length on each axis. Cell `x` is in chunk `x / length`.
+    pub chunks: Vec<u64>,
+}
+
+impl Schema {
+    /// A new array with origin 0. Refuses what is inconsistent or past the limits.
+    pub fn new(dims: Vec<String>, dtype: DType, shape: &[u64], chunks: Vec<u64>) -> Result<Self> {
+        let (rank, most) = (dims.len(), limits::DIMS);
+        ensure!(
+            (1..=most).contains(&rank),
+            Invalid,
+            "an array has 1 to {most} dimensions, not {rank}"
+        );
+        ensure!(
+            shape.len() == rank && chunks.len() == rank,
+            Invalid,
+            "dimensions {dims:?}, shape {shape:?} and chunks {chunks:?} differ in length"
+        );
+        for (axis, dim) in dims.iter().enumerate() {
+            let (most, longest) = (limits::AXIS_CELLS, limits::NAME_BYTES);
+            ensure!(
+                (1..=longest).contains(&dim.len()),
+                Invalid,
+                "a dimension's name has 1 to {longest} bytes"
+            );
+            ensure!(!dims[..axis].contains(dim), Invalid, "dimension {dim:?} is given twice");
+            for (what, len) in [("length", shape[axis]), ("chunk length", chunks[axis])] {
+                ensure!(
+                    (1..=most).contains(&len),
+                    Invalid,
+                    "the {what} of {dim:?} must be 1 to {most}, not {len}"
+                );
+            }
+        }
+        let schema = Self { dims, dtype, region: Region::of_shape(shape), chunks };
+        ensure!(
+            schema.bytes() <= limits::ARRAY_BYTES,
+            Invalid,
+            "shape {shape:?} is past the limit of 1 PiB an array"
+        );
+        Ok(schema)
+    }
+
+    /// The size of the cells, uncompressed.
+    pub fn bytes(&self) -> u64 {
+        self.region.cells().saturating_mul(self.dtype.size() as u64)
+    }
+
+    /// The axis with this name.
+    pub fn axis(&self, dim: &str) -> Result<usize> {
+        let found = self.dims.iter().position(|name| name == dim);
+        found.ok_or_else(|| {
+            error!(Invalid, "no dimension {dim:?}; the array has {}", self.dims.join(", "))
+        })
+    }
+
+    /// The axis that most scans follow: time, or else the first.
+    pub fn time_axis(&self) -> usize {
+        self.dims.iter().position(|dim| dim.to_lowercase().contains("time")).unwrap_or(0)
+    }
+
+    /// The chunks that `cells` touches, counted from the array's first chunk.
+    pub fn chunks_of(&self, cells: &Region) -> Region {
+        let axes = cells.0.iter().zip(&self.region.0).zip(&self.chunks);
+        axes.map(|((range, whole), &chunk)| {
+            let first = whole.start / chunk;
+            range.start / chunk - first..range.end.div_ceil(chunk) - first
+        })
+        .collect()
+    }
+
+    /// The number of chunks.
+    pub fn chunk_count(&self) -> u64 {
+        self.chunks_of(&self.region).cells()
+    }
+}
+
+/// Refuses a name that could not be an array's or a user's. Any other text is kept as it is.
+pub fn check_name(name: &str) -> Result<()> {
+    let longest = limits::NAME_BYTES;
+    ensure!((1..=longest).contains(&name.len()), Invalid, "a name has 1 to {longest} bytes");
+    ensure!(
+        !name.contains(|c: char| c.is_control() || "/\\@".contains(c)),
+        Invalid,
+        "name {name:?} may not contain /, \\, @ or control characters"
+    );
+    // The name is also a variable's in Zarr, which reserves these.
+    ensure!(
+        !name.starts_with('.') && !name.starts_with("__") && name != "zarr.json",
+        Invalid,
+        "name {name:?} may not start with . or __, or be zarr.json"
+    );
+    Ok(())
+}

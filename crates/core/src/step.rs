@@ -1,0 +1,101 @@
+//! What a user asks for: the JSON form of a plan.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::DType;
+
+/// One step of a request, such as `{"op": "cumsum", "dim": "time"}`.
+/// `docs/operations.md` defines each step and its arguments.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Step {
+    Isel {
+        ranges: BTreeMap<String, IndexRange>,
+    },
+    Sel {
+        ranges: BTreeMap<String, LabelRange>,
+    },
+    Cumsum {
+        dim: String,
+        #[serde(default)]
+        missing: Missing,
+        dtype: Option<DType>,
+        #[serde(default)]
+        reverse: bool,
+    },
+    Cummax {
+        dim: String,
+    },
+    Cummin {
+        dim: String,
+    },
+    Ffill {
+        dim: String,
+        limit: Option<u64>,
+    },
+    Bfill {
+        dim: String,
+        limit: Option<u64>,
+    },
+    Smooth {
+        dims: Vec<String>,
+        #[serde(default = "one")]
+        passes: u32,
+        #[serde(default)]
+        periodic: Vec<String>,
+        #[serde(default = "one")]
+        center_weight: f64,
+    },
+}
+
+fn one<T: From<u8>>() -> T {
+    T::from(1)
+}
+
+/// A Python slice with no stride: half-open, clipped to the axis, and negative from the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexRange {
+    /// The first index, or else the start.
+    pub start: Option<i64>,
+    /// The index after the last, or else the end.
+    pub stop: Option<i64>,
+}
+
+/// A range of labels that includes both ends.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LabelRange {
+    /// The first label, or else the start.
+    pub start: Option<Label>,
+    /// The last label, or else the end.
+    pub stop: Option<Label>,
+}
+
+/// A coordinate's value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Label {
+    /// A number.
+    Number(f64),
+    /// A date, a name, or a number as it was typed.
+    Text(String),
+}
+
+/// What a running total does with missing cells.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Missing {
+    /// They add nothing. The output is missing until the first value.
+    #[default]
+    Skip,
+    /// They add nothing, and stay missing.
+    Keep,
+    /// They count as zero.
+    Zero,
+    /// Everything after one is missing.
+    Propagate,
+}

@@ -1,0 +1,1 @@
+//! Job execution, reads and repair.

@@ -1,0 +1,1 @@
+//! NetCDF and Zarr, in and out.

@@ -1,0 +1,1 @@
+//! Scans and stencils on chunked arrays too large for one machine.

@@ -1,0 +1,1 @@
+//! Vectorised scans, stencils and tile codecs, with no I/O.

@@ -1,0 +1,65 @@
+//! A node's folder. Every call may block, so make it through [`Workers`](crate::Workers).
+
+use std::{io, ops::Range, sync::Arc};
+
+/// What buffers, offsets and lengths must be multiples of under [`Access::Direct`].
+pub const DIRECT_ALIGN: usize = 4096;
+
+/// How a file is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// For reading. It must exist.
+    Read,
+    /// For reading and writing. It is created if need be.
+    Write,
+    /// As `Write`, with aligned writes that bypass the page cache where the file system can.
+    Direct,
+}
+
+/// The size of the file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// Bytes in all.
+    pub total: u64,
+    /// Bytes that can still be written.
+    pub free: u64,
+}
+
+/// Paths are relative and use `/`; the empty path is the folder itself. A power cut may undo any
+/// write until its file is synced, and any change of a name until its directory is synced.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens a file.
+    fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// Makes a directory, unless it exists.
+    fn create_dir(&self, path: &str) -> io::Result<()>;
+    /// The names in a directory, sorted.
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Renames a file, replacing any at `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file a second name.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file's name. Open handles stay good.
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Removes a directory and all in it.
+    fn remove_dir(&self, path: &str) -> io::Result<()>;
+    /// Makes a directory's names durable.
+    fn sync_dir(&self, path: &str) -> io::Result<()>;
+    /// The size of the file system.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// An open file.
+pub trait File: Send + Sync + 'static {
+    /// Fills the buffer, or fails.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all the bytes, or fails.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Makes the contents and size durable. After a failure, they can never be trusted.
+    fn sync(&self) -> io::Result<()>;
+    /// Its size in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Cuts it short, or extends it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// Hints that these bytes will soon be read.
+    fn prefetch(&self, _bytes: Range<u64>) {}
+}

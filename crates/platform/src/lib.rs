@@ -1,0 +1,40 @@
+//! The clock, disk, network and threads that a node is given.
+//!
+//! The store, catalog and engine reach the world only through a [`Platform`], so the same code
+//! runs on a real machine and in the simulator. Intervals come from `tokio::time`, which the
+//! simulator drives.
+
+mod disk;
+mod network;
+mod workers;
+
+use std::sync::Arc;
+
+pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space};
+pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
+pub use workers::{Share, Task, Workers};
+
+/// The wall clock, randomness and test hooks of the machine that a node runs on.
+pub trait Host: Send + Sync + 'static {
+    /// Milliseconds since 1970. It may jump, so it never decides an answer.
+    fn now_ms(&self) -> u64;
+
+    /// A random number, fit for secrets on a real machine.
+    fn random(&self) -> u64;
+
+    /// Marks that the node has reached a named step. A fault test may end the node here.
+    fn reached(&self, _step: &'static str) {}
+}
+
+/// Everything outside a node.
+#[derive(Clone)]
+pub struct Platform {
+    /// Its clock and randomness.
+    pub host: Arc<dyn Host>,
+    /// Its folder.
+    pub disk: Arc<dyn Disk>,
+    /// The other nodes.
+    pub network: Arc<dyn Network>,
+    /// Its threads.
+    pub workers: Arc<dyn Workers>,
+}

@@ -1,0 +1,61 @@
+//! Threads for work that must not run on the async runtime.
+
+use tokio::sync::oneshot;
+
+/// A piece of work. Computing tasks should take a millisecond or so.
+pub type Task = Box<dyn FnOnce() + Send>;
+
+/// Whose work a task is. Time is shared fairly between users, then between each user's jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Share {
+    /// Any number that stands for the user.
+    pub user: u64,
+    /// Any number that stands for the job.
+    pub job: u64,
+    /// Whether other nodes are waiting for it, so that it goes ahead of the job's other tasks.
+    pub urgent: bool,
+}
+
+/// A node's threads. Every task given to them runs.
+pub trait Workers: Send + Sync + 'static {
+    /// The number of computing tasks that run at once.
+    fn cores(&self) -> usize;
+    /// Queues a task that keeps a core busy.
+    fn spawn_compute(&self, share: Share, task: Task);
+    /// Starts a task that mostly waits for the disk.
+    fn spawn_io(&self, task: Task);
+}
+
+impl dyn Workers {
+    /// Queues `work` at once, and gives a future of its result.
+    pub fn compute<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (task, result) = with_result(work);
+        self.spawn_compute(share, task);
+        result
+    }
+
+    /// Starts `work` at once, and gives a future of its result.
+    pub fn io<T, F>(&self, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (task, result) = with_result(work);
+        self.spawn_io(task);
+        result
+    }
+}
+
+fn with_result<T, F>(work: F) -> (Task, impl Future<Output = T> + Send + use<T, F>)
+where
+    T: Send + 'static,
+    F: FnOnce() -> T + Send + 'static,
+{
+    let (sender, receiver) = oneshot::channel();
+    let task = Box::new(move || drop(sender.send(work())));
+    (task, async { receiver.await.expect("a worker's task panicked") })
+}

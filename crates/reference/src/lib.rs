@@ -1,0 +1,1 @@
+//! A plain sequential reference that shares no code with the engine.

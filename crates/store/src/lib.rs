@@ -1,0 +1,1 @@
+//! A node's bricks, pages and totals on disk.
