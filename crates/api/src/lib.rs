@@ -1,1 +1,3 @@
 //! The HTTP API and Zarr URLs.
+
+pub mod model;

@@ -1,0 +1,37 @@
+//! The JSON types of the API, shared by the server and the Rust client.
+//!
+//! Indices here count from 0, whatever the array's grid origin. Times are milliseconds since 1970.
+
+mod arrays;
+mod cluster;
+mod jobs;
+mod labels;
+
+pub use arrays::{ArrayInfo, ArraySchema, Origin, Ranges, UrlRequest, Verification, ZarrUrl};
+pub use cluster::{Floor, FloorRun, Health, Node, Status, Token, TokenRequest};
+pub use jobs::{
+    FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,
+    Stats, Submit, Upload,
+};
+pub use labels::{Coord, Labels};
+
+use halocline_core::ErrorKind;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The body of every failure. It has the same JSON form as [`halocline_core::Error`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    /// `invalid`, `not_found`, `gone`, `unauthenticated`, `denied`, `conflict`, `unavailable`,
+    /// `full` or `corrupt`.
+    #[schema(value_type = String)]
+    pub kind: ErrorKind,
+    /// The cause and, where there is one, the remedy.
+    pub message: String,
+}
+
+impl From<halocline_core::Error> for Failure {
+    fn from(error: halocline_core::Error) -> Self {
+        Self { kind: error.kind, message: error.message }
+    }
+}

@@ -1,0 +1,165 @@
+//! Arrays and their versions.
+
+use std::{fmt, str::FromStr};
+
+use halocline_core::{Attrs, DType, Error, Region, Schema, Step, error};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An array's dimensions, type and chunk grid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArraySchema {
+    /// The name of each axis.
+    pub dims: Vec<String>,
+    /// The length of each axis.
+    pub shape: Vec<u64>,
+    /// The type of a cell, by NumPy's name.
+    #[schema(value_type = String, example = "float32")]
+    pub dtype: DType,
+    /// The chunk length on each axis.
+    pub chunks: Vec<u64>,
+    /// Cell `x` is in chunk `(grid_origin + x) / chunk`.
+    pub grid_origin: Vec<u64>,
+}
+
+impl From<&Schema> for ArraySchema {
+    fn from(schema: &Schema) -> Self {
+        Self {
+            dims: schema.dims.clone(),
+            shape: schema.region.shape(),
+            dtype: schema.dtype,
+            chunks: schema.chunks.clone(),
+            grid_origin: schema.region.start(),
+        }
+    }
+}
+
+impl From<&ArraySchema> for Schema {
+    fn from(schema: &ArraySchema) -> Self {
+        Self {
+            dims: schema.dims.clone(),
+            dtype: schema.dtype,
+            region: Region::of_shape(&schema.shape).plus(&schema.grid_origin),
+            chunks: schema.chunks.clone(),
+        }
+    }
+}
+
+/// One version of an array.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ArrayInfo {
+    /// The array's name.
+    pub name: String,
+    /// Counted from 1 for each name, and never reused.
+    pub version: u64,
+    /// What it is.
+    #[serde(flatten)]
+    pub schema: ArraySchema,
+    /// The size of its cells, uncompressed.
+    pub bytes: u64,
+    /// The size of one copy on disk.
+    pub stored_bytes: u64,
+    /// Who made it.
+    pub user: String,
+    /// When it was committed.
+    pub created_ms: u64,
+    /// How it was made.
+    pub made_by: Origin,
+    /// Its attributes. Left out of lists and jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub attrs: Option<Attrs>,
+}
+
+/// Where a version's cells come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Origin {
+    /// A client sent them.
+    Upload,
+    /// The nodes made synthetic sea temperatures.
+    Generate {
+        /// The same seed and shape give the same cells.
+        seed: u64,
+    },
+    /// A job computed them.
+    Derive {
+        /// The array that it read.
+        source: String,
+        /// The version that it read.
+        version: u64,
+        /// What it did.
+        #[schema(value_type = Vec<Object>)]
+        steps: Vec<Step>,
+    },
+}
+
+/// A box: `[start, stop]`, half-open, on each axis. In a URL it is written `0:10,5:8`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ranges(pub Vec<[u64; 2]>);
+
+impl From<&Region> for Ranges {
+    fn from(region: &Region) -> Self {
+        Self(region.0.iter().map(|range| [range.start, range.end]).collect())
+    }
+}
+
+impl From<&Ranges> for Region {
+    fn from(ranges: &Ranges) -> Self {
+        ranges.0.iter().map(|&[start, stop]| start..stop).collect()
+    }
+}
+
+impl fmt::Display for Ranges {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let axes: Vec<_> = self.0.iter().map(|[start, stop]| format!("{start}:{stop}")).collect();
+        f.write_str(&axes.join(","))
+    }
+}
+
+impl FromStr for Ranges {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let range = |axis: &str| {
+            let (start, stop) = axis.split_once(':')?;
+            Some([start.parse().ok()?, stop.parse().ok()?])
+        };
+        let ranges = text.split(',').map(range).collect::<Option<_>>();
+        ranges.map(Self).ok_or_else(|| error!(Invalid, "write box {text:?} like 0:10,5:8"))
+    }
+}
+
+/// Asks for a Zarr URL.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UrlRequest {
+    /// How long it works: a day unless given, and at most 30 days.
+    pub expires_in_seconds: Option<u64>,
+}
+
+/// A read-only Zarr group that holds one version. Anyone with the URL can read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ZarrUrl {
+    /// The group on the node that answered.
+    pub url: String,
+    /// The URL's path, which works on every node.
+    pub path: String,
+    /// When it stops working.
+    pub expires_ms: u64,
+}
+
+/// What re-reading every copy of a version found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    /// The version's bricks.
+    pub bricks: u64,
+    /// Copies that match their hashes.
+    pub copies_good: u64,
+    /// Copies that are missing or do not match. They are queued for repair.
+    pub copies_damaged: u64,
+    /// Copies on nodes that did not answer.
+    pub copies_unreachable: u64,
+    /// Bricks with no good copy.
+    pub bricks_lost: u64,
+}

@@ -1,0 +1,84 @@
+//! The cluster, and its administration.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A node's answer when it can take jobs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    /// The node's id.
+    pub node: String,
+    /// Halocline's version.
+    pub version: String,
+}
+
+/// How the cluster stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// Whether it takes jobs.
+    pub ready: bool,
+    /// The copies that it keeps of every brick.
+    pub copies: u32,
+    /// How many more nodes it can lose without losing anything.
+    pub losses_tolerable: u32,
+    /// Groups of keepers that are being repaired.
+    pub groups_filling: u64,
+    /// Its nodes.
+    pub nodes: Vec<Node>,
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    /// Its id. An emptied disk gets a new one.
+    pub id: String,
+    /// Where clients reach it: `http` on loopback, else `https`.
+    pub url: String,
+    /// Whether the leader has heard from it lately.
+    pub alive: bool,
+    /// Whether it holds a copy of the catalog.
+    pub voter: bool,
+    /// Whether it leads the catalog.
+    pub leader: bool,
+    /// Free space on its disk.
+    pub free_bytes: u64,
+}
+
+/// Asks for a user's token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    /// The user's name.
+    pub user: String,
+}
+
+/// A new token. The cluster keeps only its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// The user's name.
+    pub user: String,
+    /// The token.
+    pub token: String,
+}
+
+/// The time that the nodes need just to read a version and write every copy to synced files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Floor {
+    /// The best run's time.
+    pub seconds: f64,
+    /// One for each way of writing.
+    pub runs: Vec<FloorRun>,
+}
+
+/// One way of writing, timed on all nodes at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FloorRun {
+    /// Whether it bypassed the page cache.
+    pub direct: bool,
+    /// Writers on each node.
+    pub writers: u32,
+    /// The time until the last node finished.
+    pub seconds: f64,
+    /// Each node's time.
+    pub node_seconds: Vec<f64>,
+}

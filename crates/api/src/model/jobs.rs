@@ -1,0 +1,204 @@
+//! Jobs and uploads.
+//!
+//! A request that starts a job has a `request_id`: any text that its user has not used before.
+//! Sending the same id again returns the first job, so a retry is always safe.
+
+use std::collections::BTreeMap;
+
+use halocline_core::{DType, Step};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{ArrayInfo, Failure, Labels, Origin, Ranges};
+
+/// Steps to check against an array, without running them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The array to read.
+    pub source: String,
+    /// Its version, or else the current one.
+    pub version: Option<u64>,
+    /// What to do, in order.
+    #[schema(value_type = Vec<Object>, example = json!([{"op": "cumsum", "dim": "time"}]))]
+    pub steps: Vec<Step>,
+}
+
+/// Starts a job that computes one array from another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Submit {
+    /// Makes a retry harmless.
+    pub request_id: String,
+    /// The array to read.
+    pub source: String,
+    /// Its version, or else the current one.
+    pub version: Option<u64>,
+    /// What to do, in order.
+    #[schema(value_type = Vec<Object>, example = json!([{"op": "cumsum", "dim": "time"}]))]
+    pub steps: Vec<Step>,
+    /// The name to commit to.
+    pub output: String,
+    /// Whether earlier work may be used. True unless given.
+    #[serde(default = "yes")]
+    pub reuse: bool,
+}
+
+fn yes() -> bool {
+    true
+}
+
+/// Starts a job that makes synthetic sea temperatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Generate {
+    /// Makes a retry harmless.
+    pub request_id: String,
+    /// The name to commit to.
+    pub output: String,
+    /// The name of each axis. Time, depth, latitude and longitude get coordinates.
+    pub dims: Vec<String>,
+    /// The length of each axis.
+    pub shape: Vec<u64>,
+    /// The chunk length on each axis, or else a default.
+    pub chunks: Option<Vec<u64>>,
+    /// `float32` unless given.
+    #[schema(value_type = Option<String>)]
+    pub dtype: Option<DType>,
+    /// The same seed and shape give the same cells. 0 unless given.
+    #[serde(default)]
+    pub seed: u64,
+}
+
+/// Runs a job's request again, on the same source version, as a new job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resubmit {
+    /// Makes a retry harmless.
+    pub request_id: String,
+}
+
+/// A job's record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Job {
+    /// Its id.
+    pub id: u64,
+    /// How it stands.
+    pub state: JobState,
+    /// Who asked.
+    pub user: String,
+    /// The name that it commits to.
+    pub output: String,
+    /// What was asked.
+    pub request: Origin,
+    /// When.
+    pub submitted_ms: u64,
+    /// When it ended.
+    pub ended_ms: Option<u64>,
+    /// The URL of the node that coordinates it.
+    pub coordinator: Option<String>,
+    /// How far a running job has come. Zeros in a list of jobs.
+    pub progress: Progress,
+    /// What it cost. Filled in when it ends.
+    pub stats: Stats,
+    /// The version that it committed.
+    pub result: Option<ArrayInfo>,
+    /// Why it failed.
+    pub error: Option<Failure>,
+    /// A failed job's unfinished chunks: boxes of chunk indices, from the output's first chunk.
+    pub unfinished: Vec<Ranges>,
+}
+
+/// A job leaves `running` once, and never changes again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// It may still commit.
+    Running,
+    /// Its output is the name's next version.
+    Committed,
+    /// It can no longer commit.
+    Failed,
+    /// A user stopped it.
+    Cancelled,
+}
+
+/// How far a job has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// The stage that is running.
+    pub stage: u32,
+    /// The job's stages.
+    pub stages: u32,
+    /// Finished bricks.
+    pub bricks_done: u64,
+    /// All bricks.
+    pub bricks_total: u64,
+}
+
+/// What a job cost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Stats {
+    /// Seconds by phase.
+    pub seconds: BTreeMap<String, f64>,
+    /// Totals over all nodes, such as `chunks_reused` and `bytes_sent`.
+    #[serde(flatten)]
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Starts a job whose cells the client sends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewUpload {
+    /// Makes a retry harmless.
+    pub request_id: String,
+    /// The name to commit to.
+    pub output: String,
+    /// The name of each axis.
+    pub dims: Vec<String>,
+    /// The length of each axis.
+    pub shape: Vec<u64>,
+    /// The chunk length on each axis, or else a default.
+    pub chunks: Option<Vec<u64>>,
+    /// The type of a cell, by NumPy's name.
+    #[schema(value_type = String, example = "float32")]
+    pub dtype: DType,
+    /// Coordinates and attributes.
+    #[serde(default)]
+    pub labels: Labels,
+}
+
+/// An upload, and the parts that it needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Upload {
+    /// Its job. Cancel that to abandon the upload.
+    pub job: Job,
+    /// They tile the array. Empty if the job has ended.
+    pub parts: Vec<Part>,
+}
+
+/// A box of at most 64 MiB to send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Part {
+    /// Its id in the upload.
+    pub id: u64,
+    /// Its cells.
+    pub ranges: Ranges,
+    /// The URLs of the nodes that will keep it. Any node takes it, but these save a hop.
+    pub keepers: Vec<String>,
+}
+
+/// Says that a part is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PartReceipt {
+    /// To be handed back when the upload is finished.
+    pub hash: String,
+}
+
+/// Commits an upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishUpload {
+    /// The hash of each part, in the order of the parts.
+    pub hashes: Vec<String>,
+}
