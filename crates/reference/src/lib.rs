@@ -1,1 +1,29 @@
-//! A plain sequential reference that shares no code with the engine.
+//! A plain sequential reference for `docs/operations.md`.
+//!
+//! It depends on no other Halocline crate, and knows nothing of bricks, tiles, nodes or vectors.
+//! A cluster's answer must equal this one bit for bit.
+//!
+//! ```
+//! use halocline_reference::Array;
+//! use serde_json::json;
+//!
+//! let cells = [1.0f32, 2.0, f32::NAN, 4.0].map(f32::to_le_bytes).concat();
+//! let array = Array::from_bytes(&["time"], "float32", &[4], &[2], cells)?;
+//! let sums = array.apply(&json!([{"op": "cumsum", "dim": "time"}]))?;
+//! assert_eq!(sums.floats(), [1.0, 3.0, 3.0, 7.0]);
+//! # Ok::<(), halocline_reference::Error>(())
+//! ```
+
+mod array;
+mod dtype;
+mod error;
+mod scan;
+mod select;
+mod smooth;
+mod step;
+mod sum;
+
+pub use array::Array;
+pub use dtype::DType;
+pub use error::{Error, Result};
+pub use sum::Missing;
