@@ -6,6 +6,8 @@
 
 mod disk;
 mod network;
+#[cfg(feature = "sim")]
+pub mod sim;
 mod workers;
 
 use std::sync::Arc;

@@ -1,5 +1,7 @@
 //! Threads for work that must not run on the async runtime.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use tokio::sync::oneshot;
 
 /// A piece of work. Computing tasks should take a millisecond or so.
@@ -56,6 +58,13 @@ where
     F: FnOnce() -> T + Send + 'static,
 {
     let (sender, receiver) = oneshot::channel();
-    let task = Box::new(move || drop(sender.send(work())));
-    (task, async { receiver.await.expect("a worker's task panicked") })
+    let task = Box::new(move || drop(sender.send(catch_unwind(AssertUnwindSafe(work)))));
+    let result = async {
+        match receiver.await {
+            Ok(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
+            // Only a simulated crash drops a task, and a dead node hears nothing more.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (task, result)
 }

@@ -1,0 +1,46 @@
+//! A seeded host whose wall clock follows tokio's.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::Host;
+
+/// Where simulated wall clocks start: the first moment of 2027.
+const START_MS: u64 = 1_798_761_600_000;
+
+pub(super) type Hook = Arc<dyn Fn(&'static str) + Send + Sync>;
+
+/// The part of a host that outlives a boot.
+pub(super) struct Hardware {
+    pub rng: Rng,
+    pub skew_ms: i64,
+    pub hook: Option<Hook>,
+}
+
+pub(super) struct SimHost {
+    pub hardware: Arc<Mutex<Hardware>>,
+    pub origin: Instant,
+    pub life: CancellationToken,
+}
+
+impl Host for SimHost {
+    fn now_ms(&self) -> u64 {
+        let exact = START_MS + self.origin.elapsed().as_millis() as u64;
+        exact.saturating_add_signed(self.hardware.lock().skew_ms)
+    }
+
+    fn random(&self) -> u64 {
+        self.hardware.lock().rng.u64(..)
+    }
+
+    fn reached(&self, step: &'static str) {
+        let hook = self.hardware.lock().hook.clone();
+        if let Some(hook) = hook.filter(|_| !self.life.is_cancelled()) {
+            hook(step);
+        }
+    }
+}

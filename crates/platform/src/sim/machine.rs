@@ -1,0 +1,116 @@
+//! An address, a drive and a clock, on which nodes boot and die.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Drive, Net,
+    host::{Hardware, SimHost},
+    network::{Endpoint, Port},
+    workers::SimWorkers,
+};
+use crate::{Handler, Platform};
+
+/// A handle on a simulated machine.
+#[derive(Clone)]
+pub struct Machine {
+    net: Net,
+    addr: Arc<str>,
+    drive: Drive,
+    hardware: Arc<Mutex<Hardware>>,
+    first_boot: Arc<OnceLock<Instant>>,
+    /// Cancelled when the current boot ends.
+    life: Arc<Mutex<CancellationToken>>,
+    work_delay: Option<Duration>,
+}
+
+impl Machine {
+    /// A machine with an empty drive, seeded by the network. Its workers run tasks inline.
+    pub fn new(net: &Net, addr: &str) -> Self {
+        let mut rng = net.fork();
+        Self {
+            net: net.clone(),
+            addr: addr.into(),
+            drive: Drive::new(rng.u64(..)),
+            hardware: Arc::new(Mutex::new(Hardware { rng, skew_ms: 0, hook: None })),
+            first_boot: Arc::default(),
+            life: Arc::default(),
+            work_delay: None,
+        }
+    }
+
+    /// Makes each worker's task wait for up to this long, which reorders them.
+    pub fn with_work_delay(self, most: Duration) -> Self {
+        Self { work_delay: Some(most), ..self }
+    }
+
+    /// Its address.
+    pub fn addr(&self) -> &str {
+        &self.addr
+    }
+
+    /// Its drive.
+    pub fn drive(&self) -> &Drive {
+        &self.drive
+    }
+
+    /// Ends any node that is running, and gives the platform for a new one.
+    pub fn boot(&self) -> Platform {
+        self.crash();
+        let life = CancellationToken::new();
+        *self.life.lock() = life.clone();
+        let origin = *self.first_boot.get_or_init(Instant::now);
+        let rng = Mutex::new(self.hardware.lock().rng.fork());
+        let (net, addr) = (self.net.clone(), self.addr.clone());
+        Platform {
+            host: Arc::new(SimHost { hardware: self.hardware.clone(), origin, life: life.clone() }),
+            disk: self.drive.mount(),
+            network: Arc::new(Endpoint { net, addr, life: life.clone() }),
+            workers: Arc::new(SimWorkers { rng, delay: self.work_delay, life }),
+        }
+    }
+
+    /// Answers calls on the current runtime, until this boot ends.
+    pub fn serve(&self, handler: Arc<dyn Handler>) {
+        let life = self.life.lock().clone();
+        if !life.is_cancelled() {
+            let port = Port::Open { handler, runtime: Handle::current(), life };
+            self.net.set_port(&self.addr, Some(port));
+        }
+    }
+
+    /// Kills the process. Calls are refused, and unsynced writes survive for now.
+    pub fn crash(&self) {
+        self.life.lock().cancel();
+        self.drive.unmount();
+        self.net.set_port(&self.addr, None);
+    }
+
+    /// Cuts the power. Calls get no answer, and unsynced writes may be lost or torn.
+    pub fn power_cut(&self) {
+        self.crash();
+        self.drive.power_cut();
+        self.net.set_port(&self.addr, Some(Port::Silent));
+    }
+
+    /// Whether the last boot has ended.
+    pub fn is_down(&self) -> bool {
+        self.life.lock().is_cancelled()
+    }
+
+    /// Sets how far ahead the wall clock is.
+    pub fn set_clock_skew(&self, skew_ms: i64) {
+        self.hardware.lock().skew_ms = skew_ms;
+    }
+
+    /// Calls `hook` at each step that a node marks. The hook may crash the machine.
+    pub fn on_reached(&self, hook: impl Fn(&'static str) + Send + Sync + 'static) {
+        self.hardware.lock().hook = Some(Arc::new(hook));
+    }
+}

@@ -1,0 +1,44 @@
+//! Workers that run tasks on the caller's own thread.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::up_to;
+use crate::{Share, Task, Workers};
+
+pub(super) struct SimWorkers {
+    pub rng: Mutex<Rng>,
+    /// The longest that a task waits. With none, it runs inline.
+    pub delay: Option<Duration>,
+    pub life: CancellationToken,
+}
+
+impl Workers for SimWorkers {
+    fn cores(&self) -> usize {
+        2
+    }
+
+    fn spawn_compute(&self, _: Share, task: Task) {
+        self.spawn_io(task);
+    }
+
+    fn spawn_io(&self, task: Task) {
+        let life = self.life.clone();
+        let run = move || {
+            if !life.is_cancelled() {
+                task();
+            }
+        };
+        let Some(most) = self.delay else { return run() };
+        let delay = up_to(&mut self.rng.lock(), most);
+        tokio::spawn(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            run();
+        });
+    }
+}
