@@ -1,0 +1,113 @@
+//! A layout cuts any array, and any selection of it, into bricks and tiles with nothing left over.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{DType, Layout, Region, Schema, limits};
+use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
+
+/// An array with sides and chunks up to these lengths, with time on any axis, and a box inside it.
+fn arrays(rank: usize, side: u64, chunk: u64) -> impl Strategy<Value = (Schema, Region)> {
+    let axis = (1..=side, prop_oneof![1..=3u64, 1..=chunk], 0..side, 0..side);
+    (vec(axis, 1..=rank), 0..=rank, select(DType::ALL.to_vec())).prop_map(|(axes, time, dtype)| {
+        let name = |axis| if axis == time { "time".into() } else { format!("d{axis}") };
+        let (shape, chunks): (Vec<_>, _) = axes.iter().map(|axis| (axis.0, axis.1)).unzip();
+        let schema = Schema::new((0..axes.len()).map(name).collect(), dtype, &shape, chunks);
+        let inside = axes.iter().map(|&(len, _, a, b)| {
+            let (a, b) = (a % len, b % len);
+            a.min(b)..a.max(b) + 1
+        });
+        (schema.unwrap(), inside.collect())
+    })
+}
+
+fn is_partition(whole: &Region, parts: &[Region]) -> bool {
+    let mut cells: Vec<_> = parts.iter().flat_map(Region::points).collect();
+    cells.sort();
+    parts.iter().all(|part| part.cells() > 0) && cells.into_iter().eq(whole.points())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn bricks_partition_a_selection_and_tiles_partition_a_brick(
+        (schema, selection) in prop_oneof![arrays(5, 7, 10), arrays(2, 90, 120)],
+        brick_bytes in prop_oneof![1..64u64, 1..8192u64],
+    ) {
+        let layout = Layout::choose(&schema, brick_bytes, 7);
+        for region in [&schema.region, &selection] {
+            let parts: Vec<_> =
+                layout.bricks(region).map(|brick| layout.clip(brick, region).unwrap()).collect();
+            prop_assert!(is_partition(region, &parts));
+            for part in &parts {
+                let tiles: Vec<_> =
+                    layout.tiles(part).points().map(|at| layout.tile(part, &at)).collect();
+                prop_assert!(is_partition(part, &tiles));
+            }
+        }
+    }
+
+    #[test]
+    fn a_selection_clips_tiles_without_moving_them(
+        (schema, selection) in arrays(3, 40, 60),
+        brick_bytes in 1..8192u64,
+    ) {
+        let layout = Layout::choose(&schema, brick_bytes, 7);
+        for brick in layout.bricks(&selection) {
+            let [whole, part] = [&schema.region, &selection].map(|r| layout.clip(brick, r).unwrap());
+            for at in layout.tiles(&part).points() {
+                let clipped = layout.tile(&whole, &at).intersect(&selection);
+                prop_assert_eq!(Some(layout.tile(&part, &at)), clipped);
+            }
+        }
+    }
+
+    #[test]
+    fn a_brick_fits_its_budget_and_is_a_subtree_or_a_piece_of_a_chunk(
+        (schema, selection) in
+            prop_oneof![arrays(8, 50, 70), arrays(3, 50_000, 9000), arrays(1, 1 << 40, 1 << 40)],
+        brick_bytes in 8..=limits::BRICK_BYTES,
+    ) {
+        let layout = Layout::choose(&schema, brick_bytes, 7);
+        let brick = layout.bricks(&selection).next().unwrap();
+        let cells = layout.clip(brick, &schema.region).unwrap();
+        prop_assert!(cells.cells() * schema.dtype.size() as u64 <= brick_bytes);
+        for ((range, whole), chunk) in cells.0.iter().zip(&schema.region.0).zip(&schema.chunks) {
+            let (first, end) = (range.start / chunk, range.end.div_ceil(*chunk));
+            if end - first > 1 {
+                let run = (end - first).next_power_of_two() * chunk;
+                prop_assert_eq!(range.start % run, 0);
+                prop_assert_eq!(range.end, whole.end.min(range.start + run));
+            }
+        }
+    }
+
+    #[test]
+    fn bricks_have_distinct_numbers_and_are_dealt_evenly(
+        (schema, _) in arrays(4, 12, 15),
+        brick_bytes in 1..512u64,
+        shards in 1..20u32,
+    ) {
+        let layout = Layout::choose(&schema, brick_bytes, shards);
+        let (mut numbers, mut loads) = (BTreeSet::new(), vec![0; shards as usize]);
+        for position in layout.positions(&schema.region).points() {
+            let brick = layout.brick_at(&position);
+            prop_assert_eq!(layout.position(brick), position);
+            prop_assert!(numbers.insert(brick));
+            loads[layout.shard_of(brick) as usize] += 1;
+        }
+        prop_assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1);
+    }
+
+    #[test]
+    fn chunks_are_counted_from_an_arrays_first((schema, selection) in arrays(3, 12, 15)) {
+        let selected = Schema { region: selection, ..schema };
+        let chunk_of = |cell: Vec<u64>| -> Vec<u64> {
+            cell.iter().zip(&selected.chunks).map(|(x, chunk)| x / chunk).collect()
+        };
+        let touched: BTreeSet<_> = selected.region.points().map(chunk_of).collect();
+        let counted = selected.chunks_of(&selected.region).plus(touched.first().unwrap());
+        prop_assert_eq!(selected.chunk_count(), touched.len() as u64);
+        prop_assert!(counted.points().eq(touched));
+    }
+}
