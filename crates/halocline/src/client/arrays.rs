@@ -1,0 +1,65 @@
+//! Calls about arrays and their versions.
+
+use halocline_core::{Labels, Result, Step, check_name};
+use reqwest::Method;
+
+use super::{Call, Client, request_id};
+use crate::model::{self, ArrayInfo, ArraySchema, Floor, Plan, UrlRequest, Verification, ZarrUrl};
+
+impl Client {
+    /// The current version of every array.
+    pub async fn arrays(&self) -> Result<Vec<ArrayInfo>> {
+        self.json(Call::get(&["arrays"])).await
+    }
+
+    /// One version of an array, or else the current one.
+    pub async fn array(&self, name: &str, version: Option<u64>) -> Result<ArrayInfo> {
+        check_name(name)?;
+        let call = Call::get(&["arrays", name]);
+        self.json(version.into_iter().fold(call, |call, n| call.query("version", n))).await
+    }
+
+    /// An array's readable versions.
+    pub async fn versions(&self, name: &str) -> Result<Vec<ArrayInfo>> {
+        check_name(name)?;
+        self.json(Call::get(&["arrays", name, "versions"])).await
+    }
+
+    /// Removes a name. With `purge`, its versions go at once and their space is freed.
+    pub async fn remove(&self, name: &str, purge: bool) -> Result<()> {
+        check_name(name)?;
+        let call = Call::new(Method::DELETE, &["arrays", name]);
+        self.bytes(call.query("request_id", request_id()).query("purge", purge)).await.map(drop)
+    }
+
+    /// A version's coordinates and attributes.
+    pub async fn labels(&self, array: &ArrayInfo) -> Result<Labels> {
+        self.json::<model::Labels>(about(array, Method::GET, "labels")).await?.try_into()
+    }
+
+    /// Reads and checks every copy of a version.
+    pub async fn verify(&self, array: &ArrayInfo) -> Result<Verification> {
+        self.json(about(array, Method::POST, "verify").long()).await
+    }
+
+    /// A read-only Zarr URL for a version.
+    pub async fn zarr_url(&self, array: &ArrayInfo, request: &UrlRequest) -> Result<ZarrUrl> {
+        self.json(about(array, Method::POST, "url").json(request)).await
+    }
+
+    /// Times the nodes just reading a version and writing it. It needs the administrator's token.
+    pub async fn floor(&self, array: &ArrayInfo) -> Result<Floor> {
+        self.json(about(array, Method::POST, "floor").long()).await
+    }
+
+    /// What these steps would make. Nothing runs.
+    pub async fn plan(&self, source: &ArrayInfo, steps: Vec<Step>) -> Result<ArraySchema> {
+        let plan = Plan { source: source.name.clone(), version: Some(source.version), steps };
+        self.json(Call::post(&["plan"]).json(&plan)).await
+    }
+}
+
+/// A call about exactly one version.
+pub(super) fn about(array: &ArrayInfo, method: Method, what: &str) -> Call {
+    Call::new(method, &["arrays", &array.name, what]).query("version", array.version)
+}

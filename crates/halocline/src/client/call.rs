@@ -1,0 +1,219 @@
+//! One call, moved from node to node until one answers.
+//!
+//! No fixed timeout suits both a small job and a `verify`. So while a call waits, its node is
+//! pinged, and the call moves on only when the pings go unanswered too.
+
+use std::{
+    error::Error as _,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use halocline_core::{Error, ErrorKind, Result, error};
+use reqwest::{Method, StatusCode, Url, header};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::sleep;
+
+use super::{Client, trust};
+use crate::model::{Health, Status};
+
+/// The time between pings, and half the time that the first may take.
+const PING: Duration = Duration::from_secs(1);
+/// Nodes fail over inside, so this many answers of "unavailable" mean that it really is.
+const REFUSALS: u32 = 8;
+
+/// A request under `/v1`.
+pub(super) struct Call {
+    method: Method,
+    path: Vec<String>,
+    query: Vec<(&'static str, String)>,
+    body: Option<(&'static str, Bytes)>,
+    preferred: Vec<Url>,
+    /// The longest that a node may take, even though it answers pings.
+    limit: Duration,
+}
+
+impl Call {
+    pub fn new(method: Method, path: &[&str]) -> Self {
+        let path = path.iter().map(|&segment| segment.to_owned()).collect();
+        let limit = Duration::from_secs(300);
+        Self { method, path, query: Vec::new(), body: None, preferred: Vec::new(), limit }
+    }
+
+    pub fn get(path: &[&str]) -> Self {
+        Self::new(Method::GET, path)
+    }
+
+    pub fn post(path: &[&str]) -> Self {
+        Self::new(Method::POST, path)
+    }
+
+    pub fn query(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.query.push((name, value.to_string()));
+        self
+    }
+
+    pub fn json(self, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("plain data always serialises");
+        Self { body: Some(("application/json", body.into())), ..self }
+    }
+
+    pub fn cells(self, cells: Bytes) -> Self {
+        Self { body: Some(("application/octet-stream", cells)), ..self }
+    }
+
+    /// Names the nodes to try first.
+    pub fn prefer(self, preferred: Vec<Url>) -> Self {
+        Self { preferred, ..self }
+    }
+
+    /// Marks a call that reads a whole array before it answers.
+    pub fn long(self) -> Self {
+        Self { limit: Duration::from_secs(24 * 3600), ..self }
+    }
+
+    fn url(&self, node: &Url) -> Url {
+        let mut url = node.clone();
+        url.path_segments_mut().expect("it has a host").clear().push("v1").extend(&self.path);
+        if !self.query.is_empty() {
+            url.query_pairs_mut().extend_pairs(&self.query);
+        }
+        url
+    }
+}
+
+/// Why an attempt failed.
+enum Miss {
+    /// The node answered with an error.
+    Refused(Error),
+    /// It did not answer.
+    Silent(Error),
+}
+
+impl Client {
+    pub(super) async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
+        serde_json::from_slice(&self.bytes(call).await?).map_err(|cause| {
+            error!(Corrupt, "cannot read the cluster's answer ({cause}); do the versions match?")
+        })
+    }
+
+    pub(super) async fn bytes(&self, call: Call) -> Result<Bytes> {
+        if self.nodes.begin_refresh() {
+            tokio::spawn(self.clone().learn_nodes());
+        }
+        self.fail_over(&call).await
+    }
+
+    /// A failure here is left for the user's own call to report.
+    async fn learn_nodes(self) {
+        let answer = self.fail_over(&Call::get(&["status"])).await.unwrap_or_default();
+        if let Ok(status) = serde_json::from_slice::<Status>(&answer) {
+            self.nodes.learn(&status);
+        }
+    }
+
+    async fn fail_over(&self, call: &Call) -> Result<Bytes> {
+        let (start, mut first_failure) = (Instant::now(), None);
+        let (mut refusals, mut pause) = (0, Duration::from_millis(50));
+        loop {
+            let node = self.nodes.pick(&call.preferred);
+            let failing = first_failure.map_or(Duration::ZERO, |at: Instant| at.elapsed());
+            // If every node seems stalled, they may just be busy, so allow each one longer.
+            let miss = match self.attempt(&node, call, 2 * PING + failing / 4).await {
+                Ok(body) => return Ok(body),
+                Err(miss) => miss,
+            };
+            let (Miss::Refused(cause) | Miss::Silent(cause)) = &miss;
+            if cause.kind != ErrorKind::Unavailable {
+                return Err(cause.clone());
+            }
+            let is_refusal = matches!(miss, Miss::Refused(_));
+            let all_failed = self.nodes.failed(&node, start);
+            let failing = first_failure.get_or_insert_with(Instant::now).elapsed();
+            refusals += u32::from(is_refusal);
+            let is_down = all_failed && !self.nodes.has_answered() && start.elapsed() < PING;
+            if is_down || refusals == REFUSALS || failing >= self.patience {
+                return Err(miss.explained(&node));
+            }
+            if is_refusal || all_failed {
+                sleep(pause).await;
+                pause = PING.min(pause * 2);
+            }
+        }
+    }
+
+    async fn attempt(&self, node: &Url, call: &Call, ping_limit: Duration) -> Result<Bytes, Miss> {
+        let http = self.connections.to(node).await.map_err(Miss::Silent)?;
+        let mut request = http.request(call.method.clone(), call.url(node));
+        if let Some((kind, body)) = &call.body {
+            request = request.header(header::CONTENT_TYPE, *kind).body(body.clone());
+        }
+        let exchange = async {
+            let response = request.bearer_auth(&self.token).timeout(call.limit).send().await?;
+            Ok((response.status(), response.bytes().await?))
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = exchange => answer,
+            cause = stall(http, node, ping_limit) => Err(cause),
+        };
+        let (status, body) = answer.map_err(|cause| Miss::Silent(silence(cause)))?;
+        self.nodes.answered(node);
+        if status.is_success() { Ok(body) } else { Err(Miss::Refused(refusal(node, status, &body))) }
+    }
+}
+
+impl Miss {
+    fn explained(self, node: &Url) -> Error {
+        match self {
+            Self::Refused(cause) => cause,
+            Self::Silent(cause) => error!(
+                Unavailable,
+                "no node answers (the last tried was {node}: {cause}); \
+                 check the address, or start the cluster with `halocline up`"
+            ),
+        }
+    }
+}
+
+/// Returns when the node stops answering pings.
+async fn stall(http: &reqwest::Client, node: &Url, limit: Duration) -> reqwest::Error {
+    loop {
+        sleep(PING).await;
+        let ping = async { http.get(trust::ca_url(node)).timeout(limit).send().await?.bytes().await };
+        if let Err(cause) = ping.await {
+            return cause;
+        }
+    }
+}
+
+fn refusal(node: &Url, status: StatusCode, body: &[u8]) -> Error {
+    serde_json::from_slice(body).unwrap_or_else(|_| {
+        let kind = if status.is_server_error() { ErrorKind::Unavailable } else { ErrorKind::Invalid };
+        Error { kind, message: format!("{node} answered {status}; is it a Halocline node?") }
+    })
+}
+
+/// Keeps the root cause. The layers above it only say that a request failed.
+pub(super) fn silence(error: reqwest::Error) -> Error {
+    match std::iter::successors(error.source(), |cause| (*cause).source()).last() {
+        Some(root) => error!(Unavailable, "{root}"),
+        None => error!(Unavailable, "{error}"),
+    }
+}
+
+/// How one node on this machine stands.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Probe {
+    Silent,
+    Starting,
+    /// It takes jobs, and has this id.
+    Ready(String),
+}
+
+pub(crate) async fn probe(url: &str, limit: Duration) -> Probe {
+    let request = trust::plain().get(format!("{url}/v1/health")).timeout(limit);
+    let Ok(response) = request.send().await else { return Probe::Silent };
+    let body = response.bytes().await.unwrap_or_default();
+    serde_json::from_slice(&body).map_or(Probe::Starting, |health: Health| Probe::Ready(health.node))
+}

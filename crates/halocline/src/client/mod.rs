@@ -1,0 +1,118 @@
+//! The Rust client.
+//!
+//! Every call is safe to repeat, so a call that meets a dead, stalled or unready node moves to
+//! another. A job that fails is not a failed call: its record comes back, with the cause.
+//!
+//! ```no_run
+//! # async fn example() -> halocline_core::Result<()> {
+//! use halocline::client::Client;
+//! use halocline_core::Step;
+//!
+//! let client = Client::connect("./lab")?;
+//! let sst = client.array("sst", None).await?;
+//! let job = client.compute(&sst, vec![Step::Cummax { dim: "time".into() }], "peak").await?;
+//! let cells = client.read_all(halocline::client::committed(&job)?).await?;
+//! # Ok(()) }
+//! ```
+
+mod arrays;
+mod call;
+mod jobs;
+mod nodes;
+mod transfer;
+mod trust;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use call::Call;
+pub(crate) use call::{Probe, probe};
+use halocline_core::{Result, ensure, error};
+pub use jobs::committed;
+use nodes::Nodes;
+use trust::Connections;
+
+use crate::{
+    local::Cluster,
+    model::{Status, Token, TokenRequest},
+};
+
+/// A user's handle on a cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    token: Arc<str>,
+    nodes: Arc<Nodes>,
+    connections: Arc<Connections>,
+    patience: Duration,
+}
+
+impl Client {
+    /// Finds a cluster by its folder, or by comma-separated URLs. URLs need `HALOCLINE_TOKEN`, which
+    /// also takes the place of a folder's own token.
+    pub fn connect(cluster: &str) -> Result<Self> {
+        let token = std::env::var("HALOCLINE_TOKEN").ok().filter(|token| !token.is_empty());
+        if cluster.contains("://") {
+            let token = token.ok_or_else(|| {
+                error!(Unauthenticated, "set HALOCLINE_TOKEN to use a cluster by its URL")
+            })?;
+            return Self::new(cluster.split(','), &token);
+        }
+        let mut local = Cluster::read(Path::new(cluster)).map_err(|e| error!(NotFound, "{e:#}"))?;
+        local.token = token.unwrap_or(local.token);
+        // Whichever node takes a job coordinates it, so spread the clients.
+        fastrand::shuffle(&mut local.nodes);
+        Self::of(&local)
+    }
+
+    /// The administrator's client for a local cluster.
+    pub fn of(cluster: &Cluster) -> Result<Self> {
+        let client = Self::new(cluster.nodes.iter().map(|node| &node.url), &cluster.token)?;
+        client.nodes.begin_refresh();
+        Ok(client)
+    }
+
+    /// A client that starts with the first of these nodes, and learns of the rest.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Self> {
+        let token = token.trim();
+        ensure!(
+            token.bytes().all(|byte| byte.is_ascii_graphic()),
+            Unauthenticated,
+            "the token has spaces or other characters that no token has; copy it again"
+        );
+        Ok(Self {
+            token: token.into(),
+            nodes: Arc::new(Nodes::new(urls)?),
+            connections: Arc::new(Connections::new(token)),
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// A client for another user of the same cluster, which starts with a node drawn at random.
+    pub fn for_token(&self, token: &str) -> Result<Self> {
+        let client = Self::new(self.nodes.shuffled(), token)?;
+        client.nodes.begin_refresh();
+        Ok(client.with_patience(self.patience))
+    }
+
+    /// Sets how long a call keeps trying after its first failure. The default is 30 seconds.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// How the cluster stands.
+    pub async fn status(&self) -> Result<Status> {
+        self.nodes.begin_refresh();
+        let status: Status = self.json(Call::get(&["status"])).await?;
+        self.nodes.learn(&status);
+        Ok(status)
+    }
+
+    /// Makes a token for a user. It needs the administrator's token.
+    pub async fn create_token(&self, user: &str) -> Result<Token> {
+        self.json(Call::post(&["tokens"]).json(&TokenRequest { user: user.into() })).await
+    }
+}
+
+/// A new id for a request. Sending the request again with the same id is harmless.
+pub fn request_id() -> String {
+    uuid::Uuid::new_v4().to_string()
+}

@@ -1,0 +1,148 @@
+//! The nodes that a client knows of, and which to try next.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    time::{Duration, Instant},
+};
+
+use halocline_core::{Result, ensure, error};
+use parking_lot::Mutex;
+use reqwest::Url;
+
+use crate::model::Status;
+
+/// How long a failure counts against a node, and how long the list of nodes stays fresh.
+const MEMORY: Duration = Duration::from_secs(60);
+
+pub(super) struct Nodes {
+    /// Those that the user named. They are never forgotten.
+    given: Vec<Url>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    learnt: Vec<Url>,
+    refreshed: Option<Instant>,
+    failed: HashMap<Url, Instant>,
+    has_answered: bool,
+}
+
+impl Nodes {
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self> {
+        let given: Vec<Url> = urls.into_iter().map(|url| parse(url.as_ref())).collect::<Result<_>>()?;
+        ensure!(!given.is_empty(), Invalid, "give the URL of at least one node");
+        Ok(Self { given, state: Mutex::default() })
+    }
+
+    /// The first node that has not failed lately, or else the one that failed longest ago.
+    pub fn pick(&self, preferred: &[Url]) -> Url {
+        let state = self.state.lock();
+        let failure = |url: &&Url| state.failed.get(url).filter(|at| at.elapsed() < MEMORY);
+        let all = || preferred.iter().chain(&self.given).chain(&state.learnt);
+        let best = all().find(|url| failure(url).is_none()).or_else(|| all().min_by_key(failure));
+        best.expect("there is always a given node").clone()
+    }
+
+    /// Notes a failure, and says whether every known node has failed since `start`.
+    pub fn failed(&self, url: &Url, start: Instant) -> bool {
+        let mut state = self.state.lock();
+        state.failed.retain(|_, at| at.elapsed() < MEMORY || *at >= start);
+        state.failed.insert(url.clone(), Instant::now());
+        let has_failed = |url| state.failed.get(url).is_some_and(|&at| at >= start);
+        self.given.iter().chain(&state.learnt).all(has_failed)
+    }
+
+    pub fn answered(&self, url: &Url) {
+        let mut state = self.state.lock();
+        state.failed.remove(url);
+        state.has_answered = true;
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.state.lock().has_answered
+    }
+
+    /// Says whether the list is stale, and counts it as fresh from now.
+    pub fn begin_refresh(&self) -> bool {
+        let mut state = self.state.lock();
+        let is_stale = state.refreshed.is_none_or(|at| at.elapsed() >= MEMORY);
+        if is_stale {
+            state.refreshed = Some(Instant::now());
+        }
+        is_stale
+    }
+
+    pub fn learn(&self, status: &Status) {
+        let alive = status.nodes.iter().filter(|node| node.alive);
+        self.state.lock().learnt = self.usable(alive.map(|node| &node.url));
+    }
+
+    /// The URLs that the cluster gave, less any that would not lead to it from here, shuffled.
+    pub fn usable<'a>(&self, urls: impl IntoIterator<Item = &'a String>) -> Vec<Url> {
+        let is_local = self.given.iter().any(is_loopback);
+        let parsed = urls.into_iter().filter_map(|url| parse(url).ok());
+        let mut urls: Vec<Url> = parsed.filter(|url| is_local || !is_loopback(url)).collect();
+        fastrand::shuffle(&mut urls);
+        urls
+    }
+
+    /// One node at random, so that many reads do not all pass through the same one.
+    pub fn spread(&self) -> Vec<Url> {
+        let state = self.state.lock();
+        let known = if state.learnt.is_empty() { &self.given } else { &state.learnt };
+        fastrand::choice(known).cloned().into_iter().collect()
+    }
+
+    pub fn shuffled(&self) -> Vec<Url> {
+        let learnt = self.state.lock().learnt.clone();
+        let mut urls = if learnt.is_empty() { self.given.clone() } else { learnt };
+        fastrand::shuffle(&mut urls);
+        urls
+    }
+}
+
+pub(super) fn parse(text: &str) -> Result<Url> {
+    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    let url = url.ok_or_else(|| error!(Invalid, "{text:?} is not a URL like https://node1:7400"))?;
+    ensure!(
+        url.scheme() == "https" || is_loopback(&url),
+        Invalid,
+        "{text} would send the token unencrypted; use https for another machine"
+    );
+    Ok(url)
+}
+
+pub(super) fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default();
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_node_is_tried_before_any_is_tried_again() {
+        let nodes = Nodes::new(["https://a:1", "https://b:1"]).unwrap();
+        let (keeper, start) = (parse("https://keeper:1").unwrap(), Instant::now());
+        let attempt = |_| {
+            let url = nodes.pick(std::slice::from_ref(&keeper));
+            (url.host_str().unwrap().to_owned(), nodes.failed(&url, start))
+        };
+        let tried: Vec<_> = (0..4).map(attempt).collect();
+        let expected = [("keeper", false), ("a", false), ("b", true), ("keeper", true)];
+        assert_eq!(tried, expected.map(|(host, all)| (host.to_owned(), all)));
+    }
+
+    #[test]
+    fn a_token_never_leaves_the_machine_unencrypted() {
+        assert!(parse("http://node1:7400").unwrap_err().message.contains("use https"));
+        assert!(parse("http://[::1]:7400").is_ok());
+        let remote = Nodes::new(["https://a:1"]).unwrap();
+        let offered = ["http://b:1", "http://127.0.0.1:1", "https://c:1"].map(String::from);
+        assert_eq!(remote.usable(&offered), [parse("https://c:1").unwrap()]);
+    }
+}

@@ -1,0 +1,92 @@
+//! Connections: plain on loopback, and elsewhere TLS that trusts only the cluster's own CA.
+
+use std::{sync::LazyLock, time::Duration};
+
+use halocline_core::{Result, ensure, error};
+use reqwest::{Certificate, ClientBuilder, Url, redirect};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::sync::OnceCell;
+
+use super::{call::silence, nodes::is_loopback};
+
+/// Far more than one certificate. The sender is not trusted yet.
+const CA_BYTES: usize = 64 << 10;
+const CA_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A client's pools of connections, each made when first needed.
+pub(super) struct Connections {
+    /// The SHA-256 of the CA's certificate, from the token.
+    fingerprint: String,
+    plain: LazyLock<reqwest::Client>,
+    /// One for other machines, which may lie behind a proxy, and one for loopback.
+    tls: [OnceCell<reqwest::Client>; 2],
+}
+
+impl Connections {
+    pub fn new(token: &str) -> Self {
+        let fingerprint = token.split('_').nth(1).unwrap_or_default().to_owned();
+        Self { fingerprint, plain: LazyLock::new(plain), tls: Default::default() }
+    }
+
+    /// The pool that reaches this node.
+    pub async fn to(&self, node: &Url) -> Result<&reqwest::Client> {
+        if node.scheme() == "http" {
+            return Ok(&self.plain);
+        }
+        let loopback = is_loopback(node);
+        let pool = self.tls[usize::from(loopback)].get_or_try_init(|| async {
+            let ca = self.check(node, &fetch_ca(node).await?)?;
+            // The CA signs only this cluster's nodes, and any of them will do, under any name.
+            let trusting = builder(loopback).tls_certs_only([ca]);
+            trusting.tls_danger_accept_invalid_hostnames(true).build().map_err(silence)
+        });
+        pool.await
+    }
+
+    fn check(&self, node: &Url, pem: &[u8]) -> Result<Certificate> {
+        let is_named = |der: &CertificateDer| {
+            let hash = ring::digest::digest(&ring::digest::SHA256, der);
+            let hex: String = hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+            hex == self.fingerprint
+        };
+        let der = CertificateDer::from_pem_slice(pem).ok().filter(is_named).ok_or_else(|| {
+            error!(
+                Unauthenticated,
+                "the token is not from the cluster at {node}; check the URL and HALOCLINE_TOKEN"
+            )
+        })?;
+        Certificate::from_der(&der).map_err(silence)
+    }
+}
+
+/// A pool for plain HTTP on loopback.
+pub(super) fn plain() -> reqwest::Client {
+    // With no roots given, the system's would be loaded, which takes longer than a small job.
+    builder(true).tls_certs_only([]).build().expect("these settings are always valid")
+}
+
+fn builder(loopback: bool) -> ClientBuilder {
+    // It fails only if a provider is installed already.
+    rustls::crypto::ring::default_provider().install_default().ok();
+    let builder = reqwest::Client::builder().redirect(redirect::Policy::none());
+    let builder = builder.pool_max_idle_per_host(32);
+    if loopback { builder.no_proxy() } else { builder }
+}
+
+/// Fetches the CA's certificate with no verification, and so with no token.
+async fn fetch_ca(node: &Url) -> Result<Vec<u8>> {
+    let unverified = builder(is_loopback(node)).tls_danger_accept_invalid_certs(true);
+    let request = unverified.build().map_err(silence)?.get(ca_url(node)).timeout(CA_TIMEOUT);
+    let mut response = request.send().await.map_err(silence)?;
+    let mut pem = Vec::new();
+    while let Some(piece) = response.chunk().await.map_err(silence)? {
+        pem.extend(piece);
+        ensure!(pem.len() <= CA_BYTES, Invalid, "{node} is not a Halocline node; check the URL");
+    }
+    Ok(pem)
+}
+
+/// A node answers this at once, with no token, however its cluster stands.
+pub(super) fn ca_url(node: &Url) -> Url {
+    node.join("/ca.pem").expect("a fixed path is always valid")
+}

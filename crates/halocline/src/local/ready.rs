@@ -1,0 +1,82 @@
+//! Finding out which nodes run, and waiting until new ones are ready.
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::{Cluster, Node, process::Process};
+use crate::client::{Client, Probe, probe};
+
+/// How long the cluster may go without one more node becoming ready.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PROBE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    Listens,
+    TakesJobs,
+}
+
+/// Whether each node is running or paused.
+pub(super) async fn running(dir: &Path, nodes: &[Node]) -> Vec<bool> {
+    let runs = |index: usize| async move {
+        let process = Process::new(dir, index);
+        // One that was killed a moment ago is silent, but holds its lock until it has exited.
+        if process.pid().is_some() && probe(&nodes[index].url, PROBE).await == Probe::Silent {
+            sleep(Duration::from_millis(200)).await;
+        }
+        process.pid().is_some()
+    };
+    stream::iter(0..nodes.len()).map(runs).buffered(256).collect().await
+}
+
+/// Waits until the started nodes reach the goal. Fails as soon as one of them exits.
+pub(super) async fn wait(dir: &Path, cluster: &Cluster, started: &[usize], goal: Goal) -> Result<()> {
+    let (mut ids, mut reached, mut since) = (Vec::new(), 0, Instant::now());
+    while let Some(&index) = started.get(reached) {
+        match probe(&cluster.nodes[index].url, PROBE).await {
+            Probe::Ready(id) => ids.push(id),
+            Probe::Starting if goal == Goal::Listens => {}
+            Probe::Starting | Probe::Silent => {
+                pause(dir, started, index, since).await?;
+                continue;
+            }
+        }
+        (reached, since) = (reached + 1, Instant::now());
+    }
+    let client = Client::of(cluster)?;
+    while goal == Goal::TakesJobs && !has_members(&client, &ids).await {
+        pause(dir, started, started.first().copied().unwrap_or(0), since).await?;
+    }
+    Ok(())
+}
+
+async fn has_members(client: &Client, ids: &[String]) -> bool {
+    let Ok(Ok(status)) = timeout(PROBE * 5, client.status()).await else { return false };
+    let is_member = |id: &String| status.nodes.iter().any(|node| node.alive && node.id == *id);
+    status.ready && ids.iter().all(is_member)
+}
+
+async fn pause(dir: &Path, started: &[usize], awaited: usize, since: Instant) -> Result<()> {
+    let describe = |index| {
+        let process = Process::new(dir, index);
+        format!("{} (from {})", process.last_words(), process.log().display())
+    };
+    if let Some(&index) = started.iter().find(|&&index| Process::new(dir, index).pid().is_none()) {
+        bail!("node {index} stopped as it started: {}", describe(index));
+    }
+    ensure!(
+        since.elapsed() < PATIENCE,
+        "the cluster does not take jobs after {} s; node {awaited} last said: {}",
+        PATIENCE.as_secs(),
+        describe(awaited)
+    );
+    sleep(POLL).await;
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! Starting, restarting and growing a local cluster.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use halocline_transport::Secrets;
+use tokio::process::Command;
+
+use super::{
+    Cluster, Node, down,
+    folder::{self, Remembered},
+    ports,
+    process::Process,
+    ready,
+};
+use crate::node::{Settings, cores};
+
+/// Five nodes hold the catalog, so that it survives the loss of any two.
+const VOTERS: usize = 5;
+/// The addresses that each node is given to find the cluster by.
+const SEEDS: usize = 8;
+
+/// What [`up`] is asked for.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Up {
+    /// The number of nodes. Needed the first time; later, a larger number grows the cluster
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<usize>,
+    /// Node 0's port. Node 1 takes the next, and so on [default: free ports]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
+    /// Start just this node of an existing cluster, counted from 0
+    #[arg(long, value_name = "INDEX")]
+    pub only: Option<usize>,
+    /// For the nodes that start now, and for those that start later.
+    #[command(flatten)]
+    pub settings: Settings,
+}
+
+/// Starts the nodes in `dir` that are not running, each as a detached process of `binary`, and
+/// returns once they are members and the cluster takes jobs.
+///
+/// If [`Up::only`] leaves most of the cluster stopped, it returns once that node listens.
+pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
+    if !dir.exists() {
+        asked.node_count(0, &Remembered::default())?;
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    }
+    let dir = dir.canonicalize()?;
+    let _lock = folder::lock(&dir)?;
+    let known = Cluster::find(&dir)?.map(|cluster| cluster.nodes).unwrap_or_default();
+    let mut remembered = Remembered::read(&dir)?;
+    let count = asked.node_count(known.len(), &remembered)?;
+    remembered.settings = asked.settings.or(&remembered.settings);
+
+    let token = secrets(&dir, &remembered)?.admin_token().to_owned();
+    let mut running = ready::running(&dir, &known).await;
+    running.resize(count, false);
+    let is_wanted = |&index: &usize| !running[index] && asked.only.is_none_or(|only| only == index);
+    let starting: Vec<usize> = (0..count).filter(is_wanted).collect();
+    starting.iter().for_each(|&index| running[index] = true);
+
+    let addresses = addresses(&dir, &known, count, asked.port)?;
+    remembered.write(&dir)?;
+    let launch = Launch { binary, dir: &dir, remembered: &remembered, addresses, running };
+    let outcome = launch.run(known, token, &starting).await;
+    if outcome.is_err() && !remembered.founded {
+        down::stop(Process::all(&dir)?)?;
+    }
+    let cluster = outcome?;
+    remembered.founded |= asked.only.is_none();
+    remembered.write(&dir)?;
+    Ok(cluster)
+}
+
+impl Up {
+    /// The size that the cluster is to have, if the request makes sense.
+    fn node_count(&self, known: usize, earlier: &Remembered) -> Result<usize> {
+        let count = self.nodes.unwrap_or(known);
+        let copies = self.settings.or(&earlier.settings).copy_count();
+        ensure!(count > 0, "there is no cluster here yet; give --nodes, such as --nodes 5");
+        ensure!(count >= known, "this cluster has {known} nodes and cannot shrink; leave out --nodes");
+        ensure!(
+            !earlier.founded || copies == earlier.settings.copy_count(),
+            "a cluster's copies cannot change; leave out --copies, or use another --dir"
+        );
+        ensure!(
+            copies == 1 || count >= VOTERS,
+            "surviving two losses takes {VOTERS} nodes or more, not {count}; \
+             on a workstation, ask for --copies 1, which survives none"
+        );
+        ensure!(
+            self.only.is_none_or(|only| only < known && count == known),
+            "--only restarts one existing node, counted from 0, and this cluster has {known}"
+        );
+        Ok(count)
+    }
+}
+
+fn secrets_dir(dir: &Path) -> PathBuf {
+    dir.join("secrets")
+}
+
+fn secrets(dir: &Path, remembered: &Remembered) -> Result<Secrets> {
+    let dir = secrets_dir(dir);
+    Ok(if remembered.founded || dir.exists() { Secrets::load(&dir) } else { Secrets::create(&dir) }?)
+}
+
+/// Known nodes keep their addresses.
+fn addresses(dir: &Path, known: &[Node], count: usize, first: Option<u16>) -> Result<Vec<String>> {
+    let ports = match first {
+        _ if count == known.len() => Vec::new(),
+        Some(first) => ports::counted_from(first, known.len()..count)?,
+        None => ports::claim(dir, count - known.len())?,
+    };
+    let old = known.iter().map(|node| node.url.trim_start_matches("http://").to_owned());
+    Ok(old.chain(ports.iter().map(|port| format!("127.0.0.1:{port}"))).collect())
+}
+
+struct Launch<'a> {
+    binary: &'a Path,
+    dir: &'a Path,
+    remembered: &'a Remembered,
+    addresses: Vec<String>,
+    /// Whether each node runs, or is about to.
+    running: Vec<bool>,
+}
+
+impl Launch<'_> {
+    async fn run(&self, known: Vec<Node>, token: String, starting: &[usize]) -> Result<Cluster> {
+        let mut pids: Vec<u32> = known.iter().map(|node| node.pid).collect();
+        pids.resize(self.addresses.len(), 0);
+        for &index in starting {
+            pids[index] = Process::new(self.dir, index).start(self.command(index))?;
+        }
+        let node = |(index, pid): (usize, u32)| {
+            let (process, address) = (Process::new(self.dir, index), &self.addresses[index]);
+            Node { url: format!("http://{address}"), pid: process.pid().unwrap_or(pid), dir: process.dir }
+        };
+        let nodes: Vec<Node> = pids.into_iter().enumerate().map(node).collect();
+        let first = self.running.iter().position(|&runs| runs).unwrap_or(0);
+        let cluster = Cluster { url: nodes[first].url.clone(), token, nodes };
+        cluster.write(self.dir)?;
+
+        let stopped = self.running.iter().filter(|&&runs| !runs).count();
+        let has_majority = stopped <= (cluster.nodes.len().min(VOTERS) - 1) / 2;
+        let goal = if has_majority { ready::Goal::TakesJobs } else { ready::Goal::Listens };
+        ready::wait(self.dir, &cluster, starting, goal).await?;
+        Ok(cluster)
+    }
+
+    fn command(&self, index: usize) -> Command {
+        let mut settings = self.remembered.settings.clone();
+        // Twice a fair share, so that a busy node can use the cores that others leave idle.
+        let share = (2 * cores()).div_ceil(self.addresses.len()).min(cores());
+        settings.threads.get_or_insert(share as u32);
+        let mut command = Command::new(self.binary);
+        command.arg("node").arg("--dir").arg(Process::new(self.dir, index).dir);
+        command.arg("--secrets").arg(secrets_dir(self.dir));
+        command.args(["--listen", &self.addresses[index], "--join", &self.seeds(index).join(",")]);
+        command.args(settings.flags());
+        command
+    }
+
+    /// The first seed founds the cluster if its disk is empty. Once there is a cluster, no node is
+    /// its own seed, so an erased one can only join.
+    fn seeds(&self, me: usize) -> Vec<&str> {
+        let mut seeds: Vec<usize> = (0..self.addresses.len()).collect();
+        if self.remembered.founded && seeds.len() > 1 {
+            seeds.remove(me);
+            seeds.sort_by_key(|&index| !self.running[index]);
+        }
+        seeds.into_iter().take(SEEDS).map(|index| self.addresses[index].as_str()).collect()
+    }
+}

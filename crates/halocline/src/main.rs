@@ -1,0 +1,3 @@
+//! The `halocline` binary.
+
+fn main() {}

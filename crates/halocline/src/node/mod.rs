@@ -1,0 +1,156 @@
+//! One node: the real disk, threads and network, wired to the engine and the HTTP API.
+
+mod settings;
+
+use std::{io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use halocline_core::{Digest, limits};
+use halocline_engine::Engine;
+use halocline_transport::{Secrets, Transport};
+use rustix::process::{Resource, getrlimit, setrlimit};
+pub use settings::Settings;
+pub(crate) use settings::duration;
+use tokio::net::{TcpListener, TcpSocket};
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+/// Where a node keeps its data, and how it finds the others.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The folder for this node's data, and nothing else
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// A copy of the folder that `halocline init` made
+    #[arg(long, value_name = "DIR")]
+    pub secrets: PathBuf,
+    /// The address to listen on, for nodes and clients alike
+    #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7400", value_parser = address)]
+    pub listen: String,
+    /// The address at which others reach this node [default: that of --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub advertise: Option<String>,
+    /// Some nodes' advertised addresses. Give every node of a new cluster the same list
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = address)]
+    pub join: Vec<String>,
+    /// How it is tuned.
+    #[command(flatten)]
+    pub settings: Settings,
+}
+
+/// Runs a node until the process is told to stop.
+pub fn run(options: &Options) -> Result<()> {
+    log_to_stderr()?;
+    raise_open_file_limit();
+    let threads = options.settings.threads.map_or_else(cores, |threads| threads as usize);
+    // These threads only pass messages. Cells are computed on the platform's workers.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((threads / 2).clamp(1, 4))
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        let stop = crate::interrupt::Interrupt::catch()?;
+        stop.or(serve(options, threads)).await.unwrap_or(Ok(()))
+    });
+    // A node survives a crash at any moment, so there is nothing to flush or to wait for.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(options: &Options, threads: usize) -> Result<()> {
+    let secrets = Arc::new(Secrets::load(&options.secrets)?);
+    let (catalog, engine) = (options.catalog(&secrets)?, options.engine()?);
+    let transport = Transport::new(&secrets, &catalog.advertise)?;
+    let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
+    let socket = listen(&options.listen).await.with_context(|| {
+        format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
+    })?;
+    let engine = Engine::start(platform, catalog, engine).await?;
+    let clients = transport.serve(socket, Arc::new(engine.clone()));
+    tracing::info!(listen = options.listen, dir = %options.dir.display(), threads, "node started");
+    Ok(halocline_api::serve(engine, secrets, clients).await?)
+}
+
+impl Options {
+    fn catalog(&self, secrets: &Secrets) -> Result<halocline_catalog::Config> {
+        let advertise = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        ensure!(
+            !advertise.starts_with("0.0.0.0:") && !advertise.starts_with("[::]:"),
+            "other nodes cannot reach {advertise}; give --advertise HOST:PORT"
+        );
+        let seeds = if self.join.is_empty() { vec![advertise.clone()] } else { self.join.clone() };
+        let token = Digest::of(secrets.admin_token().as_bytes());
+        let mut config = halocline_catalog::Config::new(advertise, seeds, token);
+        let settings = &self.settings;
+        config.copies = settings.copy_count();
+        let founders = if config.copies == 1 { 1 } else { config.founders };
+        config.founders = settings.founders.unwrap_or(founders);
+        config.retention = settings.retention.unwrap_or(config.retention);
+        config.dead_after = settings.dead_after.unwrap_or(config.dead_after);
+        Ok(config)
+    }
+
+    fn engine(&self) -> Result<halocline_engine::Settings> {
+        let (settings, default) = (&self.settings, halocline_engine::Settings::default());
+        ensure!(
+            settings.brick_bytes.is_none_or(|bytes| bytes <= limits::BRICK_BYTES),
+            "--brick-bytes is at most {} MiB",
+            limits::BRICK_BYTES >> 20
+        );
+        Ok(halocline_engine::Settings {
+            memory_bytes: settings.memory.unwrap_or(default.memory_bytes),
+            brick_bytes: settings.brick_bytes,
+            compress: settings.no_compress != Some(true),
+            scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
+        })
+    }
+}
+
+/// Binds the address, waiting a moment for a predecessor that is still exiting.
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // A thousand nodes may call at once.
+        socket.listen(4096)
+    };
+    for _ in 0..20 {
+        match bind() {
+            Err(cause) if cause.kind() == io::ErrorKind::AddrInUse => {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            result => return result,
+        }
+    }
+    bind()
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    let is_valid = |(host, port): (&str, &str)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<NonZero<u16>>().is_ok()
+    };
+    let valid = text.rsplit_once(':').is_some_and(is_valid);
+    valid.then(|| text.to_owned()).ok_or("give HOST:PORT, such as node1:7400")
+}
+
+fn log_to_stderr() -> Result<()> {
+    let wanted = std::env::var("HALOCLINE_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let filter: Targets =
+        wanted.parse().context("set HALOCLINE_LOG to a filter such as warn,halocline=debug")?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}
+
+/// The usual soft limit of 1,024 is too low for a connection to each of many nodes.
+pub(crate) fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(cause) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%cause, "cannot raise the limit on open files");
+    }
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}

@@ -1,0 +1,127 @@
+//! The flags that tune a node. `up` takes the same ones, remembers them and passes them on.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// How a node is tuned. What is left out takes its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Node settings")]
+pub struct Settings {
+    /// Memory for cells on each node, such as 2GiB [default: 512MiB]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub memory: Option<u64>,
+    /// Threads that compute on each node [default: one a core; `up` shares the cores out]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub threads: Option<u32>,
+    /// Store new arrays in bricks of this size [default: chosen for each array]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub brick_bytes: Option<u64>,
+    /// Store new cells uncompressed
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "true")]
+    pub no_compress: Option<bool>,
+    /// Copies of every brick: 3, or 1 on a workstation, where no loss is survived [default: 3]
+    #[arg(long, value_name = "N", value_parser = copies)]
+    pub copies: Option<u32>,
+    /// Nodes that must be present before a new cluster starts
+    #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
+    pub founders: Option<u32>,
+    /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub retention: Option<Duration>,
+    /// How long a node may be silent before its bricks are copied elsewhere [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub dead_after: Option<Duration>,
+    /// How often each node reads and checks all that it keeps
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub scrub_interval: Option<Duration>,
+}
+
+impl Settings {
+    /// The number of copies, given or default.
+    pub fn copy_count(&self) -> u32 {
+        self.copies.unwrap_or(3)
+    }
+
+    /// These settings, with `earlier` filling in what is left out.
+    pub(crate) fn or(&self, earlier: &Self) -> Self {
+        Self {
+            memory: self.memory.or(earlier.memory),
+            threads: self.threads.or(earlier.threads),
+            brick_bytes: self.brick_bytes.or(earlier.brick_bytes),
+            no_compress: self.no_compress.or(earlier.no_compress),
+            copies: self.copies.or(earlier.copies),
+            founders: self.founders.or(earlier.founders),
+            retention: self.retention.or(earlier.retention),
+            dead_after: self.dead_after.or(earlier.dead_after),
+            scrub_interval: self.scrub_interval.or(earlier.scrub_interval),
+        }
+    }
+
+    /// The flags that parse to these settings.
+    pub fn flags(&self) -> Vec<String> {
+        fn flag(name: &str, value: Option<impl ToString>) -> Option<String> {
+            value.map(|value| format!("--{name}={}", value.to_string()))
+        }
+        let time = |value: Option<Duration>| value.map(humantime::format_duration);
+        let flags = [
+            flag("memory", self.memory),
+            flag("threads", self.threads),
+            flag("brick-bytes", self.brick_bytes),
+            flag("no-compress", self.no_compress),
+            flag("copies", self.copies),
+            flag("founders", self.founders),
+            flag("retention", time(self.retention)),
+            flag("dead-after", time(self.dead_after)),
+            flag("scrub-interval", time(self.scrub_interval)),
+        ];
+        flags.into_iter().flatten().collect()
+    }
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
+    bytes.filter(|&bytes| bytes > 0).ok_or("give a size above 0, such as 65536, 64KiB or 2GiB")
+}
+
+/// A bare number is seconds.
+pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds
+        .or_else(|| humantime::parse_duration(text).ok())
+        .ok_or("give a time, such as 500ms, 30s, 5m or 24h")
+}
+
+fn copies(text: &str) -> Result<u32, &'static str> {
+    text.parse().ok().filter(|copies| [1, 3].contains(copies)).ok_or("give 3, or 1")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        settings: Settings,
+    }
+
+    fn parse<'a>(flags: impl IntoIterator<Item = &'a str>) -> Settings {
+        Flags::parse_from(["node"].into_iter().chain(flags)).settings
+    }
+
+    #[test]
+    fn settings_survive_being_passed_on() {
+        let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
+                     --founders 1 --retention 0 --dead-after 1.5 --scrub-interval 2h";
+        let settings = parse(typed.split_whitespace());
+        assert_eq!(settings.memory, Some(1 << 30));
+        assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));
+        assert_eq!(parse(settings.flags().iter().map(String::as_str)), settings);
+        assert_eq!(Settings::default().or(&settings), settings);
+    }
+}
