@@ -1,0 +1,177 @@
+//! Masking and unpacking, with xarray's types and roundings.
+
+use std::collections::BTreeMap;
+
+use bytemuck::Pod;
+use halocline_core::{Attrs, DType, Result, ensure, error};
+use serde_json::Value;
+
+use super::text;
+use crate::numbers::{cells, with_type};
+
+const SIGNS: [(DType, DType); 4] = [
+    (DType::Int8, DType::UInt8),
+    (DType::Int16, DType::UInt16),
+    (DType::Int32, DType::UInt32),
+    (DType::Int64, DType::UInt64),
+];
+
+/// The attributes without those that say how values were stored, which a reader would apply again.
+pub fn strip_encoding(attrs: &Attrs) -> Attrs {
+    let encodes = |name: &str, value: &Value| match name {
+        "_FillValue" | "missing_value" | "scale_factor" | "add_offset" | "_Unsigned" => true,
+        "_Encoding" | "_ARRAY_DIMENSIONS" | "coordinates" => true,
+        "dtype" => value == "bool",
+        _ => false,
+    };
+    let mut kept = attrs.clone();
+    kept.retain(|name, value| !encodes(name, value));
+    kept
+}
+
+/// Turns one variable's stored cells into its values.
+#[derive(Debug)]
+pub struct Decoder {
+    /// The type of a decoded cell.
+    pub dtype: DType,
+    /// The type that the file gives a stored cell.
+    pub declared: DType,
+    /// The type of a stored cell, after `_Unsigned`.
+    pub stored: DType,
+    fills: Vec<f64>,
+    scale: Option<f64>,
+    offset: Option<f64>,
+}
+
+impl Decoder {
+    /// `types` holds the attributes' types, where the format records them.
+    pub fn new(declared: DType, attrs: &Attrs, types: &BTreeMap<String, DType>) -> Result<Self> {
+        if declared == DType::Bool || text(attrs, "dtype") == Some("bool") {
+            let (fills, scale, offset) = (Vec::new(), None, None);
+            return Ok(Self {
+                dtype: DType::Bool,
+                declared,
+                stored: declared,
+                fills,
+                scale,
+                offset,
+            });
+        }
+        let stored =
+            SIGNS.into_iter().find_map(|(signed, unsigned)| match text(attrs, "_Unsigned")? {
+                "true" => (declared == signed).then_some(unsigned),
+                "false" => (declared == unsigned).then_some(signed),
+                _ => None,
+            });
+        let stored = stored.unwrap_or(declared);
+        let fills = fills(declared, stored, attrs);
+        let (scale, offset) = (factor(attrs, "scale_factor")?, factor(attrs, "add_offset")?);
+
+        let single = |name: &str| types.get(name) == Some(&DType::Float32);
+        let has_fill = attrs.contains_key("_FillValue") || attrs.contains_key("missing_value");
+        let dtype = match (scale, offset) {
+            (None, None) if fills.is_empty() || stored.is_float() => stored,
+            (None, None) if stored.size() <= 2 => DType::Float32,
+            // xarray picks the type as it masks, and a fill of NaN leaves nothing to mask.
+            _ if stored.is_float() && has_fill && fills.is_empty() => stored,
+            (Some(_), None) if single("scale_factor") => DType::Float32,
+            _ if matches!(stored, DType::Int32 | DType::UInt32) => DType::Float64,
+            _ if single("scale_factor") && single("add_offset") => DType::Float32,
+            _ => DType::Float64,
+        };
+        // NumPy gives a number with no type of its own the type of the array that it meets.
+        let meet = |name: &str, x: f64| if types.contains_key(name) { x } else { round(dtype, x) };
+        let scale = scale.map(|x| meet("scale_factor", x));
+        Ok(Self {
+            dtype,
+            declared,
+            stored,
+            fills,
+            scale,
+            offset: offset.map(|x| meet("add_offset", x)),
+        })
+    }
+
+    /// Whether decoding would change any of these cells' values.
+    pub fn changes(&self, stored: &[u8]) -> bool {
+        self.scale.or(self.offset).is_some()
+            || with_type!(self.stored, T => cells::<T>(stored).any(|x| self.masks(x as f64)))
+    }
+
+    /// Decodes little-endian cells.
+    pub fn decode(&self, stored: Vec<u8>) -> Vec<u8> {
+        match self.dtype {
+            DType::Bool => {
+                let cells = stored.chunks_exact(self.stored.size());
+                cells.map(|cell| u8::from(cell.iter().any(|&byte| byte != 0))).collect()
+            }
+            _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored,
+            DType::Float32 => {
+                with_type!(self.stored, T => self.unpack(&stored, |x: T| x as f64, |x| x as f32))
+            }
+            _ => with_type!(self.stored, T => self.unpack(&stored, |x: T| x as f64, |x| x)),
+        }
+    }
+
+    fn masks(&self, x: f64) -> bool {
+        self.fills.contains(&x)
+    }
+
+    /// Casts, scales and offsets, rounding to `U` after each.
+    fn unpack<T: Pod, U: Pod + Into<f64>>(
+        &self,
+        stored: &[u8],
+        widen: impl Fn(T) -> f64,
+        round: impl Fn(f64) -> U,
+    ) -> Vec<u8> {
+        let mut values = vec![0; stored.len() / size_of::<T>() * size_of::<U>()];
+        let (scale, offset) = (self.scale, self.offset);
+        for (to, x) in values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(widen)) {
+            let value = round(x);
+            let value = scale.map_or(value, |scale| round(value.into() * scale));
+            let value = offset.map_or(value, |offset| round(value.into() + offset));
+            let value = if self.masks(x) { round(f64::NAN) } else { value };
+            to.copy_from_slice(bytemuck::bytes_of(&value));
+        }
+        values
+    }
+}
+
+/// The stored values that mean "missing", apart from NaN.
+fn fills(declared: DType, stored: DType, attrs: &Attrs) -> Vec<f64> {
+    let span = 2f64.powi(8 * stored.size() as i32);
+    let resigned = |x: f64| match stored.is_unsigned() {
+        _ if stored == declared => x,
+        true if x < 0.0 => x + span,
+        false if x >= span / 2.0 => x - span,
+        _ => x,
+    };
+    let fills = numbers(attrs, "_FillValue").map(resigned).chain(numbers(attrs, "missing_value"));
+    let mut fills: Vec<_> = fills.filter(|x| !x.is_nan()).map(|x| round(stored, x)).collect();
+    fills.dedup();
+    fills
+}
+
+/// The nearest value of the type, if it is float32 and has one.
+fn round(dtype: DType, x: f64) -> f64 {
+    let fits = dtype == DType::Float32 && x.abs() <= f64::from(f32::MAX);
+    if fits { f64::from(x as f32) } else { x }
+}
+
+fn factor(attrs: &Attrs, name: &str) -> Result<Option<f64>> {
+    let Some(value) = attrs.get(name) else { return Ok(None) };
+    let mut numbers = numbers(attrs, name);
+    let first = numbers.next().ok_or_else(|| error!(Invalid, "{name} is {value}, not a number"))?;
+    ensure!(numbers.next().is_none(), Invalid, "{name} is {value}, not one number");
+    Ok(Some(first))
+}
+
+/// An attribute's numbers. JSON has NaN and the infinities only as text.
+fn numbers<'a>(attrs: &'a Attrs, name: &str) -> impl Iterator<Item = f64> + use<'a> {
+    let values = match attrs.get(name) {
+        Some(Value::Array(values)) => values.as_slice(),
+        one => one.map(std::slice::from_ref).unwrap_or_default(),
+    };
+    let special = |value: &Value| value.as_str()?.parse().ok().filter(|x: &f64| !x.is_finite());
+    values.iter().filter_map(move |value| value.as_f64().or_else(|| special(value)))
+}

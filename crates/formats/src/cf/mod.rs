@@ -1,0 +1,21 @@
+//! The CF conventions: packed values, calendars and time units.
+
+mod calendar;
+mod decode;
+mod time;
+
+pub use calendar::Calendar;
+pub use decode::{Decoder, strip_encoding};
+pub use time::{Date, TimeUnits};
+
+use halocline_core::Attrs;
+
+/// An attribute, if it is text.
+pub fn text<'a>(attrs: &'a Attrs, name: &str) -> Option<&'a str> {
+    attrs.get(name)?.as_str()
+}
+
+/// Whether a variable counts time from an origin.
+pub fn is_time(attrs: &Attrs) -> bool {
+    text(attrs, "units").is_some_and(|units| units.to_lowercase().contains(" since "))
+}

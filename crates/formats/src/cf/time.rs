@@ -1,0 +1,119 @@
+//! Dates and `UNIT since DATE`, on one scale of nanoseconds.
+
+use std::{ops::RangeInclusive, sync::LazyLock};
+
+use halocline_core::{Result, error};
+use regex::Regex;
+
+use super::Calendar;
+
+const SECOND: i128 = 1_000_000_000;
+const MINUTE: i128 = 60 * SECOND;
+const HOUR: i128 = 60 * MINUTE;
+const DAY: i128 = 24 * HOUR;
+
+/// ISO 8601 and the looser forms of UDUNITS, cut short anywhere.
+static DATE: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?ix-u) ^ (?<year>[+-]?\d{1,6})
+        (?: [-/] (?<month>\d\d?) (?: [-/] (?<day>\d\d?)
+            (?: (?:T|\s+) (?<hour>\d\d?) (?: : (?<minute>\d\d?)
+                (?: : (?<second>\d\d?) (?: \. (?<fraction>\d{0,9}) \d* )? )? )? )?
+            \s* (?:Z|UTC|GMT)?
+            (?: (?:\s* (?<sign>[+-]) | \s+) (?<zone_hour>\d\d?) :? (?<zone_minute>\d\d)? )?
+        )? )? $";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A date as it was written, which may name a whole year, month, day or less.
+#[derive(Clone, Copy, Debug)]
+pub struct Date {
+    year: i64,
+    month: Option<i64>,
+    day: Option<i64>,
+    /// Nanoseconds after midnight, UTC.
+    time: i128,
+    /// Nanoseconds that a date with a day lasts.
+    length: i128,
+}
+
+impl Date {
+    /// Reads `2007`, `2007-3`, `20070301`, `2007-03-01 12:00:0.0 -6:00` and the like.
+    pub fn parse(text: &str) -> Option<Self> {
+        let text = text.trim();
+        if text.len() == 8 && text.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Self::parse(&format!("{}-{}-{}", &text[..4], &text[4..6], &text[6..]));
+        }
+        let found = DATE.captures(text)?;
+        let field = |name| found.name(name).and_then(|digits| digits.as_str().parse::<i64>().ok());
+        let (mut time, mut length) = (0, DAY);
+        for (name, unit, limit) in
+            [("hour", HOUR, 24), ("minute", MINUTE, 60), ("second", SECOND, 60)]
+        {
+            match field(name) {
+                Some(count) if count >= limit => return None,
+                Some(count) => (time, length) = (time + i128::from(count) * unit, unit),
+                None => break,
+            }
+        }
+        if let Some(fraction) = field("fraction") {
+            length /= 10i128.pow(found["fraction"].len() as u32);
+            time += i128::from(fraction) * length;
+        }
+        let zone = field("zone_hour").unwrap_or(0) * 60 + field("zone_minute").unwrap_or(0);
+        let west = found.name("sign").is_some_and(|sign| sign.as_str() == "-");
+        time += i128::from(if west { zone } else { -zone }) * MINUTE;
+        Some(Self { year: field("year")?, month: field("month"), day: field("day"), time, length })
+    }
+
+    /// Its first and last instants, if the calendar has it.
+    pub fn span(self, calendar: Calendar) -> Option<RangeInclusive<i128>> {
+        let midnight = |month, day| Some(i128::from(calendar.day(self.year, month, day)?) * DAY);
+        let first = midnight(self.month.unwrap_or(1), self.day.unwrap_or(1))? + self.time;
+        let end = match self.day {
+            Some(_) => first + self.length,
+            None => (28..=31).rev().find_map(|day| midnight(self.month.unwrap_or(12), day))? + DAY,
+        };
+        Some(first..=end - 1)
+    }
+}
+
+/// What the numbers of a time coordinate mean.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeUnits {
+    step: i128,
+    origin: i128,
+}
+
+impl TimeUnits {
+    /// Reads `days since 1850-1-1` and the like.
+    pub fn parse(units: &str, calendar: Calendar) -> Result<Self> {
+        let refuse = |why: &str| error!(Invalid, "units {units:?} give no dates, as {why}");
+        let lower = units.to_lowercase();
+        let (unit, origin) =
+            lower.split_once(" since ").ok_or_else(|| refuse("they have no origin"))?;
+        let step = match (unit.trim().trim_end_matches('s'), calendar) {
+            ("nanosecond" | "nanosec" | "nsec" | "n", _) => 1,
+            ("microsecond" | "microsec" | "usec" | "u", _) => 1_000,
+            ("millisecond" | "millisec" | "msec" | "m", _) if unit.trim() != "m" => 1_000_000,
+            ("second" | "sec" | "", _) => SECOND,
+            ("minute" | "min", _) => MINUTE,
+            ("hour" | "hr" | "h", _) => HOUR,
+            ("day" | "d", _) => DAY,
+            ("week", _) => 7 * DAY,
+            ("month", Calendar::Days360) => 30 * DAY,
+            ("common_year", Calendar::NoLeap) => 365 * DAY,
+            _ => return Err(refuse("the unit has no fixed length")),
+        };
+        let origin = Date::parse(origin).and_then(|date| date.span(calendar));
+        let origin = origin.ok_or_else(|| refuse("the origin is not in the calendar"))?;
+        Ok(Self { step, origin: *origin.start() })
+    }
+
+    /// The instant `whole + fraction` steps after the origin.
+    pub fn instant(self, whole: i128, fraction: f64) -> i128 {
+        // An hour has no exact form in days, so fractions are kept to the microsecond.
+        let grain = self.step.min(1_000);
+        let fraction = (fraction * (self.step / grain) as f64).round() as i128 * grain;
+        whole.saturating_mul(self.step).saturating_add(self.origin).saturating_add(fraction)
+    }
+}

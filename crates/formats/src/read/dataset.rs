@@ -1,0 +1,81 @@
+//! What NetCDF files and Zarr stores have in common.
+
+use std::collections::BTreeMap;
+
+use halocline_core::{Attrs, DType, Result, error};
+
+use super::stored::Stored;
+use crate::cf::Decoder;
+
+/// A file's variables, in all its groups.
+pub struct Dataset {
+    pub variables: Vec<Variable>,
+    /// The attributes of each group, by its path.
+    pub groups: BTreeMap<String, Attrs>,
+    pub file: Box<dyn File>,
+}
+
+/// The way to a variable's cells.
+pub trait File {
+    /// Opens a variable of [`Content::Numbers`] of this type.
+    fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored>;
+    /// Reads all of a variable of [`Content::Text`].
+    fn text(&self, variable: &Variable) -> Result<Vec<String>>;
+}
+
+/// A variable as its file describes it.
+pub struct Variable {
+    /// Its groups and its name, joined by `/`. Empty for an array at a Zarr store's root.
+    pub path: String,
+    pub dims: Vec<String>,
+    pub shape: Vec<u64>,
+    pub content: Content,
+    pub attrs: Attrs,
+    /// The types of its numeric attributes, where the format records them.
+    pub attr_types: BTreeMap<String, DType>,
+}
+
+/// What a variable's cells are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Content {
+    Numbers(DType),
+    Text,
+    /// A type that cannot be imported, by its name.
+    Other(String),
+}
+
+impl Variable {
+    /// The path of its group.
+    pub fn group(&self) -> &str {
+        self.path.rsplit_once('/').map_or("", |(group, _)| group)
+    }
+
+    /// Its name in its group.
+    pub fn name(&self) -> &str {
+        self.path.rsplit_once('/').map_or(&self.path, |(_, name)| name)
+    }
+
+    /// How its numbers are decoded. Refuses any other content.
+    pub fn decoder(&self) -> Result<Decoder> {
+        let name = match &self.content {
+            Content::Numbers(dtype) => return Decoder::new(*dtype, &self.attrs, &self.attr_types),
+            Content::Text => "string",
+            Content::Other(name) => name,
+        };
+        Err(error!(
+            Invalid,
+            "type {name} is not supported; convert it to float32, float64, an integer or bool"
+        ))
+    }
+}
+
+/// The path of something in a group.
+pub fn child(group: &str, name: &str) -> String {
+    format!("{group}/{name}").trim_matches('/').to_owned()
+}
+
+/// Whether `path` is `group`, or lies below it.
+pub fn is_within(path: &str, group: &str) -> bool {
+    group.is_empty()
+        || path.strip_prefix(group).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}

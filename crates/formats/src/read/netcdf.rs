@@ -1,0 +1,208 @@
+//! NetCDF-3 and NetCDF-4 files.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use halocline_core::{DType, Region, Result, ensure, error};
+use hdf5_reader::{FileStorage, Hdf5File, SliceInfo, SliceInfoElem, Storage};
+use netcdf_reader::{
+    NcAttrValue, NcAttribute, NcFile, NcGroup, NcOpenOptions, NcSliceInfo, NcSliceInfoElem, NcType,
+    NcVariable, classic::data::compute_record_stride,
+};
+use serde_json::Value;
+
+use super::{
+    damaged,
+    dataset::{Content, Dataset, File, Variable, child},
+    filters,
+    stored::{CHUNK_BYTES, Fetch, Stored},
+};
+use crate::{grid, numbers::with_type};
+
+struct NetCdf {
+    file: Arc<NcFile>,
+    /// NetCDF-4 seen as the HDF5 that it is, which alone tells how a variable is chunked.
+    hdf5: Option<Hdf5File>,
+}
+
+/// Opens a file, and refuses one that is shorter than its header says.
+pub fn open(path: &Path) -> Result<Dataset> {
+    // Not mapped: that would count the whole file as memory, and die if the file shrank.
+    let storage = Arc::new(FileStorage::open(path).map_err(|cause| error!(Invalid, "{cause}"))?);
+    let file = NcFile::from_storage_with_options(storage.clone(), options());
+    let file = file.map_err(|cause| match cause {
+        netcdf_reader::Error::InvalidMagic => {
+            error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one")
+        }
+        cause => damaged(cause),
+    })?;
+    let (hdf5, due) = match file.as_classic() {
+        Some(classic) => (None, classic_length(classic.root_group())?),
+        None => {
+            let hdf5 = Hdf5File::from_storage_with_options(storage.clone(), options().into());
+            let hdf5 = hdf5.map_err(damaged)?;
+            let due = hdf5.superblock().eof_address;
+            (Some(hdf5), due)
+        }
+    };
+    let found = storage.len();
+    ensure!(
+        found >= due,
+        Corrupt,
+        "it is cut short: its header needs {due} bytes, and it has {found}"
+    );
+
+    let file = Arc::new(file);
+    let mut dataset = Dataset {
+        variables: Vec::new(),
+        groups: BTreeMap::new(),
+        file: Box::new(NetCdf { file: file.clone(), hdf5 }),
+    };
+    add_group(&mut dataset, "", file.root_group().map_err(damaged)?);
+    Ok(dataset)
+}
+
+fn options() -> NcOpenOptions {
+    NcOpenOptions {
+        chunk_cache_bytes: 0,
+        // Leaves room for a checksum on the largest chunk.
+        max_chunk_bytes: 2 * CHUNK_BYTES as usize,
+        filter_registry: Some(filters::registry()),
+        ..NcOpenOptions::default()
+    }
+}
+
+/// Where a NetCDF-3 file's last cell ends.
+fn classic_length(root: &NcGroup) -> Result<u64> {
+    let stride = compute_record_stride(&root.variables).map_err(damaged)?;
+    root.variables.iter().try_fold(0, |length: u64, variable| {
+        let (shape, size) = (variable.shape(), variable.dtype.size().map_err(damaged)?);
+        let bytes = match shape.split_first() {
+            Some((0, _)) => return Ok(length),
+            Some((records, record)) if variable.is_record_var => {
+                stride.saturating_mul(records - 1).saturating_add(grid::bytes(record, size))
+            }
+            _ => grid::bytes(&shape, size),
+        };
+        Ok(length.max(variable.data_offset.saturating_add(bytes)))
+    })
+}
+
+fn add_group(dataset: &mut Dataset, path: &str, group: &NcGroup) {
+    let attrs = group.attributes.iter().filter_map(|a| Some((a.name.clone(), attribute(a)?.0)));
+    dataset.groups.insert(path.to_owned(), attrs.collect());
+    dataset.variables.extend(group.variables.iter().map(|v| variable(path, v)));
+    for inner in &group.groups {
+        add_group(dataset, &child(path, &inner.name), inner);
+    }
+}
+
+fn variable(group: &str, from: &NcVariable) -> Variable {
+    // The last dimension of characters runs along each text.
+    let rank = from.dimensions.len().saturating_sub(usize::from(from.dtype == NcType::Char));
+    let dims = &from.dimensions[..rank];
+    let attrs: Vec<_> =
+        from.attributes.iter().filter_map(|a| Some((&a.name, attribute(a)?))).collect();
+    Variable {
+        path: child(group, &from.name),
+        dims: dims.iter().map(|dim| dim.name.clone()).collect(),
+        shape: dims.iter().map(|dim| dim.size).collect(),
+        content: content(&from.dtype),
+        attr_types: attrs
+            .iter()
+            .filter_map(|(name, (_, t))| Some(((*name).clone(), (*t)?)))
+            .collect(),
+        attrs: attrs.into_iter().map(|(name, (value, _))| (name.clone(), value)).collect(),
+    }
+}
+
+fn content(dtype: &NcType) -> Content {
+    Content::Numbers(match dtype {
+        NcType::Byte => DType::Int8,
+        NcType::Short => DType::Int16,
+        NcType::Int => DType::Int32,
+        NcType::Int64 => DType::Int64,
+        NcType::UByte => DType::UInt8,
+        NcType::UShort => DType::UInt16,
+        NcType::UInt => DType::UInt32,
+        NcType::UInt64 => DType::UInt64,
+        NcType::Float => DType::Float32,
+        NcType::Double => DType::Float64,
+        NcType::Enum { base, .. } => return content(base),
+        NcType::Char | NcType::String => return Content::Text,
+        NcType::Compound { .. } => return Content::Other("compound".into()),
+        NcType::Opaque { .. } => return Content::Other("opaque".into()),
+        NcType::Array { .. } => return Content::Other("array".into()),
+        NcType::VLen { .. } => return Content::Other("vlen".into()),
+    })
+}
+
+/// An attribute as JSON, with the type of its numbers. One of a user-defined type has no such form.
+fn attribute(attribute: &NcAttribute) -> Option<(Value, Option<DType>)> {
+    fn list<T: Clone + Into<Value>>(values: &[T]) -> Vec<Value> {
+        values.iter().cloned().map(Into::into).collect()
+    }
+    let float = |x: f64| match x {
+        f64::INFINITY => "Infinity".into(),
+        f64::NEG_INFINITY => "-Infinity".into(),
+        _ if x.is_nan() => "NaN".into(),
+        _ => Value::from(x),
+    };
+    let (mut values, dtype) = match &attribute.value {
+        NcAttrValue::Chars(text) => (vec![text.as_str().into()], None),
+        NcAttrValue::Strings(texts) => (list(texts), None),
+        NcAttrValue::Bytes(xs) => (list(xs), Some(DType::Int8)),
+        NcAttrValue::Shorts(xs) => (list(xs), Some(DType::Int16)),
+        NcAttrValue::Ints(xs) => (list(xs), Some(DType::Int32)),
+        NcAttrValue::Int64s(xs) => (list(xs), Some(DType::Int64)),
+        NcAttrValue::UBytes(xs) => (list(xs), Some(DType::UInt8)),
+        NcAttrValue::UShorts(xs) => (list(xs), Some(DType::UInt16)),
+        NcAttrValue::UInts(xs) => (list(xs), Some(DType::UInt32)),
+        NcAttrValue::UInt64s(xs) => (list(xs), Some(DType::UInt64)),
+        NcAttrValue::Floats(xs) => {
+            (xs.iter().map(|&x| float(x.into())).collect(), Some(DType::Float32))
+        }
+        NcAttrValue::Doubles(xs) => (xs.iter().map(|&x| float(x)).collect(), Some(DType::Float64)),
+        NcAttrValue::UserDefined { .. } => return None,
+    };
+    Some((if values.len() == 1 { values.remove(0) } else { values.into() }, dtype))
+}
+
+impl File for NetCdf {
+    fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
+        let Some(hdf5) = &self.hdf5 else {
+            let (file, path) = (self.file.clone(), variable.path.clone());
+            let fetch: Fetch = Box::new(move |region| read_classic(&file, &path, dtype, region));
+            return Stored::new(&variable.shape, dtype.size(), None, fetch);
+        };
+        // A variable may be shorter than an unlimited dimension that others have grown.
+        let cells = hdf5.dataset(&variable.path).and_then(|d| d.with_padded_shape(&variable.shape));
+        let cells = cells.map_err(damaged)?;
+        let chunks = cells.chunks().map(|sides| sides.into_iter().map(u64::from).collect());
+        let fetch: Fetch = Box::new(move |region| read_hdf5(&cells, dtype, region));
+        Stored::new(&variable.shape, dtype.size(), chunks, fetch)
+    }
+
+    fn text(&self, variable: &Variable) -> Result<Vec<String>> {
+        self.file.read_variable_as_strings(&variable.path).map_err(damaged)
+    }
+}
+
+fn read_classic(file: &NcFile, path: &str, dtype: DType, region: &Region) -> Result<Vec<u8>> {
+    let slices =
+        region.0.iter().map(|r| NcSliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
+    let slice = NcSliceInfo { selections: slices.collect() };
+    with_type!(dtype, T => {
+        let cells = file.read_variable_slice::<T>(path, &slice).map_err(damaged)?;
+        Ok(bytemuck::cast_slice(&cells.into_raw_vec_and_offset().0).to_vec())
+    })
+}
+
+fn read_hdf5(cells: &hdf5_reader::Dataset, dtype: DType, region: &Region) -> Result<Vec<u8>> {
+    let slices =
+        region.0.iter().map(|r| SliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
+    let slice = SliceInfo { selections: slices.collect() };
+    with_type!(dtype, T => {
+        let cells = cells.read_slice::<T>(&slice).map_err(damaged)?;
+        Ok(bytemuck::cast_slice(&cells.into_raw_vec_and_offset().0).to_vec())
+    })
+}

@@ -1,0 +1,109 @@
+//! Which variables are data, and which are coordinates.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{Attrs, Result, ensure, error};
+
+use super::dataset::{Content, Dataset, Variable, child, is_within};
+use crate::cf;
+
+/// Attributes that name variables which describe another, and are not its coordinates.
+const DESCRIBERS: [&str; 4] = ["bounds", "climatology", "grid_mapping", "edges"];
+
+/// The variable under `folder` that is `wanted`, or else the only data variable there.
+pub fn choose<'a>(
+    dataset: &'a Dataset,
+    folder: &str,
+    wanted: Option<&str>,
+) -> Result<&'a Variable> {
+    let all: Vec<_> = dataset.variables.iter().filter(|v| is_within(&v.path, folder)).collect();
+    let coords = coordinate_paths(dataset);
+    let describers = dataset.variables.iter().flat_map(|variable| {
+        DESCRIBERS.iter().flat_map(|attr| named(variable.group(), &variable.attrs, attr))
+    });
+    let describers: BTreeSet<_> = describers.collect();
+    let is_data = |v: &&Variable| {
+        let describes = coords.contains(&v.path) || describers.contains(&v.path);
+        !describes && !v.shape.is_empty() && v.content != Content::Text
+    };
+    let data: Vec<_> = all.iter().copied().filter(is_data).collect();
+    let choices = if data.is_empty() { &all } else { &data };
+    ensure!(!all.is_empty(), Invalid, "it holds no variables");
+
+    let Some(wanted) = wanted.map(|wanted| wanted.trim_matches('/')) else {
+        let [only] = choices[..] else {
+            return Err(error!(
+                Invalid,
+                "choose one of its variables with --variable: {}",
+                list(choices)
+            ));
+        };
+        return Ok(only);
+    };
+    // An array at a store's root has no name for the user to get wrong.
+    if let Some(exact) = all.iter().find(|v| v.path == child(folder, wanted) || v.path.is_empty()) {
+        return Ok(exact);
+    }
+    let ending = format!("/{wanted}");
+    let nested: Vec<_> =
+        all.iter().copied().filter(|v| format!("/{}", v.path).ends_with(&ending)).collect();
+    match nested[..] {
+        [only] => Ok(only),
+        [] => {
+            Err(error!(Invalid, "it has no variable {wanted:?}; choose one of {}", list(choices)))
+        }
+        _ => {
+            Err(error!(Invalid, "several groups have {wanted:?}; choose one of {}", list(&nested)))
+        }
+    }
+}
+
+/// The coordinates that lie along a variable's dimensions, from its group and those above it.
+pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Variable>> {
+    let paths = coordinate_paths(dataset);
+    let visible = |v: &&Variable| paths.contains(&v.path) && is_within(of.group(), v.group());
+    let mut candidates: Vec<_> = dataset.variables.iter().filter(visible).collect();
+    candidates.sort_by_key(|v| std::cmp::Reverse(v.group().len()));
+    let mut coords: Vec<&Variable> = Vec::new();
+    for coord in candidates {
+        let length = |dim| Some(of.shape[of.dims.iter().position(|own| own == dim)?]);
+        let Some(shape) = coord.dims.iter().map(length).collect::<Option<Vec<_>>>() else {
+            continue;
+        };
+        let fits = shape == coord.shape;
+        ensure!(
+            fits || coord.group() != of.group(),
+            Invalid,
+            "coordinate {:?} has shape {:?}, and should have {shape:?}",
+            coord.name(),
+            coord.shape
+        );
+        if fits && coords.iter().all(|nearer| nearer.name() != coord.name()) {
+            coords.push(coord);
+        }
+    }
+    Ok(coords)
+}
+
+/// As in xarray, what any variable of a group calls a coordinate is one for all of them.
+fn coordinate_paths(dataset: &Dataset) -> BTreeSet<String> {
+    let indexes = dataset.variables.iter().filter(|v| v.dims.iter().any(|dim| dim == v.name()));
+    let groups = dataset.groups.iter().map(|(path, attrs)| (path.as_str(), attrs));
+    let owners = groups.chain(dataset.variables.iter().map(|v| (v.group(), &v.attrs)));
+    let listed = owners.flat_map(|(group, attrs)| named(group, attrs, "coordinates"));
+    listed.chain(indexes.map(|v| v.path.clone())).collect()
+}
+
+/// The paths that an attribute lists.
+fn named<'a>(
+    group: &'a str,
+    attrs: &'a Attrs,
+    attr: &str,
+) -> impl Iterator<Item = String> + use<'a> {
+    let words = cf::text(attrs, attr).unwrap_or_default().split_whitespace();
+    words.map(move |word| child(group, word.trim_end_matches(':')))
+}
+
+fn list(variables: &[&Variable]) -> String {
+    variables.iter().map(|v| v.path.as_str()).collect::<Vec<_>>().join(", ")
+}

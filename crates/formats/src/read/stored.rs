@@ -1,0 +1,121 @@
+//! Reads regions of stored cells in small steps, decompressing each stored chunk about once.
+
+use halocline_core::{Region, Result, copy_cells, ensure};
+
+use super::shelf::Shelf;
+use crate::grid;
+
+/// The largest stored chunk. Each reading thread may hold one, decompressed.
+pub const CHUNK_BYTES: u64 = 1 << 30;
+/// Small chunks are fetched together, in blocks of up to this size.
+const BLOCK_BYTES: u64 = 1 << 20;
+/// Reading a whole row of this size costs no more than the system call for a piece of it.
+const ROW_BYTES: u64 = 8 << 10;
+
+/// A library's way to read a region, little-endian and in C order.
+pub type Fetch = Box<dyn Fn(&Region) -> Result<Vec<u8>> + Send + Sync>;
+
+/// A variable's cells, before decoding.
+pub struct Stored {
+    whole: Region,
+    size: usize,
+    fetch: Fetch,
+    chunked: Option<Chunked>,
+}
+
+struct Chunked {
+    chunks: Vec<u64>,
+    blocks: Vec<u64>,
+    shelf: Shelf,
+}
+
+impl Stored {
+    /// Cells of `size` bytes, stored in `chunks` or else in one piece.
+    pub fn new(shape: &[u64], size: usize, chunks: Option<Vec<u64>>, fetch: Fetch) -> Result<Self> {
+        let chunked = chunks.map(|chunks| {
+            ensure!(
+                chunks.len() == shape.len() && (1..=CHUNK_BYTES).contains(&grid::bytes(&chunks, size)),
+                Invalid,
+                "its chunks of {chunks:?} are empty or past the limit of {} GiB; store it in others",
+                CHUNK_BYTES >> 30
+            );
+            let blocks = grid::join(&chunks, shape, size, BLOCK_BYTES);
+            let shelf = Shelf::new(&grid::clip(&blocks, shape), size);
+            Ok::<_, halocline_core::Error>(Chunked { chunks, blocks, shelf })
+        });
+        Ok(Self { whole: Region::of_shape(shape), size, fetch, chunked: chunked.transpose()? })
+    }
+
+    /// The shape of a stored chunk.
+    pub fn chunks(&self) -> Option<&[u64]> {
+        self.chunked.as_ref().map(|chunked| chunked.chunks.as_slice())
+    }
+
+    /// The cells of a region.
+    pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+        let mut cells = vec![0; grid::bytes(&region.shape(), self.size) as usize];
+        match &self.chunked {
+            Some(chunked) => self.read_blocks(chunked, region, &mut cells)?,
+            None => self.read_rows(region, &mut cells)?,
+        }
+        Ok(cells)
+    }
+
+    fn read_rows(&self, region: &Region, cells: &mut [u8]) -> Result<()> {
+        let rank = region.rank();
+        let is_short = |axis| self.whole.cells_over(axis..rank) * self.size as u64 <= ROW_BYTES;
+        let wide =
+            (0..rank).map(|axis| if is_short(axis) { &self.whole } else { region }.0[axis].clone());
+        let wide: Region = wide.collect();
+        // A slab is whole on the last axes, so that its cells lie together in the file.
+        let (mut slab, mut room) = (wide.shape(), BLOCK_BYTES / self.size as u64);
+        for side in slab.iter_mut().rev() {
+            *side = room.clamp(1, *side);
+            room /= *side;
+        }
+        for piece in grid::pieces(&Region::of_shape(&wide.shape()), &slab) {
+            let piece = piece.plus(&wide.start());
+            copy_cells((&piece, &self.fetch(&piece)?), (region, cells), self.size);
+        }
+        Ok(())
+    }
+
+    fn read_blocks(&self, chunked: &Chunked, region: &Region, cells: &mut [u8]) -> Result<()> {
+        let Chunked { chunks, blocks, shelf } = chunked;
+        // Neighbouring reads want the same blocks in the same order. Each passes over those that
+        // another is decompressing, so they share the work and do not queue for it.
+        let mut waiting: Vec<_> = grid::touched(region, blocks).points().collect();
+        for patient in [false, true] {
+            for index in std::mem::take(&mut waiting) {
+                let block = grid::cells(&index, blocks, &self.whole);
+                let part = grid::cells(&index, blocks, region);
+                let place = shelf.place(&block);
+                let Some(mut held) = (if patient { Some(place.lock()) } else { place.try_lock() })
+                else {
+                    waiting.push(index);
+                    continue;
+                };
+                if !shelf.copy(&held, &block, (region, cells)) {
+                    let unpacked: u64 =
+                        grid::touched(&part, chunks).cells() * grid::bytes(chunks, 1);
+                    let keep = part != block && unpacked > part.cells() * 3 / 2;
+                    let wanted = if keep { &block } else { &part };
+                    let fetched = self.fetch(wanted)?;
+                    copy_cells((wanted, &fetched), (region, cells), self.size);
+                    if keep {
+                        shelf.keep(&mut held, &block, &fetched);
+                    }
+                }
+                shelf.served(&mut held, &block, part.cells());
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch(&self, region: &Region) -> Result<Vec<u8>> {
+        let cells = (self.fetch)(region)?;
+        let (found, due) = (cells.len() as u64, grid::bytes(&region.shape(), self.size));
+        ensure!(found == due, Corrupt, "it is damaged: {due} bytes of cells read as {found}");
+        Ok(cells)
+    }
+}

@@ -1,0 +1,184 @@
+//! Zarr v2 and v3 stores.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halocline_core::{DType, Region, Result, ensure, error};
+use serde_json::{Value, json};
+use zarrs::array::{Array, ArrayBytes, ArrayShardedExt, ArraySubset, CodecOptions};
+
+use super::{
+    damaged,
+    dataset::{Dataset, File, Variable, child},
+    store::Store,
+    stored::{Fetch, Stored},
+    zarr_metadata::{Node, node},
+};
+use crate::grid;
+
+/// Stops the search of a folder that is not a store.
+const FOLDERS: usize = 20_000;
+/// The most chunks in a shard, whose index is read whole.
+const SHARD_CHUNKS: u64 = 1 << 24;
+
+struct Zarr {
+    store: Arc<Store>,
+    metadata: BTreeMap<String, Value>,
+}
+
+/// Finds a store's arrays, at any depth and whether or not their groups have metadata.
+pub fn open(store: Store) -> Result<Dataset> {
+    let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let mut unseen = vec![String::new()];
+    while let Some(path) = unseen.pop() {
+        ensure!(
+            groups.len() < FOLDERS,
+            Invalid,
+            "it has over {FOLDERS} folders; give the store's own"
+        );
+        match node(&store, &path)? {
+            Node::Array(variable, document) => {
+                variables.push(*variable);
+                metadata.insert(path, document);
+            }
+            Node::Group(attrs) => {
+                let names =
+                    store.folders(&path).map_err(|cause| error!(Invalid, "{path}/: {cause}"))?;
+                let shown = names.iter().rev().filter(|name| !name.starts_with('.'));
+                unseen.extend(shown.map(|name| child(&path, name)));
+                groups.insert(path, attrs);
+            }
+        }
+    }
+    ensure!(
+        !variables.is_empty(),
+        Invalid,
+        "it is not a Zarr store: no array has a zarr.json or .zarray"
+    );
+    Ok(Dataset { variables, groups, file: Box::new(Zarr { store: Arc::new(store), metadata }) })
+}
+
+impl Zarr {
+    /// Opens cells of `size` bytes.
+    fn stored(&self, variable: &Variable, metadata: Value, size: usize) -> Result<Stored> {
+        let array = self.array(variable, metadata)?;
+        let chunks = chunks(&array)?;
+        let fetch: Fetch = Box::new(move |region| {
+            let cells = retrieve(&array, region)?.into_fixed().map_err(damaged)?;
+            Ok(cells.into_owned())
+        });
+        Stored::new(&variable.shape, size, Some(chunks), fetch)
+    }
+
+    fn array(&self, variable: &Variable, metadata: Value) -> Result<Array<Store>> {
+        let metadata = match metadata["zarr_format"].as_u64() {
+            Some(2) => serde_json::from_value(metadata).map(zarrs::array::ArrayMetadata::V2),
+            _ => serde_json::from_value(metadata).map(zarrs::array::ArrayMetadata::V3),
+        };
+        let path = format!("/{}", variable.path);
+        Array::new_with_metadata(self.store.clone(), &path, metadata.map_err(damaged)?)
+            .map_err(damaged)
+    }
+}
+
+impl File for Zarr {
+    fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
+        let mut metadata = self.metadata[&variable.path].clone();
+        if metadata["zarr_format"] == 2 {
+            metadata["node_type"] = "array".into();
+        }
+        self.stored(variable, metadata, dtype.size())
+    }
+
+    fn text(&self, variable: &Variable) -> Result<Vec<String>> {
+        let mut metadata = self.metadata[&variable.path].clone();
+        if metadata["zarr_format"] == 2 {
+            metadata["node_type"] = "array".into();
+        }
+        let whole = Region::of_shape(&variable.shape);
+        let Some((width, letter)) = fixed_text(&metadata) else {
+            let array = self.array(variable, metadata)?;
+            let cells = grid::bytes(&chunks(&array)?, 1);
+            ensure!(cells <= SHARD_CHUNKS, Invalid, "its chunks of {cells} texts are too large");
+            return array.retrieve_array_subset(&subset(&whole)).map_err(damaged);
+        };
+        ensure!(
+            width > 0
+                && grid::bytes(&variable.shape, width)
+                    <= halocline_core::limits::LABEL_BYTES as u64,
+            Invalid,
+            "its texts of {width} bytes are empty or too long"
+        );
+        // `zarrs` knows few of NumPy's fixed-width texts, so they are read as plain bytes.
+        if metadata["zarr_format"] == 2 {
+            (metadata["dtype"], metadata["fill_value"]) =
+                (format!("|V{width}").into(), Value::Null);
+        } else {
+            metadata["data_type"] = format!("r{}", 8 * width).into();
+            metadata["fill_value"] = json!(vec![0; width]);
+        }
+        let bytes = self.stored(variable, metadata, width)?.read(&whole)?;
+        Ok(bytes.chunks_exact(width).map(|text| letter.decode(text)).collect())
+    }
+}
+
+/// How fixed-width text is stored.
+#[derive(Clone, Copy)]
+enum Letter {
+    Utf8,
+    Utf32(fn([u8; 4]) -> u32),
+}
+
+impl Letter {
+    fn decode(self, padded: &[u8]) -> String {
+        let text: String = match self {
+            Self::Utf8 => String::from_utf8_lossy(padded).into(),
+            Self::Utf32(code) => {
+                let letters = padded.as_chunks().0.iter().map(|&bytes| char::from_u32(code(bytes)));
+                letters.map(|letter| letter.unwrap_or(char::REPLACEMENT_CHARACTER)).collect()
+            }
+        };
+        text.trim_end_matches('\0').to_owned()
+    }
+}
+
+/// The bytes in each text of an array, if they are fixed.
+fn fixed_text(metadata: &Value) -> Option<(usize, Letter)> {
+    let (little, big) = (Letter::Utf32(u32::from_le_bytes), Letter::Utf32(u32::from_be_bytes));
+    if let Some(code) = metadata["dtype"].as_str() {
+        let (kind, count) = code.split_at_checked(2)?;
+        let count = count.parse::<u32>().ok()? as usize;
+        return Some(match kind {
+            "<U" => (4 * count, little),
+            ">U" => (4 * count, big),
+            _ => (count, Letter::Utf8),
+        });
+    }
+    let width = metadata["data_type"]["configuration"]["length_bytes"].as_u64()? as usize;
+    let is_big = metadata["codecs"][0]["configuration"]["endian"] == "big";
+    Some(match metadata["data_type"]["name"].as_str()? {
+        "fixed_length_utf32" => (width, if is_big { big } else { little }),
+        _ => (width, Letter::Utf8),
+    })
+}
+
+/// The least that can be decompressed alone.
+fn chunks(array: &Array<Store>) -> Result<Vec<u64>> {
+    let sides =
+        |shape: Vec<std::num::NonZeroU64>| shape.into_iter().map(u64::from).collect::<Vec<_>>();
+    let outer = sides(array.chunk_shape(&vec![0; array.dimensionality()]).map_err(damaged)?);
+    let Some(inner) = array.effective_subchunk_shape().map(sides) else { return Ok(outer) };
+    let count = grid::touched(&Region::of_shape(&outer), &inner).cells();
+    ensure!(count <= SHARD_CHUNKS, Invalid, "its shards of {count} chunks are past the limit");
+    Ok(inner)
+}
+
+fn retrieve(array: &Array<Store>, region: &Region) -> Result<ArrayBytes<'static>> {
+    // Callers spread their reads over the cores.
+    let options = CodecOptions::default().with_concurrent_target(1);
+    let cells = array.retrieve_array_subset_opt(&subset(region), &options);
+    cells.map_err(|cause| damaged(format_args!("in the chunks of cells {:?}: {cause}", region.0)))
+}
+
+fn subset(region: &Region) -> ArraySubset {
+    ArraySubset::new_with_ranges(&region.0)
+}

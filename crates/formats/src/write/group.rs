@@ -1,0 +1,186 @@
+//! The Zarr v3 group that both a view and an export present: everything but the array's own cells.
+
+use bytes::Bytes;
+use halocline_core::{
+    Attrs, CoordValues, DType, Labels, Region, Result, Schema, check_name, ensure,
+};
+use serde_json::{Map, Value, json};
+
+use super::names::renames;
+use crate::{cf::strip_encoding, grid};
+
+const COORD_CHUNK_BYTES: u64 = 4 << 20;
+
+/// The codec of uncompressed cells.
+pub fn plain_codec() -> Value {
+    json!({"name": "bytes", "configuration": {"endian": "little"}})
+}
+
+/// One of the group's arrays.
+pub struct Node {
+    name: String,
+    /// Its cells, from 0.
+    pub region: Region,
+    /// The cells under one key.
+    pub chunks: Vec<u64>,
+    pub metadata: Value,
+}
+
+impl Node {
+    /// The key of the chunk at `index`.
+    pub fn key(&self, index: &[u64]) -> String {
+        index.iter().fold(format!("{}/c", self.name), |key, i| format!("{key}/{i}"))
+    }
+
+    /// The cells that a key holds, if it is one of this array's chunks.
+    pub fn chunk(&self, key: &str) -> Option<Region> {
+        let index = key.split('/').skip(2).map(|i| i.parse().ok()).collect::<Option<Vec<u64>>>()?;
+        let all = self.indices();
+        let inside =
+            index.len() == all.rank() && all.0.iter().zip(&index).all(|(r, i)| r.contains(i));
+        (inside && self.key(&index) == key).then(|| grid::cells(&index, &self.chunks, &self.region))
+    }
+
+    fn indices(&self) -> Region {
+        grid::touched(&self.region, &self.chunks)
+    }
+
+    fn metadata_key(&self) -> String {
+        format!("{}/zarr.json", self.name)
+    }
+}
+
+/// An array and its coordinates, as keys and values.
+pub struct Group {
+    pub array: Node,
+    coords: Vec<(Node, CoordValues)>,
+}
+
+impl Group {
+    /// Describes an array whose keys each hold `chunks` cells, encoded by `codecs`.
+    pub fn new(
+        name: &str,
+        schema: &Schema,
+        labels: &Labels,
+        chunks: Vec<u64>,
+        codecs: Value,
+    ) -> Result<Self> {
+        check_name(name)?;
+        let renames = renames(name, schema, labels);
+        let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
+        let mut coords = Vec::new();
+        for coord in &labels.coords {
+            let region = Region::of_shape(&coord.project(schema, &schema.region)?.shape());
+            let (dtype, count, codec) = match &coord.values {
+                CoordValues::Numbers(dtype, bytes) => {
+                    (Some(*dtype), bytes.len() / dtype.size(), plain_codec())
+                }
+                CoordValues::Text(names) => {
+                    (None, names.len(), json!({"name": "vlen-utf8", "configuration": {}}))
+                }
+            };
+            let (name, cells) = (rename(&coord.name), region.cells());
+            ensure!(count as u64 == cells, Invalid, "coordinate {name:?} must have {cells} values");
+            let chunks = dtype.map_or(region.shape(), |dtype| {
+                grid::divide(&region.shape(), dtype.size(), COORD_CHUNK_BYTES)
+            });
+            let (dims, attrs) =
+                (coord.dims.iter().map(rename).collect(), strip_encoding(&coord.attrs));
+            let metadata = metadata(dims, dtype, &region, &chunks, json!([codec]), attrs);
+            coords.push((Node { name, region, chunks, metadata }, coord.values.clone()));
+        }
+
+        let mut attrs = strip_encoding(&labels.attrs);
+        let unindexed = labels.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
+        let unindexed: Vec<_> = unindexed.map(|coord| rename(&coord.name)).collect();
+        if !unindexed.is_empty() {
+            attrs.insert("coordinates".into(), unindexed.join(" ").into());
+        }
+        let region = Region::of_shape(&schema.region.shape());
+        let dims = schema.dims.iter().map(rename).collect();
+        let metadata = metadata(dims, Some(schema.dtype), &region, &chunks, codecs, attrs);
+        Ok(Self { array: Node { name: name.to_owned(), region, chunks, metadata }, coords })
+    }
+
+    /// Every key that [`Self::get`] answers. The root's metadata is last.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        let coords = self.coords.iter().map(|(node, _)| node);
+        let chunks = coords.flat_map(|node| node.indices().points().map(|index| node.key(&index)));
+        chunks.chain(self.nodes().map(Node::metadata_key)).chain(["zarr.json".to_owned()])
+    }
+
+    /// A metadata document, or a chunk of a coordinate.
+    pub fn get(&self, key: &str) -> Option<Bytes> {
+        if key == "zarr.json" {
+            return Some(self.root().to_string().into());
+        }
+        if let Some(node) = self.nodes().find(|node| node.metadata_key() == key) {
+            return Some(node.metadata.to_string().into());
+        }
+        self.coords.iter().find_map(|(node, values)| {
+            let chunk = node.chunk(key)?;
+            Some(Bytes::from(match values {
+                CoordValues::Numbers(dtype, bytes) => {
+                    grid::padded((&node.region, bytes), &chunk, &node.chunks, dtype.size())
+                }
+                CoordValues::Text(names) => vlen_utf8(names),
+            }))
+        })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.coords.iter().map(|(node, _)| node).chain([&self.array])
+    }
+
+    /// HTTP cannot list a folder, so the root carries every array's metadata.
+    fn root(&self) -> Value {
+        let nodes: Map<_, _> =
+            self.nodes().map(|node| (node.name.clone(), node.metadata.clone())).collect();
+        json!({
+            "zarr_format": 3,
+            "node_type": "group",
+            "attributes": {},
+            "consolidated_metadata": {"kind": "inline", "must_understand": false, "metadata": nodes},
+        })
+    }
+}
+
+/// An array's `zarr.json`. With no `dtype`, it holds text.
+fn metadata(
+    dims: Vec<String>,
+    dtype: Option<DType>,
+    region: &Region,
+    chunks: &[u64],
+    codecs: Value,
+    attrs: Attrs,
+) -> Value {
+    // In v3 xarray masks by the `_FillValue` attribute alone, so an integer's zeros stay zeros.
+    let fill = match dtype {
+        None => json!(""),
+        Some(DType::Bool) => json!(false),
+        Some(DType::Float32 | DType::Float64) => json!("NaN"),
+        Some(_) => json!(0),
+    };
+    json!({
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": region.shape(),
+        "data_type": dtype.map_or("string".to_owned(), |dtype| dtype.to_string()),
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": chunks}},
+        "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
+        "fill_value": fill,
+        "codecs": codecs,
+        "attributes": attrs,
+        "dimension_names": dims,
+    })
+}
+
+/// A count, then each text after its length.
+fn vlen_utf8(names: &[String]) -> Vec<u8> {
+    let mut bytes = (names.len() as u32).to_le_bytes().to_vec();
+    for name in names {
+        bytes.extend((name.len() as u32).to_le_bytes());
+        bytes.extend(name.as_bytes());
+    }
+    bytes
+}

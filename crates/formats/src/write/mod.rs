@@ -1,0 +1,9 @@
+//! Arrays as Zarr v3 groups that xarray opens.
+
+mod export;
+mod group;
+mod names;
+mod view;
+
+pub use export::ZarrExport;
+pub use view::{ZarrItem, ZarrView};

@@ -1,0 +1,36 @@
+//! What dimensions and coordinates are called in a Zarr group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{Labels, Schema, check_name};
+
+/// New names for the dimensions and coordinates that cannot keep their own: those named as the
+/// array is, and those that could not be a folder or a word of the `coordinates` attribute.
+pub fn renames(array: &str, schema: &Schema, labels: &Labels) -> BTreeMap<String, String> {
+    let coords = || labels.coords.iter().map(|coord| &coord.name);
+    let names: BTreeSet<&String> = schema.dims.iter().chain(coords()).collect();
+    let mut renames = BTreeMap::new();
+    for &name in &names {
+        let is_stored = coords().any(|coord| coord == name);
+        let is_listed = !schema.dims.contains(name);
+        let unfit = check_name(name).is_err() || is_listed && name.contains(char::is_whitespace);
+        let mut new = match (name == array, is_stored && unfit) {
+            (false, false) => continue,
+            (true, _) => format!("{}_coord", plain(name)),
+            (false, true) => plain(name),
+        };
+        while new == array || names.contains(&new) || renames.values().any(|other| *other == new) {
+            new.push('_');
+        }
+        renames.insert(name.clone(), new);
+    }
+    renames
+}
+
+fn plain(name: &str) -> String {
+    let kept = name.chars().take(48).map(|c| if c.is_alphanumeric() { c } else { '_' });
+    match kept.collect::<String>().trim_start_matches('_') {
+        "" => "coord".to_owned(),
+        plain => plain.to_owned(),
+    }
+}
