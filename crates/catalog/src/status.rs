@@ -1,0 +1,46 @@
+//! The cluster's health, as the leader sees it.
+
+use halocline_core::Peer;
+use serde::{Deserialize, Serialize};
+
+/// The cluster's health.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Every node that is not retired, sorted by id.
+    pub nodes: Vec<NodeStatus>,
+    /// The copies kept of each shard.
+    pub copies: u32,
+    /// Whether the cluster takes jobs.
+    pub ready: bool,
+    /// How many more nodes can be lost with every array still readable.
+    pub data_losses_tolerable: u32,
+    /// How many more voters can be lost with the catalog still answering.
+    pub catalog_losses_tolerable: u32,
+    /// The groups of keepers.
+    pub groups: u64,
+    /// Those that lack a member, or have one that is still checking or filling.
+    pub groups_filling: u64,
+    /// Those with no live member that is known to have every shard.
+    pub groups_unavailable: u64,
+    /// The names that have a current version.
+    pub arrays: u64,
+    /// The jobs that may still commit.
+    pub jobs_running: u64,
+}
+
+/// One node's health.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Who and where it is.
+    pub peer: Peer,
+    /// Whether the leader has heard from it lately.
+    pub alive: bool,
+    /// Whether it is one of the catalog's voters.
+    pub voter: bool,
+    /// Whether it leads the catalog.
+    pub leader: bool,
+    /// The free space that it last reported, or 0.
+    pub free_bytes: u64,
+    /// The size of its file system, or 0.
+    pub total_bytes: u64,
+}
