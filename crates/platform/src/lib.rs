@@ -6,6 +6,7 @@
 
 mod disk;
 mod network;
+pub mod real;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod workers;

@@ -1,0 +1,132 @@
+//! A locked folder on a real file system.
+
+use std::{
+    fs::{self, DirBuilder, OpenOptions, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, FileExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use halocline_core::{Result, error};
+
+use crate::{Access, Disk, File, Space};
+
+pub(super) struct Folder {
+    root: PathBuf,
+    /// The folder itself, which holds the lock.
+    handle: fs::File,
+}
+
+impl Folder {
+    pub fn lock(dir: &Path) -> Result<Self> {
+        let name = dir.display();
+        let unusable = |cause| error!(Invalid, "cannot use {name} as a data folder: {cause}");
+        let folder = Self::create(dir).map_err(unusable)?;
+        match folder.handle.try_lock() {
+            Ok(()) => Ok(folder),
+            Err(TryLockError::Error(cause)) => Err(unusable(cause)),
+            Err(TryLockError::WouldBlock) => Err(error!(
+                Conflict,
+                "another node is using the data folder {name}; stop it, or choose another folder"
+            )),
+        }
+    }
+
+    fn create(dir: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(dir)?;
+        let missing = root.ancestors().take_while(|dir| !dir.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
+        for parent in root.ancestors().skip(1).take(missing) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { handle: fs::File::open(&root)?, root })
+    }
+}
+
+impl Disk for Folder {
+    fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let writes = access != Access::Read;
+        let path = self.root.join(path);
+        let file = OpenOptions::new().read(true).write(writes).create(writes).open(path)?;
+        #[cfg(target_os = "linux")]
+        if access == Access::Direct {
+            // A file system without direct I/O says EINVAL, and the page cache will do.
+            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+                Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+                Err(cause) => return Err(cause.into()),
+            }
+        }
+        Ok(Arc::new(file))
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        match fs::create_dir(self.root.join(path)) {
+            Err(cause) if cause.kind() == ErrorKind::AlreadyExists => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::hard_link(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn remove_dir(&self, path: &str) -> io::Result<()> {
+        fs::remove_dir_all(self.root.join(path))
+    }
+
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+    }
+}
+
+impl File for fs::File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, bytes: std::ops::Range<u64>) {
+        if let Some(length) = std::num::NonZero::new(bytes.end.saturating_sub(bytes.start)) {
+            // It is only a hint, so a refusal does not matter.
+            _ = rustix::fs::fadvise(self, bytes.start, Some(length), rustix::fs::Advice::WillNeed);
+        }
+    }
+}
