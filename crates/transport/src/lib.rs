@@ -1,1 +1,72 @@
-//! Calls between nodes over mutual TLS.
+//! Calls between nodes over mutual TLS, on the same port as clients' HTTP.
+//!
+//! - [`Secrets`] are the cluster's keys. Only a process that has them can call a node's handler.
+//! - A [`Transport`] makes calls. It keeps at most two connections to a peer, one for bulk data and
+//!   one for the rest, each made on first use and closed when idle.
+//! - [`Transport::serve`] answers peers, and passes other connections on as [`Clients`].
+
+mod answer;
+mod caller;
+mod frame;
+mod link;
+mod listener;
+mod outbox;
+mod secrets;
+mod socket;
+mod tls;
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use halocline_core::{Result, error};
+use halocline_platform::{Channel, Handler, Network};
+use tokio::net::TcpListener;
+
+use caller::Pool;
+pub use listener::{ClientStream, Clients};
+pub use secrets::Secrets;
+use tls::Tls;
+
+/// One node's end of the network.
+pub struct Transport {
+    advertise: String,
+    tls: Tls,
+    pool: Arc<Pool>,
+    /// Weak, since the handler usually owns this transport.
+    handler: OnceLock<Weak<dyn Handler>>,
+}
+
+impl Transport {
+    /// The transport of the node that others reach at `advertise`, a `host:port`.
+    pub fn new(secrets: &Secrets, advertise: &str) -> Result<Arc<Self>> {
+        let tls = Tls::new(secrets, advertise)?;
+        let pool = Pool::new(tls.clone());
+        Ok(Arc::new(Self { advertise: advertise.to_owned(), tls, pool, handler: OnceLock::new() }))
+    }
+
+    /// Answers peers with `handler`, until the result is dropped. Call it once.
+    pub fn serve(&self, socket: TcpListener, handler: Arc<dyn Handler>) -> Clients {
+        assert!(self.handler.set(Arc::downgrade(&handler)).is_ok(), "a transport serves once");
+        listener::listen(socket, self.tls.clone(), handler)
+    }
+}
+
+impl Network for Transport {
+    fn call(
+        &self,
+        addr: &str,
+        channel: Channel,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes>> {
+        if addr != self.advertise {
+            return self.pool.clone().call(addr.to_owned(), channel, request).boxed();
+        }
+        let handler = self.handler.get().and_then(Weak::upgrade);
+        async move {
+            let handler = handler.ok_or_else(|| error!(Unavailable, "this node is not serving"))?;
+            Ok(handler.handle(channel, request).await)
+        }
+        .boxed()
+    }
+}

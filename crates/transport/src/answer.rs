@@ -1,0 +1,76 @@
+//! The answering end: a task for each request, dropped if its caller gives up or goes.
+
+use std::{io, panic::AssertUnwindSafe, sync::Arc};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{
+    caller::IDLE,
+    frame::{CALLS, Kind, Message, broken},
+    link::Link,
+};
+
+/// Answers one peer until it goes, or the node stops serving.
+pub(crate) async fn answer(
+    stream: impl AsyncRead + AsyncWrite,
+    handler: Arc<dyn Handler>,
+    serving: CancellationToken,
+) {
+    let answerer = Arc::new(Answerer { link: Link::new(), handler });
+    // The caller closes an idle connection first, so that no request is lost to the race.
+    let run = answerer.link.run(stream, 2 * IDLE, |message| answerer.receive(message));
+    let cause = serving.run_until_cancelled(run).await;
+    tracing::debug!(?cause, "a peer's connection ended");
+    answerer.link.close(String::new());
+}
+
+struct Answerer {
+    link: Link<DropGuard>,
+    handler: Arc<dyn Handler>,
+}
+
+impl Answerer {
+    fn receive(self: &Arc<Self>, Message { kind, call, body }: Message) -> io::Result<()> {
+        match kind {
+            Kind::Request(channel) => {
+                let wanted = CancellationToken::new();
+                let calls = self.link.update(|state| {
+                    state.calls.insert(call, wanted.clone().drop_guard());
+                    state.calls.len()
+                });
+                if calls > CALLS {
+                    return Err(broken("too many calls at once"));
+                }
+                tokio::spawn(
+                    wanted.run_until_cancelled_owned(self.clone().reply(call, channel, body)),
+                );
+            }
+            Kind::Cancel => self.link.update(|state| {
+                state.calls.remove(&call);
+                if state.outbox.withdraw(call) == Some(true) {
+                    state.outbox.cancel(call);
+                }
+            }),
+            Kind::Reply | Kind::Ping => return Err(broken("a reply to no request")),
+        }
+        Ok(())
+    }
+
+    async fn reply(self: Arc<Self>, call: u64, channel: Channel, request: Bytes) {
+        let work = async {
+            let reply = self.handler.handle(channel, request).await;
+            assert!(reply.len() <= MESSAGE_BYTES, "a reply of {} bytes is too large", reply.len());
+            reply
+        };
+        let reply = AssertUnwindSafe(work).catch_unwind().await;
+        self.link.update(|state| match (state.calls.remove(&call), reply) {
+            (Some(_), Ok(body)) => state.outbox.push(Message { kind: Kind::Reply, call, body }),
+            (Some(_), Err(_)) => state.outbox.cancel(call),
+            (None, _) => {}
+        });
+    }
+}

@@ -1,0 +1,155 @@
+//! The calling end: connections made on first use, and shared by every call to a peer.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use halocline_core::{Result, ensure, error};
+use halocline_platform::{Channel, MESSAGE_BYTES};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
+
+use crate::{
+    frame::{CALLS, Kind, Message, broken},
+    link::Link,
+    socket,
+    tls::Tls,
+};
+
+pub(crate) const HANDSHAKE: Duration = Duration::from_secs(20);
+pub(crate) const IDLE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Route {
+    addr: String,
+    bulk: bool,
+}
+
+pub(crate) struct Pool {
+    tls: Tls,
+    connections: Mutex<HashMap<Route, Arc<Connection>>>,
+}
+
+impl Pool {
+    pub fn new(tls: Tls) -> Arc<Self> {
+        Arc::new(Self { tls, connections: Mutex::default() })
+    }
+
+    pub async fn call(
+        self: Arc<Self>,
+        addr: String,
+        channel: Channel,
+        request: Bytes,
+    ) -> Result<Bytes> {
+        let size = request.len();
+        ensure!(size <= MESSAGE_BYTES, Unavailable, "a message of {size} bytes is too large");
+        let route = Route { addr, bulk: channel == Channel::Bulk };
+        let connection = self.connection(&route);
+        // An old connection may have died unnoticed, which says nothing of the peer today.
+        let second_chance = connection.established.load(Relaxed).then(|| request.clone());
+        let reply = match (connection.call(channel, request).await, second_chance) {
+            (Err(_), Some(request)) => self.connection(&route).call(channel, request).await,
+            (reply, _) => reply,
+        };
+        reply.map_err(|cause| error!(Unavailable, "cannot reach {}: {cause}", route.addr))
+    }
+
+    fn connection(self: &Arc<Self>, route: &Route) -> Arc<Connection> {
+        let mut connections = self.connections.lock();
+        if let Some(connection) = connections.get(route) {
+            return connection.clone();
+        }
+        let connection = Arc::new(Connection {
+            link: Link::new(),
+            room: Semaphore::new(CALLS),
+            next_call: AtomicU64::new(0),
+            established: AtomicBool::new(false),
+        });
+        connections.insert(route.clone(), connection.clone());
+        tokio::spawn(self.clone().keep(route.clone(), connection.clone()));
+        connection
+    }
+
+    async fn keep(self: Arc<Self>, route: Route, connection: Arc<Connection>) {
+        let (Ok(cause) | Err(cause)) = connection.run(&route.addr, &self.tls).await;
+        self.connections.lock().remove(&route);
+        connection.link.close(match cause.kind() {
+            io::ErrorKind::UnexpectedEof => "it closed the connection".to_owned(),
+            _ => cause.to_string(),
+        });
+    }
+}
+
+/// Calls queue on it from the moment that dialling starts.
+struct Connection {
+    link: Link<oneshot::Sender<Bytes>>,
+    room: Semaphore,
+    next_call: AtomicU64,
+    established: AtomicBool,
+}
+
+impl Connection {
+    /// Fails to connect, or says why the connection ended.
+    async fn run(&self, addr: &str, tls: &Tls) -> io::Result<io::Error> {
+        let (socket, round_trip) = socket::dial(addr).await?;
+        socket.set_nodelay(true)?;
+        socket::tune(&socket, round_trip);
+        let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
+        self.established.store(true, Relaxed);
+        Ok(self.link.run(stream, IDLE, |message| self.receive(message)).await)
+    }
+
+    fn receive(&self, message: Message) -> io::Result<()> {
+        match (message.kind, self.link.update(|state| state.calls.remove(&message.call))) {
+            (Kind::Request(_), _) => return Err(broken("a request to its caller")),
+            (Kind::Reply, Some(caller)) => drop(caller.send(message.body)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn call(&self, channel: Channel, body: Bytes) -> Result<Bytes, String> {
+        let _place = self.room.acquire().await.expect("the semaphore is never closed");
+        let call = self.next_call.fetch_add(1, Relaxed);
+        let (sender, reply) = oneshot::channel();
+        self.link.update(|state| {
+            if state.closed.is_none() {
+                state.calls.insert(call, sender);
+                state.outbox.push(Message { kind: Kind::Request(channel), call, body });
+            }
+        });
+        let _abandon = Abandon { connection: self, call };
+        reply.await.map_err(|_| {
+            let closed = self.link.update(|state| state.closed.clone());
+            closed.unwrap_or_else(|| "it failed to answer; see its log".to_owned())
+        })
+    }
+}
+
+/// Tells the peer when a call is dropped before its reply.
+struct Abandon<'a> {
+    connection: &'a Connection,
+    call: u64,
+}
+
+impl Drop for Abandon<'_> {
+    fn drop(&mut self) {
+        self.connection.link.update(|state| {
+            if state.calls.remove(&self.call).is_some()
+                && state.outbox.withdraw(self.call) != Some(false)
+            {
+                state.outbox.cancel(self.call);
+            }
+        });
+    }
+}

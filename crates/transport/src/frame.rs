@@ -1,0 +1,198 @@
+//! The wire format: messages, cut into frames that interleave.
+//!
+//! A frame is a kind (1 byte), a call's number (8), the bytes of the message that are still to
+//! come (4), and then the first [`FRAME_BYTES`] of those. Numbers are little-endian.
+
+use std::{collections::HashMap, io};
+
+use bytes::{Buf, BufMut, Bytes};
+use halocline_platform::{Channel, MESSAGE_BYTES};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+pub(crate) const HEADER_BYTES: usize = 13;
+
+/// With its header, a full frame fills four TLS records exactly.
+pub(crate) const FRAME_BYTES: usize = (64 << 10) - HEADER_BYTES;
+
+/// The most calls in progress on one connection. Further callers wait.
+pub(crate) const CALLS: usize = 1 << 14;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// The sender is alive.
+    Ping,
+    /// The sender has given up the call, and any message that it had begun.
+    Cancel,
+    Reply,
+    Request(Channel),
+}
+
+/// Each kind, at the index that stands for it on the wire.
+const KINDS: [Kind; 6] = [
+    Kind::Ping,
+    Kind::Cancel,
+    Kind::Reply,
+    Kind::Request(Channel::Catalog),
+    Kind::Request(Channel::Control),
+    Kind::Request(Channel::Bulk),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Message {
+    pub kind: Kind,
+    pub call: u64,
+    pub body: Bytes,
+}
+
+pub(crate) struct Frame {
+    pub header: [u8; HEADER_BYTES],
+    pub body: Bytes,
+}
+
+impl Message {
+    pub fn signal(kind: Kind, call: u64) -> Self {
+        Self { kind, call, body: Bytes::new() }
+    }
+
+    /// Takes the next frame off the front.
+    pub fn cut(&mut self) -> Frame {
+        let code = KINDS.iter().position(|&kind| kind == self.kind).expect("every kind is listed");
+        let mut header = [0; HEADER_BYTES];
+        let mut fields = &mut header[..];
+        fields.put_u8(code as u8);
+        fields.put_u64_le(self.call);
+        fields.put_u32_le(self.body.len() as u32);
+        Frame { header, body: self.body.split_to(self.body.len().min(FRAME_BYTES)) }
+    }
+}
+
+/// Puts messages together again.
+#[derive(Default)]
+pub(crate) struct Assembler {
+    /// For each call, what has come and the size of the whole.
+    partial: HashMap<u64, (Vec<u8>, usize)>,
+}
+
+impl Assembler {
+    pub fn is_busy(&self) -> bool {
+        !self.partial.is_empty()
+    }
+
+    /// Reads one frame, straight into its message, and gives the message if that completes it.
+    pub async fn read(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<Message>> {
+        let mut header = [0; HEADER_BYTES];
+        stream.read_exact(&mut header).await?;
+        let mut fields = &header[..];
+        let kind =
+            *KINDS.get(fields.get_u8() as usize).ok_or_else(|| broken("an unknown frame"))?;
+        let (call, left) = (fields.get_u64_le(), fields.get_u32_le() as usize);
+        if left > MESSAGE_BYTES {
+            return Err(broken("an oversized message"));
+        }
+        match (kind, left) {
+            (Kind::Ping, 0) => return Ok(None),
+            (Kind::Cancel, 0) => drop(self.partial.remove(&call)),
+            (Kind::Ping | Kind::Cancel, _) => return Err(broken("a signal with a body")),
+            _ => {}
+        }
+
+        let begun = self.partial.remove(&call);
+        let (mut body, size) = begun.unwrap_or_else(|| (Vec::with_capacity(left), left));
+        if body.len() + left != size {
+            return Err(broken("a frame out of place"));
+        }
+        let mut room = (&mut body).limit(left.min(FRAME_BYTES));
+        while room.has_remaining_mut() {
+            if stream.read_buf(&mut room).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        if body.len() == size {
+            return Ok(Some(Message { kind, call, body: body.into() }));
+        }
+        if self.partial.len() == CALLS {
+            return Err(broken("too many messages at once"));
+        }
+        self.partial.insert(call, (body, size));
+        Ok(None)
+    }
+}
+
+pub(crate) fn broken(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the peer sent {what}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+    use crate::outbox::Outbox;
+
+    /// Random messages, queued and withdrawn as frames go out: the bytes, and what should arrive.
+    fn conversation(rng: &mut Rng) -> (Vec<u8>, Vec<Message>) {
+        let (mut outbox, mut wire, mut sent) = (Outbox::default(), Vec::new(), Vec::new());
+        let mut send = |outbox: &mut Outbox| {
+            for frame in outbox.batch() {
+                wire.extend_from_slice(&[&frame.header[..], &frame.body].concat());
+            }
+        };
+        for call in 0..8 {
+            let size = (rng.usize(..4) * FRAME_BYTES + rng.usize(..3)).saturating_sub(1);
+            let mut body = vec![0; size];
+            rng.fill(&mut body);
+            sent.push(Message { kind: KINDS[rng.usize(2..6)], call, body: body.into() });
+            outbox.push(sent[sent.len() - 1].clone());
+            if rng.bool() {
+                send(&mut outbox);
+            }
+            let victim = rng.u64(..16);
+            if let Some(begun) = outbox.withdraw(victim) {
+                sent.retain(|message| message.call != victim);
+                begun.then(|| outbox.cancel(victim));
+            }
+        }
+        (0..32).for_each(|_| send(&mut outbox));
+        (wire, sent)
+    }
+
+    async fn parse(mut wire: &[u8]) -> (Vec<Message>, Assembler) {
+        let (mut assembler, mut messages) = (Assembler::default(), Vec::new());
+        while let Ok(message) = assembler.read(&mut wire).await {
+            messages.extend(message.filter(|message| message.kind != Kind::Cancel));
+        }
+        messages.sort_by_key(|message| message.call);
+        (messages, assembler)
+    }
+
+    #[tokio::test]
+    async fn interleaved_messages_arrive_whole_and_withdrawn_ones_leave_nothing() {
+        for seed in 0..200 {
+            let (wire, sent) = conversation(&mut Rng::with_seed(seed));
+            let (received, assembler) = parse(&wire).await;
+            assert!(received == sent && assembler.partial.is_empty(), "seed {seed}");
+        }
+    }
+
+    #[tokio::test]
+    async fn nonsense_never_yields_more_than_was_sent() {
+        for seed in 0..20_000 {
+            let (rng, mut wire) = (&mut Rng::with_seed(seed), Vec::new());
+            for _ in 0..6 {
+                let sizes = [0, 5, FRAME_BYTES, FRAME_BYTES + 5, MESSAGE_BYTES + 1, rng.usize(..)];
+                let left = sizes[rng.usize(..6)] as u32;
+                wire.put_u8(rng.u8(..7));
+                wire.put_u64_le(rng.u64(..2));
+                wire.put_u32_le(left);
+                wire.put_bytes(rng.u8(..), (left as usize).min(FRAME_BYTES) + rng.usize(..10) / 9);
+            }
+            wire.truncate(wire.len() - rng.usize(..20));
+            let (messages, assembler) = parse(&wire).await;
+            assert!(messages.iter().map(|it| it.body.len()).sum::<usize>() <= wire.len());
+            assert!(assembler.partial.values().all(|(body, _)| body.capacity() <= MESSAGE_BYTES));
+        }
+    }
+}

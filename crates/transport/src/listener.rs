@@ -1,0 +1,169 @@
+//! The node's one port, where the first bytes tell peers from clients.
+
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use halocline_platform::Handler;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::server::TlsStream;
+use tokio_util::{
+    either::Either,
+    sync::{CancellationToken, DropGuard},
+    task::AbortOnDropHandle,
+};
+
+use crate::{
+    answer::answer,
+    caller::HANDSHAKE,
+    socket,
+    tls::{Tls, Visitor},
+};
+
+/// The most connections that may be part of the way in. Another displaces the oldest.
+const GREETINGS: usize = 2048;
+
+/// The first byte of every TLS connection.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+const USE_HTTPS: &str = "This node takes plain HTTP only from its own machine. Use https://.\n";
+
+/// A client's connection: plain from loopback, or TLS from anywhere.
+pub type ClientStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// The connections that are not from peers. Dropping it closes the port, to peers too.
+#[must_use]
+pub struct Clients {
+    arrivals: mpsc::Receiver<(ClientStream, SocketAddr)>,
+    _serving: DropGuard,
+}
+
+impl Clients {
+    /// The next client, and where it is.
+    pub async fn accept(&mut self) -> (ClientStream, SocketAddr) {
+        match self.arrivals.recv().await {
+            Some(client) => client,
+            // The runtime is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+pub(crate) fn listen(socket: TcpListener, tls: Tls, handler: Arc<dyn Handler>) -> Clients {
+    let ((clients, arrivals), serving) = (mpsc::channel(64), CancellationToken::new());
+    let door = Arc::new(Door { tls, handler, clients, serving: serving.clone() });
+    tokio::spawn(serving.clone().run_until_cancelled_owned(door.accept(socket)));
+    Clients { arrivals, _serving: serving.drop_guard() }
+}
+
+struct Door {
+    tls: Tls,
+    handler: Arc<dyn Handler>,
+    clients: mpsc::Sender<(ClientStream, SocketAddr)>,
+    serving: CancellationToken,
+}
+
+impl Door {
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
+        let mut greetings = VecDeque::<AbortOnDropHandle<()>>::new();
+        loop {
+            let accepted = listener.accept().await;
+            greetings.retain(|greeting| !greeting.is_finished());
+            // An error usually means no more file descriptors, which idlers must not keep.
+            if accepted.is_err() || greetings.len() == GREETINGS {
+                greetings.pop_front();
+            }
+            match accepted {
+                Ok((socket, from)) => {
+                    let greeting = timeout(HANDSHAKE, self.clone().greet(socket, from));
+                    greetings.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                        if let Err(cause) = greeting.await.unwrap_or_else(|late| Err(late.into())) {
+                            tracing::debug!(%from, %cause, "refused a connection");
+                        }
+                    })));
+                }
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot accept a connection; check `ulimit -n`");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        let client = if first == [TLS_HANDSHAKE] {
+            let start = Instant::now();
+            match self.tls.accept(socket).await? {
+                (Visitor::Client, stream) => Either::Right(Box::new(stream)),
+                (Visitor::Peer, stream) => {
+                    socket::tune(stream.get_ref().0, start.elapsed());
+                    tokio::spawn(answer(stream, self.handler.clone(), self.serving.clone()));
+                    return Ok(());
+                }
+            }
+        } else if from.ip().to_canonical().is_loopback() {
+            Either::Left(socket)
+        } else {
+            return refuse_plain(socket).await;
+        };
+        self.clients.send((client, from)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+async fn refuse_plain(mut socket: TcpStream) -> io::Result<()> {
+    let response = format!(
+        "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\
+         Connection: close\r\n\r\n{USE_HTTPS}",
+        USE_HTTPS.len()
+    );
+    socket.write_all(response.as_bytes()).await?;
+    socket.shutdown().await?;
+    // Closing with the request unread would reset the connection, and lose the response.
+    tokio::io::copy(&mut socket.take(64 << 10), &mut tokio::io::sink()).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures::future::BoxFuture;
+    use halocline_platform::Channel;
+
+    use super::*;
+    use crate::Secrets;
+
+    struct Unreachable;
+
+    impl Handler for Unreachable {
+        fn handle(&self, _: Channel, _: Bytes) -> BoxFuture<'static, Bytes> {
+            unreachable!("no peer calls")
+        }
+    }
+
+    #[tokio::test]
+    async fn plain_http_from_another_machine_is_told_to_use_https() {
+        let secrets = Secrets::create(tempfile::tempdir().unwrap().path()).unwrap();
+        let (tls, (clients, mut arrivals)) = (Tls::new(&secrets, "a:1").unwrap(), mpsc::channel(1));
+        let door = Door {
+            tls,
+            handler: Arc::new(Unreachable),
+            clients,
+            serving: CancellationToken::new(),
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let elsewhere = "192.0.2.1:5000".parse().unwrap();
+        tokio::spawn(Arc::new(door).greet(listener.accept().await.unwrap().0, elsewhere));
+
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut response = String::new();
+        client.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 400") && response.ends_with(USE_HTTPS));
+        assert!(arrivals.try_recv().is_err());
+    }
+}

@@ -1,0 +1,217 @@
+//! Certificates, and the TLS settings made from them.
+//!
+//! Each node signs its own certificate with the CA's key when it starts. Certificates are valid
+//! from 1970 to 9999, so no clock is wrong enough to lock a node out.
+
+use std::{fmt::Display, io, sync::Arc};
+
+use halocline_core::{Error, Result, error};
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, date_time_ymd,
+};
+use rustls::{
+    AlertDescription, CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::CryptoProvider,
+    pki_types::{PrivateKeyDer, ServerName},
+    server::{Acceptor, WebPkiClientVerifier},
+    version::TLS13,
+};
+use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
+
+use crate::Secrets;
+
+/// The protocol between nodes. Its number changes when old nodes could not follow.
+const PROTOCOL: &str = "halocline/1";
+const PROTOCOL_FAMILY: &[u8] = b"halocline/";
+
+/// Every node's certificate has this name, since all who hold the keys are equally trusted.
+const PEER_NAME: &str = "peer.halocline.invalid";
+
+/// Who has connected.
+pub(crate) enum Visitor {
+    /// A node, which has shown the cluster's keys.
+    Peer,
+    /// Anyone else.
+    Client,
+}
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    caller: Arc<ClientConfig>,
+    for_peers: Arc<ServerConfig>,
+    for_clients: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn new(secrets: &Secrets, advertise: &str) -> Result<Self> {
+        let (certificate, key) = issue(secrets, host_of(advertise)?).map_err(bad_keys)?;
+        let chain = vec![certificate.der().clone()];
+        let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+        let mut roots = RootCertStore::empty();
+        roots.add(secrets.ca().clone()).map_err(bad_keys)?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+
+        let mut caller = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .and_then(|builder| {
+                let builder = builder.with_root_certificates(roots.clone());
+                builder.with_client_auth_cert(chain.clone(), key.clone_key())
+            })
+            .map_err(bad_keys)?;
+        caller.alpn_protocols = vec![PROTOCOL.into()];
+        caller.resumption = Resumption::disabled();
+
+        let server = |verifier, protocol: &str| {
+            let mut config = ServerConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            config.alpn_protocols = vec![protocol.into()];
+            // With no resumption, a client's session can never be taken for a peer's.
+            config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(Arc::new(config))
+        };
+        let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        Ok(Self {
+            caller: Arc::new(caller),
+            for_peers: server(members.build().map_err(bad_keys)?, PROTOCOL).map_err(bad_keys)?,
+            for_clients: server(WebPkiClientVerifier::no_client_auth(), "http/1.1")
+                .map_err(bad_keys)?,
+        })
+    }
+
+    pub async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<TcpStream>> {
+        let name = ServerName::try_from(PEER_NAME).expect("it is a valid name");
+        TlsConnector::from(self.caller.clone()).connect(name, socket).await.map_err(explain)
+    }
+
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(Visitor, server::TlsStream<TcpStream>)> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let is_ours = |protocol: &[u8]| protocol.starts_with(PROTOCOL_FAMILY);
+        let (visitor, config) = if start.client_hello().alpn().into_iter().flatten().any(is_ours) {
+            (Visitor::Peer, &self.for_peers)
+        } else {
+            (Visitor::Client, &self.for_clients)
+        };
+        Ok((visitor, start.into_stream(config.clone()).await?))
+    }
+}
+
+/// Puts the two refusals that an operator can cure into plain words.
+fn explain(cause: io::Error) -> io::Error {
+    match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+            io::Error::other(format!("it does not speak {PROTOCOL}; run one release on all nodes"))
+        }
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            io::Error::other("it has another cluster's keys; give every node the same --secrets")
+        }
+        _ => cause,
+    }
+}
+
+fn provider() -> CryptoProvider {
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // It is the cheapest cipher where the processor has AES, and as strong as the keys.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
+}
+
+fn bad_keys(cause: impl Display) -> Error {
+    error!(Corrupt, "the cluster's keys are unusable ({cause}); copy them again from another node")
+}
+
+fn host_of(advertise: &str) -> Result<&str> {
+    let host = advertise.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+    host.map(|(host, _)| host.trim_start_matches('[').trim_end_matches(']'))
+        .filter(|&host| ServerName::try_from(host).is_ok())
+        .ok_or_else(|| error!(Invalid, "cannot advertise {advertise:?}; give HOST:PORT"))
+}
+
+fn timeless(mut params: CertificateParams, name: &str) -> CertificateParams {
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    params
+}
+
+/// Nodes sign with these, so they must go on matching the certificate of every existing CA.
+fn authority() -> CertificateParams {
+    let mut params = timeless(CertificateParams::default(), "Halocline cluster");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    params
+}
+
+pub(crate) fn new_authority() -> Result<(Certificate, KeyPair)> {
+    let key = KeyPair::generate().map_err(bad_keys)?;
+    Ok((authority().self_signed(&key).map_err(bad_keys)?, key))
+}
+
+fn issue(secrets: &Secrets, host: &str) -> Result<(Certificate, KeyPair), rcgen::Error> {
+    let names = [PEER_NAME, "localhost", "127.0.0.1", "::1", host].map(String::from);
+    let mut params = timeless(CertificateParams::new(names)?, "Halocline node");
+    params.is_ca = IsCa::ExplicitNoCa;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let issuer = Issuer::new(authority(), KeyPair::from_pem(secrets.ca_key_pem())?);
+    let key = KeyPair::generate()?;
+    Ok((params.signed_by(&key, &issuer)?, key))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// How the handshake ends for the caller, and whether the other end then takes it for a peer.
+    async fn shake(caller: &Tls, server: &Tls) -> (io::Result<()>, bool) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let accepted = server.accept(listener.accept().await.unwrap().0);
+        let (called, accepted) = tokio::join!(caller.connect(socket), accepted);
+        (called.map(drop), matches!(accepted, Ok((Visitor::Peer, _))))
+    }
+
+    fn cluster() -> Tls {
+        Tls::new(&Secrets::create(tempfile::tempdir().unwrap().path()).unwrap(), "a:1").unwrap()
+    }
+
+    #[tokio::test]
+    async fn an_unknown_protocol_version_is_refused_by_name() {
+        let ours = cluster();
+        assert!(shake(&ours, &ours).await.1);
+        let mut newer = ours.clone();
+        Arc::make_mut(&mut newer.for_peers).alpn_protocols = vec![b"halocline/2".into()];
+        let (called, admitted) = shake(&ours, &newer).await;
+        assert!(called.unwrap_err().to_string().contains("does not speak halocline/1"));
+        assert!(!admitted);
+    }
+
+    #[tokio::test]
+    async fn trusting_the_cluster_is_not_enough_to_be_its_peer() {
+        let (ours, theirs) = (cluster(), cluster());
+        let mut outsider = ours.clone();
+        Arc::make_mut(&mut outsider.caller).client_auth_cert_resolver =
+            theirs.caller.client_auth_cert_resolver.clone();
+        assert!(!shake(&outsider, &ours).await.1);
+    }
+
+    #[test]
+    fn an_advertised_address_needs_a_host_and_a_port() {
+        assert_eq!(host_of("[::1]:7400").unwrap(), "::1");
+        assert_eq!(host_of("node0:7400").unwrap(), "node0");
+        assert!(["node0", ":7400", "a b:1", "https://a:1"].iter().all(|it| host_of(it).is_err()));
+    }
+}
