@@ -1,0 +1,87 @@
+"""Coordinates and attributes, between xarray's form and the API's."""
+
+import base64
+import math
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
+
+from ._session import Json
+from ._upload import Source
+from .errors import Invalid
+
+PACKING = {"_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"}
+
+
+def source_of(array: xr.DataArray) -> Source:
+    """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
+    variable = _unpacked(array.variable)
+    coords = [_encode_coord(str(name), coord.variable) for name, coord in array.coords.items()]
+    labels = {"attrs": _plain(variable.attrs), "coords": coords}
+    chunks = array.chunks and [max(lengths) for lengths in array.chunks]
+    return Source(variable, [str(dim) for dim in array.dims], chunks, labels)
+
+
+def _unpacked(variable: xr.Variable) -> xr.Variable:
+    if PACKING.isdisjoint(variable.attrs):
+        return variable
+    alone = xr.Dataset({"": variable.to_base_variable()})
+    return xr.decode_cf(alone, decode_times=False, decode_timedelta=False)[""].variable
+
+
+def _encode_coord(name: str, variable: xr.Variable) -> Json:
+    variable = _unpacked(variable.to_base_variable())
+    # Only these say what the numbers mean. The rest of an encoding is about some file.
+    variable.encoding = {k: v for k, v in variable.encoding.items() if k in ("units", "calendar")}
+    variable = CFTimedeltaCoder().encode(CFDatetimeCoder().encode(variable, name), name)
+    coord = {"name": name, "dims": list(map(str, variable.dims)), "attrs": _plain(variable.attrs)}
+    values = variable.values
+    if values.dtype.kind in "biuf":
+        dtype = np.dtype(np.float32 if values.dtype == np.float16 else values.dtype.name)
+        data = base64.b64encode(values.astype(dtype.newbyteorder("<")).tobytes())
+        return coord | {"dtype": dtype.name, "data": data.decode()}
+    names = values.ravel().tolist()
+    if not all(isinstance(item, str | bytes) for item in names):
+        raise Invalid(
+            f"coordinate {name!r} has type {values.dtype}, which is not supported; "
+            "use numbers, times or text, or drop it"
+        )
+    return coord | {"text": _plain(names)}
+
+
+def _plain(value: object) -> Any:
+    """A value as JSON can hold it. What JSON has no form for becomes text."""
+    match value:
+        case Mapping():
+            return {str(name): _plain(item) for name, item in value.items()}
+        case list() | tuple():
+            return [_plain(item) for item in value]
+        case np.ndarray() | np.generic() if value.dtype.kind not in "mM":
+            return _plain(value.tolist())
+        case float() if not math.isfinite(value):
+            return "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
+        case bytes():
+            return value.decode(errors="replace")
+        case _:
+            return value if isinstance(value, int | float | None) else str(value)
+
+
+def decode_coord(coord: Json, sizes: Mapping[str, int]) -> xr.Variable:
+    """A coordinate with its times decoded. Times that cannot be decoded stay numbers."""
+    if "text" in coord:
+        values = np.array(coord["text"])
+    else:
+        stored = np.dtype(coord["dtype"]).newbyteorder("<")
+        values = np.frombuffer(base64.b64decode(coord["data"]), stored).astype(coord["dtype"])
+    shape = [sizes[dim] for dim in coord["dims"]]
+    variable = xr.Variable(coord["dims"], values.reshape(shape), coord["attrs"])
+    # A unit such as "hours" does not make a duration. This mark, which xarray writes, does.
+    is_duration = str(coord["attrs"].get("dtype")).startswith("timedelta64")
+    coder = CFTimedeltaCoder() if is_duration else CFDatetimeCoder()
+    with suppress(ValueError, OverflowError):
+        return coder.decode(variable, coord["name"]).load()
+    return variable

@@ -1,0 +1,186 @@
+"""Calls to a cluster. Every call is safe to repeat, so one that fails moves to another node."""
+
+import json
+import random
+import threading
+import time
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
+from http import HTTPStatus
+from http.client import HTTPResponse
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
+
+import numpy as np
+
+from ._node import NETWORK_ERRORS, Node, WrongCluster
+from .errors import BY_KIND, HaloclineError, Invalid, Unauthenticated, Unavailable
+
+T = TypeVar("T")
+U = TypeVar("U")
+Json = dict[str, Any]
+
+#: How long a node that failed is tried last.
+SUSPECT_SECONDS = 30.0
+#: How long one call waits for a node that is alive but slow.
+CALL_SECONDS = 300.0
+#: After so many nodes have each said "unavailable", the fault is not with the node.
+REFUSALS = 5
+#: Reads or parts in flight at once.
+PARALLEL_CALLS = 8
+
+
+def request_id() -> str:
+    return uuid.uuid4().hex
+
+
+def route(*segments: object, **query: object) -> str:
+    """A path under /v1, with the query's parameters that are not None."""
+    path = "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
+    given = {name: value for name, value in query.items() if value is not None}
+    return f"{path}?{urlencode(given)}" if given else path
+
+
+def in_parallel(work: Callable[[T], U], items: Sequence[T]) -> list[U]:
+    """Maps `work` over `items` on a few threads. The first error stops the rest."""
+    if len(items) == 1:
+        return [work(items[0])]
+    pool = ThreadPoolExecutor(PARALLEL_CALLS, thread_name_prefix="halocline")
+    try:
+        futures = [pool.submit(work, item) for item in items]
+        for future in as_completed(futures):
+            future.result()
+        return [future.result() for future in futures]
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+class Session:
+    """The known nodes of one cluster. Safe to share between threads, and to pickle."""
+
+    def __init__(self, urls: Sequence[str], token: str, timeout: float) -> None:
+        self._token = token
+        self._timeout = timeout
+        self._lock = threading.Lock()
+        self._nodes = {url: Node(url, token) for url in urls}
+        self._seeds = tuple(urls)
+        self._suspect_until: dict[str, float] = {}
+        self._learn_after = float("inf")
+        #: The node that is asked first.
+        self.url = urls[0]
+
+    def __reduce__(self) -> tuple[type["Session"], tuple[list[str], str, float]]:
+        return Session, ([node.url for node in self._ranked(())], self._token, self._timeout)
+
+    def close(self) -> None:
+        for node in self._ranked(()):
+            node.close()
+
+    def status(self, *, retry: bool = True) -> Json:
+        """The cluster's status, from which we learn its nodes."""
+        status: Json = self.send("GET", route("status"), None, json.load, retry=retry)
+        urls = [*self._seeds, *(node["url"] for node in status["nodes"])]
+        until = time.monotonic() + SUSPECT_SECONDS
+        with self._lock:
+            self._nodes = {url: self._nodes.get(url) or Node(url, self._token) for url in urls}
+            alive = {node["url"] for node in status["nodes"] if node["alive"]}
+            dead = {node["url"] for node in status["nodes"]} - alive
+            self._suspect_until.update(dict.fromkeys(dead, until))
+        return status
+
+    def call(
+        self, method: str, target: str, body: Json | None = None, seconds: float = CALL_SECONDS
+    ) -> Any:
+        """Sends JSON, and returns JSON."""
+        if time.monotonic() > self._learn_after:
+            self._learn_after = float("inf")
+            with suppress(Unavailable):
+                self.status(retry=False)
+        data = None if body is None else _encode(body)
+        return self.send(method, target, data, json.load, seconds=seconds)
+
+    def shuffled(self, urls: Iterable[str] | None = None) -> list[str]:
+        """These nodes, or all, in an order that spreads load."""
+        with self._lock:
+            listed = list(self._nodes if urls is None else urls)
+        return random.SystemRandom().sample(listed, len(listed))
+
+    def send(
+        self,
+        method: str,
+        target: str,
+        body: bytes | memoryview | None,
+        consume: Callable[[HTTPResponse], T],
+        *,
+        prefer: Sequence[str] = (),
+        seconds: float = CALL_SECONDS,
+        retry: bool = True,
+    ) -> T:
+        """Tries node after node until one answers. Without `retry`, each is tried only once."""
+        give_up, pause, refusals = float("inf"), 0.05, 0
+        while True:
+            for node in self._ranked(prefer):
+                try:
+                    with node.request(method, target, body, seconds) as response:
+                        refusal = _refusal(response)
+                        if refusal is None:
+                            self.url = self.url if prefer else node.url
+                            return consume(response)
+                except WrongCluster as cause:
+                    refusal = Unauthenticated(f"{node.url} is not the token's cluster: {cause}")
+                except NETWORK_ERRORS as cause:
+                    refusal = Unavailable(f"no node answers; the last was {node.url}: {cause}")
+                else:
+                    refusals += 1
+                    if not isinstance(refusal, Unavailable) or refusals == REFUSALS:
+                        raise refusal
+                self._suspect(node)
+                give_up = min(give_up, time.monotonic() + self._timeout)
+                if time.monotonic() > give_up:
+                    raise refusal
+            if not retry and refusal is not None:
+                raise refusal
+            time.sleep(pause)
+            pause = min(2 * pause, 1.0)
+
+    def _ranked(self, prefer: Sequence[str]) -> list[Node]:
+        places = {url: place for place, url in reversed(list(enumerate([*prefer, self.url])))}
+        now = time.monotonic()
+
+        def rank(node: Node) -> tuple[float, float]:
+            return max(self._suspect_until.get(node.url, now), now), places.get(node.url, np.inf)
+
+        with self._lock:
+            return sorted(self._nodes.values(), key=rank)
+
+    def _suspect(self, node: Node) -> None:
+        node.close()
+        until = time.monotonic() + SUSPECT_SECONDS
+        with self._lock:
+            self._suspect_until[node.url] = until
+            # The cluster's members may be changing.
+            self._learn_after = min(self._learn_after, until)
+
+
+def _encode(body: Json) -> bytes:
+    def plain(value: object) -> object:
+        if isinstance(value, np.generic):
+            return value.item()
+        raise TypeError(f"{value!r} is not a number or text")
+
+    try:
+        return json.dumps(body, default=plain, allow_nan=False).encode()
+    except (TypeError, ValueError) as cause:
+        raise Invalid(f"an argument cannot be sent: {cause}") from None
+
+
+def _refusal(response: HTTPResponse) -> HaloclineError | None:
+    if response.status == HTTPStatus.OK:
+        return None
+    try:
+        failure = json.load(response)
+        return BY_KIND.get(failure["kind"], HaloclineError)(failure["message"])
+    except (ValueError, KeyError, TypeError):
+        return Unavailable(f"HTTP {response.status} {response.reason}, not from a Halocline node")

@@ -1,0 +1,90 @@
+"""Sending an array part by part, so that only a few parts are in memory at once."""
+
+import json
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from ._session import Json, Session, in_parallel, request_id, route
+from .errors import HaloclineError, Invalid
+
+Chunks = Sequence[int] | Mapping[str, int] | None
+
+
+@dataclass
+class Source:
+    """What to send. `cells` is anything with a shape and a dtype that can be sliced."""
+
+    cells: Any
+    dims: Sequence[str]
+    chunks: Chunks = None
+    labels: Json = field(default_factory=dict)
+
+    @classmethod
+    def of(cls, values: Any, dims: Sequence[str] | None) -> "Source":
+        """Cells from NumPy, or from anything that looks like it or converts to it."""
+        if not isinstance(getattr(values, "dtype", None), np.dtype):
+            try:
+                values = np.asarray(values)
+            except ValueError as cause:
+                raise Invalid(f"the values are not an array: {cause}") from None
+        return cls(values, dims or [f"dim_{axis}" for axis in range(len(values.shape))])
+
+
+def chunk_lengths(chunks: Chunks, dims: Sequence[str], shape: Sequence[int]) -> list[int] | None:
+    """One length a dimension. A dimension that a mapping leaves out is one chunk."""
+    if not isinstance(chunks, Mapping):
+        return None if chunks is None else list(chunks)
+    if unknown := [dim for dim in chunks if dim not in dims]:
+        raise Invalid(f"chunks names no dimension {unknown[0]!r}; the array has {', '.join(dims)}")
+    return [chunks.get(dim, length) for dim, length in zip(dims, shape, strict=False)]
+
+
+def upload(session: Session, name: str, source: Source) -> Json:
+    """Sends every part and asks for the commit. Returns the job's record."""
+    dtype = _stored_type(source.cells)
+    request = {
+        "request_id": request_id(),
+        "output": name,
+        "dims": list(source.dims),
+        "shape": list(source.cells.shape),
+        "dtype": dtype.name,
+        "chunks": chunk_lengths(source.chunks, source.dims, source.cells.shape),
+        "labels": source.labels,
+    }
+    started = session.call("POST", route("uploads"), request)
+    job = started["job"]["id"]
+
+    def send(part: Json) -> str:
+        cells = source.cells[tuple(slice(*axis) for axis in part["ranges"])]
+        if np.ma.is_masked(cells):
+            cells = cells.astype(dtype).filled(np.nan)
+        body = np.ascontiguousarray(cells, dtype).data.cast("B")
+        target = route("uploads", job, "parts", part["id"])
+        prefer = session.shuffled(part["keepers"])
+        return str(session.send("PUT", target, body, json.load, prefer=prefer)["hash"])
+
+    try:
+        hashes = in_parallel(send, started["parts"])
+        record: Json = session.call("POST", route("uploads", job, "finish"), {"hashes": hashes})
+    except BaseException:
+        with suppress(HaloclineError):
+            session.call("POST", route("jobs", job, "cancel"))
+        raise
+    return record
+
+
+def _stored_type(cells: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = cells.dtype
+    if dtype.kind not in "biu" and dtype.name not in ("float32", "float64"):
+        raise Invalid(
+            f"type {dtype} is not supported; "
+            "use float32, float64, an integer of 8 to 64 bits, or bool"
+        )
+    if isinstance(cells, np.ma.MaskedArray) and np.ma.is_masked(cells):
+        # Only floats can be missing.
+        dtype = np.promote_types(dtype, np.float32)
+    return np.dtype(dtype.name).newbyteorder("<")

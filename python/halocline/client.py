@@ -1,0 +1,171 @@
+"""Finding a cluster, and working with its arrays and jobs."""
+
+import json
+import os
+import sys
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+from ._session import Session, request_id, route
+from ._upload import Chunks, Source, chunk_lengths, upload
+from .array import Array
+from .errors import Gone, Invalid, NotFound, Unauthenticated
+from .job import Job
+
+
+def connect(
+    cluster: str | os.PathLike[str] | None = None, token: str | None = None, timeout: float = 30.0
+) -> "Client":
+    """Connects to a cluster, and learns its other nodes.
+
+    Args:
+        cluster: A folder made by `halocline up`, or any node's URL. Else `HALOCLINE_CLUSTER`.
+        token: Else the folder's token, or for a URL `HALOCLINE_TOKEN`.
+        timeout: For how many seconds a call that has failed keeps trying other nodes.
+    """
+    place = os.fspath(cluster or os.environ.get("HALOCLINE_CLUSTER", ""))
+    if not place:
+        raise Invalid("no cluster; give its folder or a node's URL, or set HALOCLINE_CLUSTER")
+    if "://" in place:
+        urls, found = [place.rstrip("/")], os.environ.get("HALOCLINE_TOKEN", "")
+    else:
+        urls, found = _read_cluster_file(Path(place).expanduser() / "cluster.json")
+    token = (token or found).strip()
+    if not token:
+        raise Unauthenticated("a URL needs a token; give token=, or set HALOCLINE_TOKEN")
+    if not (token.isascii() and token.isprintable()):
+        raise Unauthenticated("the token has characters that no token has; copy it again")
+    session = Session(urls, token, timeout)
+    session.status(retry=False)
+    return Client(session)
+
+
+def _read_cluster_file(path: Path) -> tuple[list[str], str]:
+    try:
+        cluster = json.loads(path.read_bytes())
+        return [cluster["url"], *(node["url"] for node in cluster["nodes"])], cluster["token"]
+    except (OSError, ValueError, KeyError, TypeError) as cause:
+        raise Invalid(
+            f"cannot read {path} ({cause}); start a cluster there with `halocline up`"
+        ) from None
+
+
+class Client:
+    """A connection to a cluster, made by `connect`. Safe to share between threads."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+
+    def open(self, name: str, version: int | None = None) -> Array:
+        """A version of an array, or else the current one. `name` may also be `NAME@VERSION`."""
+        name, pinned, number = name.partition("@")
+        target = route("arrays", name, version=number if pinned else version)
+        return Array(self._session, self._session.call("GET", target))
+
+    def __getitem__(self, name: str) -> Array:
+        return self.open(name)
+
+    def __contains__(self, name: str) -> bool:
+        try:
+            self.open(name)
+        except (NotFound, Gone):
+            return False
+        return True
+
+    def put(
+        self, name: str, values: Any, dims: Sequence[str] | None = None, chunks: Chunks = None
+    ) -> Array:
+        """Stores `values` as the next version of `name`. On any error, nothing is stored.
+
+        Args:
+            name: The array's name.
+            values: A NumPy array, whose masked cells become NaN, or a DataArray, whose
+                coordinates and attributes are kept. A lazy one is read a part at a time.
+            dims: Needed for NumPy, unless `dim_0`, `dim_1`, ... will do.
+            chunks: A length for each dimension, in order or by name. Else Dask's, or a default.
+        """
+        dims = [dims] if isinstance(dims, str) else dims
+        xarray = sys.modules.get("xarray")
+        if xarray and isinstance(values, xarray.Dataset):
+            raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
+        if xarray and isinstance(values, xarray.DataArray):
+            from ._labels import source_of  # noqa: PLC0415 - xarray is slow to import.
+
+            source = source_of(values)
+            if dims is not None and list(dims) != source.dims:
+                raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
+        else:
+            source = Source.of(values, dims)
+        source.chunks = source.chunks if chunks is None else chunks
+        return Job(self._session, upload(self._session, name, source)).result()
+
+    def generate(
+        self, name: str, shape: Mapping[str, int], chunks: Chunks = None, seed: int = 0
+    ) -> Array:
+        """Makes seeded, noisy float32 sea temperatures with land and gaps, on the nodes.
+
+        `shape` is like `{"time": 640, "lat": 512, "lon": 1024}`.
+        """
+        dims, lengths = list(shape), list(shape.values())
+        request = {"request_id": request_id(), "output": name, "dims": dims, "shape": lengths}
+        grid = {"chunks": chunk_lengths(chunks, dims, lengths), "seed": seed}
+        record = self._session.call("POST", route("generate"), request | grid)
+        return Job(self._session, record).result()
+
+    def delete(self, name: str, purge: bool = False) -> None:
+        """Removes a name. Its versions stay readable for the retention period, unless `purge`."""
+        target = route("arrays", name, request_id=request_id(), purge=json.dumps(bool(purge)))
+        self._session.call("DELETE", target)
+
+    def versions(self, name: str) -> list[Array]:
+        """The versions of an array that can still be read."""
+        found = self._session.call("GET", route("arrays", name, "versions"))
+        return [Array(self._session, version) for version in found]
+
+    def verify(self, name: str) -> dict[str, int]:
+        """See `Array.verify`."""
+        return self.open(name).verify()
+
+    def job(self, job_id: int) -> Job:
+        """The job with this id."""
+        return Job(self._session, self._session.call("GET", route("jobs", job_id)))
+
+    def jobs(self, limit: int = 100) -> list[Job]:
+        """Recent jobs, newest first."""
+        found = self._session.call("GET", route("jobs", limit=limit))
+        return [Job(self._session, record) for record in found]
+
+    def cancel(self, job_id: int) -> bool:
+        """See `Job.cancel`."""
+        return self.job(job_id).cancel()
+
+    def resubmit(self, job_id: int) -> Job:
+        """See `Job.resubmit`."""
+        return self.job(job_id).resubmit()
+
+    def status(self) -> dict[str, Any]:
+        """The `nodes`, whether the cluster is `ready`, and the `losses_tolerable`."""
+        return self._session.status()
+
+    def create_token(self, user: str) -> str:
+        """A new token for `user`. It needs the administrator's token."""
+        return str(self._session.call("POST", route("tokens"), {"user": user})["token"])
+
+    def close(self) -> None:
+        """Closes idle connections. The client and its arrays reconnect if they are used again."""
+        self._session.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<halocline.Client {self._session.url}>"
+
+    # Last, because from here on `list` in an annotation would mean this method.
+    def list(self) -> list[Array]:
+        """The current version of every array."""
+        return [Array(self._session, found) for found in self._session.call("GET", route("arrays"))]

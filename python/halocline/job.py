@@ -1,0 +1,88 @@
+"""Jobs: watching them, waiting for them and stopping them."""
+
+import math
+import time
+from typing import Any, Literal
+
+from ._session import Json, Session, request_id, route
+from .array import Array
+from .errors import JobCancelled, JobFailed, JobTimeout
+
+POLL_SECONDS = 20.0
+
+State = Literal["running", "committed", "failed", "cancelled"]
+
+
+class Job:
+    """A job that the cluster has recorded. It goes on if this process ends."""
+
+    def __init__(self, session: Session, record: Json) -> None:
+        self._session = session
+        self._record = record
+
+    @property
+    def id(self) -> int:
+        """Finds the job again, with `Client.job`."""
+        return int(self._record["id"])
+
+    @property
+    def output(self) -> str:
+        """The name that it commits to."""
+        return str(self._record["output"])
+
+    @property
+    def state(self) -> State:
+        """How it stands now. A job leaves "running" once, and never changes again."""
+        state: State = self._refresh()["state"]
+        return state
+
+    @property
+    def progress(self) -> dict[str, int]:
+        """`bricks_done` of `bricks_total`, and `stage` of `stages`."""
+        return dict(self._refresh()["progress"])
+
+    @property
+    def stats(self) -> dict[str, Any]:
+        """Once it has ended: counts such as `chunks_reused`, and `seconds` by phase."""
+        return dict(self._refresh()["stats"])
+
+    def result(self, timeout: float | None = None) -> Array:
+        """Waits for the version that the job commits.
+
+        Raises:
+            JobFailed: It can no longer commit.
+            JobTimeout: It is still running after `timeout` seconds.
+        """
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while True:
+            record = self._refresh(wait=min(max(deadline - time.monotonic(), 0), POLL_SECONDS))
+            match record["state"]:
+                case "committed":
+                    return Array(self._session, record["result"])
+                case "cancelled":
+                    raise JobCancelled(f"job {self.id} was cancelled", self.id)
+                case "failed":
+                    boxes = [tuple(range(*axis) for axis in box) for box in record["unfinished"]]
+                    message = f"job {self.id} failed: {record['error']['message']}"
+                    raise JobFailed(message, self.id, boxes)
+            if time.monotonic() >= deadline:
+                raise JobTimeout(f"job {self.id} is still running after {timeout} s")
+
+    def cancel(self) -> bool:
+        """Stops the job. Returns False if it had already committed or failed."""
+        self._record = self._session.call("POST", route("jobs", self.id, "cancel"))
+        return self.state == "cancelled"
+
+    def resubmit(self) -> "Job":
+        """Runs the same request on the same source version as a new job, reusing finished work."""
+        target = route("jobs", self.id, "resubmit")
+        return Job(self._session, self._session.call("POST", target, {"request_id": request_id()}))
+
+    def __repr__(self) -> str:
+        return f"<halocline.Job {self.id} to {self.output}, last seen {self._record['state']}>"
+
+    def _refresh(self, wait: float = 0) -> Json:
+        record = self._record
+        if record["state"] == "running":
+            record = self._record = self._session.call("GET", route("jobs", self.id, wait=wait))
+        return record
