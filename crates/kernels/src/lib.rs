@@ -1,1 +1,29 @@
 //! Vectorised scans, stencils and tile codecs, with no I/O.
+//!
+//! Every function gives the same bits on every CPU and at every vector [`Width`]. Cells are
+//! little-endian bytes in C order, in buffers that are aligned to the cell's size. Faces (totals
+//! and carries) and encoded tiles need no alignment.
+//!
+//! - A [`Scanner`] runs a scan through a brick, one [`Lane`] of tiles at a time.
+//! - [`smooth`] is the 5-point mean.
+//! - A [`Generator`] makes synthetic ocean temperatures.
+//! - [`tile`] hashes, encodes and decodes the cells that are stored or sent.
+
+mod buffer;
+mod float;
+mod generate;
+mod scan;
+mod simd;
+mod smooth;
+pub mod tile;
+
+pub use generate::Generator;
+pub use scan::{Lane, Overflow, Scanner};
+pub use simd::Width;
+pub use smooth::{Scratch, smooth};
+
+/// Part of every reuse key. Raise it when any kernel's cells or faces change.
+pub const VERSION: u32 = 1;
+
+#[cfg(target_endian = "big")]
+compile_error!("cells are cast from little-endian bytes, so a little-endian CPU is needed");

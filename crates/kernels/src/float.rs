@@ -1,0 +1,55 @@
+//! What the kernels need of float32 and float64.
+
+use bytemuck::Pod;
+
+/// A cell that can be missing.
+pub(crate) trait Float: Pod + PartialOrd + Into<f64> + Send + Sync {
+    /// The bits of NumPy's `nan`, the only NaN that a kernel writes.
+    const MISSING: Self;
+
+    /// The nearest value of this type.
+    fn round(value: f64) -> Self;
+
+    fn is_missing(self) -> bool;
+
+    fn bits(self) -> u64;
+
+    fn of_bits(bits: u64) -> Self;
+
+    /// The same value, with any NaN made [`Self::MISSING`].
+    #[inline(always)]
+    fn canonical(self) -> Self {
+        if self.is_missing() { Self::MISSING } else { self }
+    }
+}
+
+macro_rules! float {
+    ($type:ty, $missing:literal) => {
+        impl Float for $type {
+            const MISSING: Self = Self::from_bits($missing);
+
+            #[inline(always)]
+            fn round(value: f64) -> Self {
+                value as Self
+            }
+
+            #[inline(always)]
+            fn is_missing(self) -> bool {
+                self.is_nan()
+            }
+
+            #[inline(always)]
+            fn bits(self) -> u64 {
+                self.to_bits().into()
+            }
+
+            #[inline(always)]
+            fn of_bits(bits: u64) -> Self {
+                Self::from_bits(bits as _)
+            }
+        }
+    };
+}
+
+float!(f32, 0x7fc0_0000);
+float!(f64, 0x7ff8_0000_0000_0000);

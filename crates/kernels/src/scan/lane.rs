@@ -1,0 +1,271 @@
+//! A lane's state, and the cutting of its tiles into strips.
+//!
+//! A tile is seen as `sheets x rows x row_len`: the axes before the scan axis, the scan axis, and
+//! those after it. A *column* is one cell of the face, so there are `sheets x row_len`.
+
+use std::ops::Range;
+
+use bytemuck::{Zeroable, bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
+use halocline_core::Region;
+
+use super::{
+    Axis, Overflow,
+    rules::Rule,
+    strip::{Cursor, Misfit, Rows, Strip},
+    transpose::transpose,
+};
+use crate::{buffer::Buffer, simd::vectorised};
+
+/// Columns in a strip, so that the top of its stack stays in the first-level cache.
+const STRIP: usize = 256;
+/// Shorter rows cannot fill vectors, so those of several sheets are gathered side by side.
+const SHORT_ROW: usize = 16;
+/// Columns in a gathered strip, and rows gathered at a time.
+const GATHERED: usize = 64;
+/// Beyond every coordinate.
+const FAR: u64 = 1 << 61;
+
+/// A [`Rule`] with its types erased.
+pub(super) trait AnyRule: Send + Sync {
+    fn lane(
+        &self,
+        axis: Axis,
+        cells: &Region,
+        carry: Option<&[u8]>,
+        seed: Option<&[u8]>,
+    ) -> Box<dyn AnyLane>;
+
+    fn combine_faces(&self, earlier: &[u8], later: &[u8]) -> Vec<u8>;
+}
+
+/// A [`TypedLane`] with its types erased.
+pub(super) trait AnyLane: Send {
+    fn feed(
+        &mut self,
+        tile: &Region,
+        input: &[u8],
+        output: Option<&mut [u8]>,
+    ) -> Result<(), Overflow>;
+
+    fn finish(&mut self) -> Vec<u8>;
+}
+
+impl<R: Rule> AnyRule for R {
+    fn lane(
+        &self,
+        axis: Axis,
+        cells: &Region,
+        carry: Option<&[u8]>,
+        seed: Option<&[u8]>,
+    ) -> Box<dyn AnyLane> {
+        let shape = Shape::new(axis, cells.clone());
+        let step = shape.first_step(cells);
+        // An associative rule treats the whole axis as one chunk.
+        let cursor = Cursor::new(step, if R::ASSOCIATIVE { 2 * FAR } else { axis.chunk });
+        let mut stacks = Stacks::new(cursor.slots(cells.len(axis.index)), shape.columns());
+        for columns in shape.strips() {
+            let strip = stacks.strip::<R>(&columns);
+            for (face, slots) in [(carry, strip.carries), (seed, strip.totals)] {
+                let slot = &mut slots[..columns.len()];
+                let Some(face) = face else {
+                    slot.fill(R::IDENTITY);
+                    continue;
+                };
+                assert_eq!(face.len(), shape.columns() * R::FACE_BYTES, "a face of another lane");
+                let totals = read_face::<R>(&face[columns.start * R::FACE_BYTES..]);
+                slot.iter_mut().zip(totals).for_each(|(slot, total)| *slot = total);
+            }
+        }
+        Box::new(TypedLane { rule: *self, shape, cursor, stacks, gathered: Default::default() })
+    }
+
+    fn combine_faces(&self, earlier: &[u8], later: &[u8]) -> Vec<u8> {
+        assert_eq!(earlier.len(), later.len(), "faces of different lanes");
+        let mut face = vec![0; earlier.len()];
+        let pairs = read_face::<R>(earlier).zip(read_face::<R>(later));
+        write_face::<R>(pairs.map(|(earlier, later)| R::combine(earlier, later)), &mut face);
+        face
+    }
+}
+
+fn read_face<R: Rule>(face: &[u8]) -> impl Iterator<Item = R::Total> {
+    face.chunks_exact(R::FACE_BYTES).map(|bytes| {
+        let mut total = R::Total::zeroed();
+        bytes_of_mut(&mut total)[..R::FACE_BYTES].copy_from_slice(bytes);
+        total
+    })
+}
+
+fn write_face<R: Rule>(totals: impl Iterator<Item = R::Total>, face: &mut [u8]) {
+    for (bytes, total) in face.chunks_exact_mut(R::FACE_BYTES).zip(totals) {
+        bytes[..R::FACE_BYTES].copy_from_slice(&bytes_of(&R::canonical(total))[..R::FACE_BYTES]);
+    }
+}
+
+/// A lane's box.
+struct Shape {
+    axis: Axis,
+    cells: Region,
+    sheets: usize,
+    row_len: usize,
+}
+
+impl Shape {
+    fn new(axis: Axis, cells: Region) -> Self {
+        let sheets = cells.cells_over(0..axis.index) as usize;
+        let row_len = cells.cells_over(axis.index + 1..cells.rank()) as usize;
+        Self { axis, cells, sheets, row_len }
+    }
+
+    fn columns(&self) -> usize {
+        self.sheets * self.row_len
+    }
+
+    fn gathers(&self) -> bool {
+        self.row_len < SHORT_ROW && self.sheets > 1
+    }
+
+    /// The columns of each strip: part of one sheet, or several whole sheets if they are gathered.
+    fn strips(&self) -> Vec<Range<usize>> {
+        let cut = |columns: Range<usize>, width: usize| {
+            columns.clone().step_by(width).map(move |start| start..columns.end.min(start + width))
+        };
+        if self.gathers() {
+            return cut(0..self.columns(), GATHERED / self.row_len * self.row_len).collect();
+        }
+        cut(0..self.columns(), self.row_len).flat_map(|sheet| cut(sheet, STRIP)).collect()
+    }
+
+    /// Turns a coordinate into a step, and back. A reverse scan reflects the axis within a
+    /// power-of-two run of chunks, which maps subtrees to subtrees.
+    fn reflect(&self, x: u64) -> u64 {
+        let Axis { reverse, chunk, .. } = self.axis;
+        if reverse { (chunk << (FAR / chunk).ilog2()) - 1 - x } else { x }
+    }
+
+    fn first_step(&self, tile: &Region) -> u64 {
+        let Range { start, end } = tile.0[self.axis.index];
+        self.reflect(if self.axis.reverse { end - 1 } else { start })
+    }
+
+    fn overflow(&self, column: usize, step: u64) -> Overflow {
+        let x = self.reflect(step);
+        Overflow { cell: self.cells.with(self.axis.index, x..x + 1).point(column as u64) }
+    }
+}
+
+/// Every strip's totals and carries, one strip after another.
+struct Stacks {
+    slots: usize,
+    columns: usize,
+    memory: Buffer,
+}
+
+impl Stacks {
+    fn new(slots: usize, columns: usize) -> Self {
+        Self { slots, columns, memory: Buffer::default() }
+    }
+
+    fn strip<R: Rule>(&mut self, columns: &Range<usize>) -> Strip<'_, R> {
+        let all = self.memory.items(2 * self.slots * self.columns);
+        let own = &mut all[2 * self.slots * columns.start..2 * self.slots * columns.end];
+        let (totals, carries) = own.split_at_mut(self.slots * columns.len());
+        Strip { width: columns.len(), totals, carries }
+    }
+}
+
+struct TypedLane<R> {
+    rule: R,
+    shape: Shape,
+    cursor: Cursor,
+    stacks: Stacks,
+    gathered: [Buffer; 2],
+}
+
+impl<R: Rule> AnyLane for TypedLane<R> {
+    fn feed(
+        &mut self,
+        tile: &Region,
+        input: &[u8],
+        output: Option<&mut [u8]>,
+    ) -> Result<(), Overflow> {
+        let Shape { axis, row_len, .. } = self.shape;
+        let count = tile.len(axis.index) as usize;
+        let (input, mut output) = (cast_slice(input), output.map(cast_slice_mut));
+        assert!(self.shape.cells.contains(tile), "a tile of another lane");
+        assert_eq!(self.shape.first_step(tile), self.cursor.step, "a tile out of order");
+        assert_eq!(input.len(), count * self.shape.columns(), "an input of the wrong size");
+
+        let start = self.cursor;
+        for columns in self.shape.strips() {
+            self.cursor = start;
+            let first = columns.start / row_len * row_len * count + columns.start % row_len;
+            let rows = Rows {
+                input: &input[first..],
+                output: output.as_deref_mut().map(|output| &mut output[first..]),
+                count,
+                pitch: row_len,
+                reverse: axis.reverse,
+            };
+            let scanned = if self.shape.gathers() {
+                self.gather_and_scan(&columns, rows)
+            } else {
+                scan(self.rule, self.stacks.strip(&columns), &mut self.cursor, rows)
+            };
+            scanned.map_err(|at| self.shape.overflow(columns.start + at.column, at.step))?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Vec<u8> {
+        let mut face = vec![0; self.shape.columns() * R::FACE_BYTES];
+        for columns in self.shape.strips() {
+            let mut strip = self.stacks.strip::<R>(&columns);
+            let totals = strip.total(&self.cursor).iter().copied();
+            write_face::<R>(totals, &mut face[columns.start * R::FACE_BYTES..]);
+        }
+        face
+    }
+}
+
+impl<R: Rule> TypedLane<R> {
+    /// Scans a strip of several sheets, by transposing blocks of them there and back.
+    fn gather_and_scan(&mut self, columns: &Range<usize>, mut all: Rows<R>) -> Result<(), Misfit> {
+        let (width, row_len) = (columns.len(), self.shape.row_len);
+        let (sheets, sheet_len) = (width / row_len, all.count * row_len);
+        for done in (0..all.count).step_by(GATHERED) {
+            let count = GATHERED.min(all.count - done);
+            let first = row_len * if all.reverse { all.count - done - count } else { done };
+            let [input, output] = &mut self.gathered;
+            let (input, output) = (input.items(count * width), output.items(count * width));
+            transpose((&all.input[first..], sheet_len), (input, width), [sheets, count], row_len);
+            let wanted = all.output.is_some().then_some(&mut *output);
+            let rows = Rows { input, output: wanted, count, pitch: width, reverse: all.reverse };
+            scan(self.rule, self.stacks.strip(columns), &mut self.cursor, rows)?;
+            if let Some(all) = &mut all.output {
+                let to = (&mut all[first..], sheet_len);
+                transpose((output, width), to, [count, sheets], row_len);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[inline(never)]
+fn scan<R: Rule>(
+    rule: R,
+    strip: Strip<R>,
+    cursor: &mut Cursor,
+    rows: Rows<R>,
+) -> Result<(), Misfit> {
+    vectorised(
+        #[inline(always)]
+        move || {
+            // Local copies can live in registers, since no store can reach them.
+            let (mut strip, mut at) = (strip, *cursor);
+            strip.scan(rule, &mut at, rows)?;
+            *cursor = at;
+            Ok(())
+        },
+    )
+}

@@ -1,0 +1,238 @@
+//! How each scan combines cells. A new scan is one more [`Rule`].
+
+use std::{marker::PhantomData, ops::Add};
+
+use bytemuck::{Pod, Zeroable};
+use halocline_core::Missing;
+
+use crate::float::Float;
+
+/// A monoid over cells. A *step* is a cell's place on the axis, counted in scan order.
+///
+/// Methods should be inlined and free of side effects, so that loops over them vectorise.
+pub(super) trait Rule: Copy + Send + Sync + 'static {
+    type Input: Pod;
+    type Output: Pod;
+    /// What is known of a run of cells.
+    type Total: Pod;
+
+    /// The total of no cells.
+    const IDENTITY: Self::Total;
+    /// Whether bracketing never changes the bits, so that chunks and their tree can be ignored.
+    const ASSOCIATIVE: bool = true;
+    /// The leading bytes of a total that go into a face. The rest are zero.
+    const FACE_BYTES: usize = size_of::<Self::Total>();
+
+    /// The total of one cell.
+    fn lift(self, cell: Self::Input, step: u64) -> Self::Total;
+
+    /// The total of two runs, given in scan order.
+    fn combine(earlier: Self::Total, later: Self::Total) -> Self::Total;
+
+    /// The output for a cell, from the total of all up to and including it. `None` is overflow.
+    fn output(self, prefix: Self::Total, cell: Self::Input, step: u64) -> Option<Self::Output>;
+
+    /// The one form of a total that goes into a face.
+    fn canonical(total: Self::Total) -> Self::Total {
+        total
+    }
+}
+
+/// A sum in float64. A true total is never -0.0, which therefore stands for "no value seen".
+#[derive(Clone, Copy)]
+pub(super) struct FloatSum<I, O> {
+    /// What a missing cell adds.
+    gap: f64,
+    keep_gaps: bool,
+    types: PhantomData<(I, O)>,
+}
+
+impl<I, O> FloatSum<I, O> {
+    pub fn new(missing: Missing) -> Self {
+        let gap = match missing {
+            Missing::Skip | Missing::Keep => -0.0,
+            Missing::Zero => 0.0,
+            Missing::Propagate => f64::MISSING,
+        };
+        Self { gap, keep_gaps: missing == Missing::Keep, types: PhantomData }
+    }
+}
+
+impl<I: Float, O: Float> Rule for FloatSum<I, O> {
+    type Input = I;
+    type Output = O;
+    type Total = f64;
+
+    const IDENTITY: f64 = -0.0;
+    const ASSOCIATIVE: bool = false;
+
+    #[inline(always)]
+    fn lift(self, cell: I, _: u64) -> f64 {
+        // Adding +0.0 turns -0.0 into +0.0 and changes nothing else.
+        if cell.is_missing() { self.gap } else { cell.into() + 0.0 }
+    }
+
+    #[inline(always)]
+    fn combine(earlier: f64, later: f64) -> f64 {
+        earlier + later
+    }
+
+    #[inline(always)]
+    fn output(self, prefix: f64, cell: I, _: u64) -> Option<O> {
+        let unseen = prefix.to_bits() == Self::IDENTITY.to_bits();
+        let missing = unseen | prefix.is_nan() | (self.keep_gaps & cell.is_missing());
+        Some(if missing { O::MISSING } else { O::round(prefix) })
+    }
+
+    #[inline(always)]
+    fn canonical(total: f64) -> f64 {
+        total.canonical()
+    }
+}
+
+/// An exact sum of `I`, in a type `T` that cannot overflow, giving `O`.
+#[derive(Clone, Copy)]
+pub(super) struct IntegerSum<I, T, O>(PhantomData<fn(I, T) -> O>);
+
+impl<I, T, O> IntegerSum<I, T, O> {
+    pub const NEW: Self = Self(PhantomData);
+}
+
+impl<I: Pod, T: Pod + From<I> + Add<Output = T>, O: Pod + TryFrom<T>> Rule for IntegerSum<I, T, O> {
+    type Input = I;
+    type Output = O;
+    type Total = T;
+
+    const IDENTITY: T = bytemuck::zeroed();
+
+    #[inline(always)]
+    fn lift(self, cell: I, _: u64) -> T {
+        cell.into()
+    }
+
+    #[inline(always)]
+    fn combine(earlier: T, later: T) -> T {
+        earlier + later
+    }
+
+    #[inline(always)]
+    fn output(self, prefix: T, _: I, _: u64) -> Option<O> {
+        prefix.try_into().ok()
+    }
+}
+
+/// The greatest or the least value so far.
+#[derive(Clone, Copy)]
+pub(super) struct Extreme<T, const MAX: bool>(PhantomData<T>);
+
+impl<T, const MAX: bool> Extreme<T, MAX> {
+    pub const NEW: Self = Self(PhantomData);
+}
+
+macro_rules! extreme {
+    ($($type:ty),+; $least:ident, $greatest:ident, $is_missing:expr) => {$(
+        impl<const MAX: bool> Rule for Extreme<$type, MAX> {
+            type Input = $type;
+            type Output = $type;
+            type Total = $type;
+
+            const IDENTITY: $type = if MAX { <$type>::$least } else { <$type>::$greatest };
+
+            #[inline(always)]
+            fn lift(self, cell: $type, _: u64) -> $type {
+                if $is_missing(cell) { Self::IDENTITY } else { cell }
+            }
+
+            #[inline(always)]
+            fn combine(earlier: $type, later: $type) -> $type {
+                let beats = if MAX { later > earlier } else { later < earlier };
+                if beats | $is_missing(earlier) { later } else { earlier }
+            }
+
+            #[inline(always)]
+            fn output(self, prefix: $type, _: $type, _: u64) -> Option<$type> {
+                Some(prefix)
+            }
+        }
+    )+};
+}
+
+extreme!(u8, u16, u32, u64, i8, i16, i32, i64; MIN, MAX, |_| false);
+extreme!(f32, f64; MISSING, MISSING, Float::is_missing);
+
+/// The last value so far.
+#[derive(Clone, Copy)]
+pub(super) struct Fill<F>(PhantomData<F>);
+
+impl<F> Fill<F> {
+    pub const NEW: Self = Self(PhantomData);
+}
+
+impl<F: Float> Rule for Fill<F> {
+    type Input = F;
+    type Output = F;
+    type Total = F;
+
+    const IDENTITY: F = F::MISSING;
+
+    #[inline(always)]
+    fn lift(self, cell: F, _: u64) -> F {
+        cell
+    }
+
+    #[inline(always)]
+    fn combine(earlier: F, later: F) -> F {
+        if later.is_missing() { earlier } else { later }
+    }
+
+    #[inline(always)]
+    fn output(self, prefix: F, _: F, _: u64) -> Option<F> {
+        Some(prefix)
+    }
+}
+
+/// The last value so far, while it is at most `limit` steps back.
+#[derive(Clone, Copy)]
+pub(super) struct LimitedFill<F> {
+    limit: u64,
+    cell: PhantomData<F>,
+}
+
+impl<F> LimitedFill<F> {
+    pub fn new(limit: u64) -> Self {
+        // Steps are below 2^62, so this keeps their sum from overflowing.
+        Self { limit: limit.min(1 << 62), cell: PhantomData }
+    }
+}
+
+/// A value's bits, and the first step that it does not reach: 0 if there is no value.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Reach {
+    end: u64,
+    bits: u64,
+}
+
+impl<F: Float> Rule for LimitedFill<F> {
+    type Input = F;
+    type Output = F;
+    type Total = Reach;
+
+    const IDENTITY: Reach = Reach { end: 0, bits: 0 };
+    const FACE_BYTES: usize = size_of::<u64>() + size_of::<F>();
+
+    #[inline(always)]
+    fn lift(self, cell: F, step: u64) -> Reach {
+        Reach { end: if cell.is_missing() { 0 } else { step + self.limit + 1 }, bits: cell.bits() }
+    }
+
+    #[inline(always)]
+    fn combine(earlier: Reach, later: Reach) -> Reach {
+        if later.end == 0 { earlier } else { later }
+    }
+
+    #[inline(always)]
+    fn output(self, prefix: Reach, _: F, step: u64) -> Option<F> {
+        Some(if step < prefix.end { F::of_bits(prefix.bits) } else { F::MISSING })
+    }
+}

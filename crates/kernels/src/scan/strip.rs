@@ -1,0 +1,227 @@
+//! The scan itself, over a few adjacent columns.
+//!
+//! Finished chunks are kept as a binary counter: a stack with one total for each maximal subtree.
+//! Above them lies the local scan of the open chunk. Beside each total is its carry, which is the
+//! carry below plus the total below. That is the tree's descent, seeded with the lane's carry.
+
+use super::rules::Rule;
+
+/// Below this many columns, a loop down each column beats a loop along each row.
+const NARROW: usize = 4;
+
+/// How far a lane has come. Every strip of a lane goes through the same states.
+#[derive(Clone, Copy)]
+pub(super) struct Cursor {
+    /// The next step.
+    pub step: u64,
+    /// Cells in a chunk.
+    chunk_len: u64,
+    /// The open chunk's number, in scan order.
+    chunk: u64,
+    /// Bit `l` is set if the stack holds a subtree of level `l`.
+    levels: u64,
+    /// The highest slot whose carry is up to date. Carries are made only when output needs them.
+    carried: usize,
+}
+
+impl Cursor {
+    pub fn new(step: u64, chunk_len: u64) -> Self {
+        Self { step, chunk_len, chunk: step / chunk_len, levels: 0, carried: 0 }
+    }
+
+    /// Room for the deepest stack in the next `steps`: the open chunk, a subtree of each level
+    /// that fits, and a first one that can be higher because it starts before the lane.
+    pub fn slots(&self, steps: u64) -> usize {
+        match (self.step + steps) / self.chunk_len - self.chunk {
+            0 => 1,
+            closed => closed.ilog2() as usize + 3,
+        }
+    }
+
+    /// The open chunk's slot.
+    #[inline(always)]
+    fn top(&self) -> usize {
+        self.levels.count_ones() as usize
+    }
+}
+
+/// Rows of a strip's cells, `pitch` apart.
+pub(super) struct Rows<'a, R: Rule> {
+    pub input: &'a [R::Input],
+    pub output: Option<&'a mut [R::Output]>,
+    pub count: usize,
+    pub pitch: usize,
+    /// Whether the scan goes from the last row to the first.
+    pub reverse: bool,
+}
+
+impl<R: Rule> Rows<'_, R> {
+    /// Where the `nth` row in scan order starts.
+    #[inline(always)]
+    fn start(&self, nth: usize) -> usize {
+        self.pitch * if self.reverse { self.count - 1 - nth } else { nth }
+    }
+}
+
+/// Where a prefix did not fit.
+pub(super) struct Misfit {
+    pub column: usize,
+    pub step: u64,
+}
+
+/// The stacks of `width` columns. Each slot is a row of totals or carries.
+pub(super) struct Strip<'a, R: Rule> {
+    pub width: usize,
+    pub totals: &'a mut [R::Total],
+    pub carries: &'a mut [R::Total],
+}
+
+impl<R: Rule> Strip<'_, R> {
+    /// Scans some rows, and moves the cursor past them.
+    #[inline(always)]
+    pub fn scan(&mut self, rule: R, at: &mut Cursor, mut rows: Rows<R>) -> Result<(), Misfit> {
+        let mut done = 0;
+        while done < rows.count {
+            let chunk_end = (at.chunk + 1) * at.chunk_len;
+            let count = (chunk_end - at.step).min((rows.count - done) as u64) as usize;
+            if rows.output.is_some() && !R::ASSOCIATIVE {
+                self.descend(at);
+            }
+            let slot = at.top() * self.width..(at.top() + 1) * self.width;
+            let (locals, carries) = (&mut self.totals[slot.clone()], &self.carries[slot]);
+            let steps = (done..done + count).zip(at.step..at.step + count as u64);
+            if self.width < NARROW {
+                down_columns(rule, locals, carries, &mut rows, steps)?;
+            } else {
+                along_rows(rule, locals, carries, &mut rows, steps)?;
+            }
+            done += count;
+            at.step += count as u64;
+            if at.step == chunk_end && !R::ASSOCIATIVE {
+                self.close_chunk(at);
+            }
+        }
+        Ok(())
+    }
+
+    /// The total of every cell so far. It uses up the stack.
+    pub fn total(&mut self, at: &Cursor) -> &[R::Total] {
+        self.fold(at.top(), 0);
+        &self.totals[..self.width]
+    }
+
+    /// Joins the open chunk to the subtrees that it completes, and opens the next.
+    #[inline(always)]
+    fn close_chunk(&mut self, at: &mut Cursor) {
+        let (top, level) = (at.top(), at.chunk.trailing_ones());
+        at.levels = (at.levels >> level | 1) << level;
+        at.chunk += 1;
+        let slot = at.top() - 1;
+        at.carried = at.carried.min(slot);
+        self.fold(top, slot);
+        self.totals[(slot + 1) * self.width..][..self.width].fill(R::IDENTITY);
+    }
+
+    /// Folds the slots from `top` down into `bottom`.
+    #[inline(always)]
+    fn fold(&mut self, top: usize, bottom: usize) {
+        for slot in (bottom..top).rev() {
+            let (earlier, later) = self.totals[slot * self.width..].split_at_mut(self.width);
+            fold_row::<R>(earlier, later);
+        }
+    }
+
+    /// Brings the open chunk's carry up to date.
+    #[inline(always)]
+    fn descend(&mut self, at: &mut Cursor) {
+        for slot in at.carried..at.top() {
+            let (below, above) = self.carries[slot * self.width..].split_at_mut(self.width);
+            carry_row::<R>(below, &self.totals[slot * self.width..], above);
+        }
+        at.carried = at.top();
+    }
+}
+
+#[inline(always)]
+fn fold_row<R: Rule>(earlier: &mut [R::Total], later: &[R::Total]) {
+    for (earlier, &later) in earlier.iter_mut().zip(later) {
+        *earlier = R::combine(*earlier, later);
+    }
+}
+
+#[inline(always)]
+fn carry_row<R: Rule>(carries: &[R::Total], totals: &[R::Total], next: &mut [R::Total]) {
+    for ((next, &carry), &total) in next.iter_mut().zip(carries).zip(totals) {
+        *next = R::combine(carry, total);
+    }
+}
+
+/// Continues the local scans over rows of one chunk, with vectors across the columns.
+#[inline(always)]
+fn along_rows<R: Rule>(
+    rule: R,
+    locals: &mut [R::Total],
+    carries: &[R::Total],
+    rows: &mut Rows<R>,
+    steps: impl Iterator<Item = (usize, u64)>,
+) -> Result<(), Misfit> {
+    for (nth, step) in steps {
+        let row = rows.start(nth)..rows.start(nth) + locals.len();
+        let input = &rows.input[row.clone()];
+        match &mut rows.output {
+            Some(output) => scan_row(rule, step, locals, carries, input, &mut output[row])?,
+            None => total_row(rule, step, locals, input),
+        }
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn scan_row<R: Rule>(
+    rule: R,
+    step: u64,
+    locals: &mut [R::Total],
+    carries: &[R::Total],
+    input: &[R::Input],
+    output: &mut [R::Output],
+) -> Result<(), Misfit> {
+    let columns = locals.iter_mut().zip(carries).zip(input).zip(output);
+    for (column, (((local, &carry), &cell), output)) in columns.enumerate() {
+        *local = R::combine(*local, rule.lift(cell, step));
+        let prefix = R::combine(carry, *local);
+        *output = rule.output(prefix, cell, step).ok_or(Misfit { column, step })?;
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn total_row<R: Rule>(rule: R, step: u64, locals: &mut [R::Total], input: &[R::Input]) {
+    for (local, &cell) in locals.iter_mut().zip(input) {
+        *local = R::combine(*local, rule.lift(cell, step));
+    }
+}
+
+/// The same as [`along_rows`], one column at a time with its local scan in a register.
+#[inline(always)]
+fn down_columns<R: Rule>(
+    rule: R,
+    locals: &mut [R::Total],
+    carries: &[R::Total],
+    rows: &mut Rows<R>,
+    steps: impl Iterator<Item = (usize, u64)> + Clone,
+) -> Result<(), Misfit> {
+    for (column, (kept, &carry)) in locals.iter_mut().zip(carries).enumerate() {
+        let mut local = *kept;
+        for (nth, step) in steps.clone() {
+            let place = rows.start(nth) + column;
+            let cell = rows.input[place];
+            local = R::combine(local, rule.lift(cell, step));
+            if let Some(output) = &mut rows.output {
+                let prefix = R::combine(carry, local);
+                output[place] = rule.output(prefix, cell, step).ok_or(Misfit { column, step })?;
+            }
+        }
+        *kept = local;
+    }
+    Ok(())
+}

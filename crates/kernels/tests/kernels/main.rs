@@ -1,0 +1,7 @@
+//! Seeded tests of every kernel against plain models, at every vector width.
+
+mod cells;
+mod generate;
+mod scan;
+mod scan_model;
+mod smooth;

@@ -1,0 +1,61 @@
+//! The 5-point mean, on random parts of random domains.
+
+use fastrand::Rng;
+use halocline_core::{DType, Smooth};
+use halocline_kernels::{Scratch, Width, smooth};
+
+use crate::cells::{Cells, pick, random_dtype, random_part, random_region};
+
+/// One pass over a whole domain, as the definition reads.
+fn pass(Smooth { axes: [a, b], center_weight, .. }: Smooth, input: &Cells) -> Cells {
+    let region = &input.region;
+    let dtype = if input.dtype.is_float() { input.dtype } else { DType::Float64 };
+    let mut output = Cells::blank(dtype, region);
+    for (place, point) in region.points().enumerate() {
+        let (mut sum, mut weights) = (0.0, 0.0);
+        for (axis, by) in [(a, -1), (b, -1), (a, 0), (b, 1), (a, 1)] {
+            let x = point[axis].wrapping_add_signed(by);
+            let stride = region.cells_over(axis + 1..region.rank()) as isize;
+            let tap = place.wrapping_add_signed(by as isize * stride);
+            if region.0[axis].contains(&x) && !input.float(tap).is_nan() {
+                let weight = if by == 0 { center_weight } else { 1.0 };
+                sum += weight * input.float(tap);
+                weights += weight;
+            }
+        }
+        output.set_float(place, if input.float(place).is_nan() { f64::NAN } else { sum / weights });
+    }
+    output
+}
+
+#[test]
+fn any_part_matches_the_model_of_the_whole() {
+    let scratch = &mut Scratch::default();
+    for seed in 0..800 {
+        let rng = &mut Rng::with_seed(seed);
+        let (rank, dtype) = (rng.usize(2..=5), random_dtype(rng));
+        let b = rng.usize(1..rank);
+        let op = Smooth {
+            axes: [rng.usize(..b), b],
+            periodic: [false; 2],
+            passes: pick(rng, &[1, 1, 2, 5]),
+            center_weight: pick(rng, &[1.0, 1.0, 4.0, 0.1, 1e-300, 1e300]),
+        };
+        let domain = random_region(rng, rank, 6000);
+        let input = Cells::random(rng, dtype, &domain);
+        let whole = (0..op.passes).fold(input.clone(), |cells, _| pass(op, &cells));
+
+        let to = random_part(rng, &domain);
+        let mut from = if rng.bool() { to.clone() } else { domain.clone() };
+        for axis in op.axes {
+            let (wanted, halo) = (&to.0[axis], u64::from(op.passes));
+            from.0[axis] = wanted.start.saturating_sub(halo)..wanted.end + halo;
+        }
+        let input = input.crop(&from.intersect(&domain).unwrap());
+        Width::each(|width| {
+            let mut output = Cells::blank(whole.dtype, &to);
+            smooth(&op, dtype, &input.region, input.bytes(), &to, output.bytes_mut(), scratch);
+            assert!(output == whole.crop(&to), "seed {seed}, {width:?}");
+        });
+    }
+}
