@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::Notify,
+    task::yield_now,
     time::{sleep, timeout},
 };
 
@@ -99,7 +100,10 @@ impl<Call> Link<Call> {
             match message {
                 Some(message) => receive(message)?,
                 // The sender of a long message must hear from this end too.
-                None if assembler.is_busy() => self.update(|_| {}),
+                None if assembler.is_busy() => {
+                    self.update(|_| {});
+                    yield_now().await;
+                }
                 None => {}
             }
         }
@@ -112,6 +116,8 @@ impl<Call> Link<Call> {
                 self.wake_writer.notified().await;
             } else {
                 write_frames(&mut stream, &batch).await?;
+                // Tokio would let a fast connection hold the thread for megabytes.
+                yield_now().await;
             }
         }
     }
