@@ -56,10 +56,7 @@ impl Generator {
     pub fn fill(&self, region: &Region, output: &mut [u8]) {
         let output = cast_slice_mut::<_, f32>(output);
         assert_eq!(output.len() as u64, region.cells(), "an output of the wrong size");
-        vectorised(
-            #[inline(always)]
-            || self.fill_rows(region, output),
-        );
+        vectorised!(|_| self.fill_rows(region, output));
     }
 
     #[inline(always)]

@@ -66,29 +66,66 @@ fn detect() -> Width {
     Width::Baseline
 }
 
-/// Compiles `work` once for each width, and runs the current one.
-///
-/// Only code that is inlined gains, so mark the closure and all that it calls `#[inline(always)]`.
-#[inline(always)]
-pub(crate) fn vectorised<R>(work: impl FnOnce() -> R) -> R {
-    #[cfg(target_arch = "x86_64")]
-    {
-        #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-        fn avx2<R>(work: impl FnOnce() -> R) -> R {
-            work()
+macro_rules! proof {
+    ($name:ident, $features:literal) => {
+        #[doc = concat!("Proof that the CPU has ", $features, ".")]
+        #[cfg(target_arch = "x86_64")]
+        #[derive(Clone, Copy)]
+        pub(crate) struct $name(());
+
+        #[cfg(target_arch = "x86_64")]
+        impl $name {
+            /// The proof, if the current width is at least this one.
+            pub fn get() -> Option<Self> {
+                (Width::current() >= Width::$name).then_some(Self(()))
+            }
+
+            /// Runs `work`, compiled for this width as far as it is inlined.
+            #[inline(always)]
+            pub fn run<R>(self, work: impl FnOnce() -> R) -> R {
+                #[target_feature(enable = $features)]
+                fn enabled<R>(work: impl FnOnce() -> R) -> R {
+                    work()
+                }
+                // SAFETY: `self` exists only if `detect` found each of these features.
+                unsafe { enabled(work) }
+            }
         }
-        #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-        #[target_feature(enable = "avx512f,avx512bw,avx512cd,avx512dq,avx512vl")]
-        fn avx512<R>(work: impl FnOnce() -> R) -> R {
-            work()
-        }
-        match Width::current() {
-            // SAFETY: `detect` found each of these features.
-            Width::Avx512 => return unsafe { avx512(work) },
-            // SAFETY: as above.
-            Width::Avx2 => return unsafe { avx2(work) },
-            Width::Baseline => {}
-        }
-    }
-    work()
+    };
 }
+
+proof!(Avx2, "avx2,bmi1,bmi2,lzcnt,popcnt");
+proof!(Avx512, "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512cd,avx512dq,avx512vl");
+
+/// Proof of nothing: plain code.
+#[derive(Clone, Copy)]
+pub(crate) struct Baseline;
+
+/// Compiles an expression once for each width, and evaluates the current one. The pattern is bound
+/// to that width's proof.
+///
+/// Only code that is inlined gains, so mark all that the expression calls `#[inline(always)]`.
+macro_rules! vectorised {
+    (|$proof:pat_param| $work:expr) => {
+        'done: {
+            #[cfg(target_arch = "x86_64")]
+            if let Some(proof) = $crate::simd::Avx512::get() {
+                let $proof = proof;
+                break 'done proof.run(
+                    #[inline(always)]
+                    || $work,
+                );
+            } else if let Some(proof) = $crate::simd::Avx2::get() {
+                let $proof = proof;
+                break 'done proof.run(
+                    #[inline(always)]
+                    || $work,
+                );
+            }
+            let $proof = $crate::simd::Baseline;
+            $work
+        }
+    };
+}
+
+pub(crate) use vectorised;

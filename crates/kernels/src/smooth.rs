@@ -150,10 +150,7 @@ impl Job {
         let (pitch, stride, weight) = (self.pitch(), self.stride, self.center_weight);
         let taps = [start - pitch, start - stride, start, start + stride, start + pitch];
         let taps = taps.map(|start| &plane[start..]);
-        vectorised(
-            #[inline(always)]
-            move || mean(taps, weight, means),
-        );
+        vectorised!(|_| mean(taps, weight, means));
     }
 }
 

@@ -258,14 +258,9 @@ fn scan<R: Rule>(
     cursor: &mut Cursor,
     rows: Rows<R>,
 ) -> Result<(), Misfit> {
-    vectorised(
-        #[inline(always)]
-        move || {
-            // Local copies can live in registers, since no store can reach them.
-            let (mut strip, mut at) = (strip, *cursor);
-            strip.scan(rule, &mut at, rows)?;
-            *cursor = at;
-            Ok(())
-        },
-    )
+    vectorised!(|_| {
+        // Local copies can live in registers, since no store can reach them.
+        let (mut strip, mut at) = (strip, *cursor);
+        strip.scan(rule, &mut at, rows).map(|()| *cursor = at)
+    })
 }

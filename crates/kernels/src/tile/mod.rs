@@ -1,9 +1,29 @@
 //! The stored and sent form of a tile's cells, and their hash.
+//!
+//! An encoding is a tag byte and a body:
+//!
+//! | Tag | Body |
+//! |---|---|
+//! | 0, raw | The cells. |
+//! | 1, constant | One cell, which all the others equal. |
+//! | 2, packed | Masks of the cells that are blank or unchanged since the row above, and the bit-packed differences of the rest. |
+//!
+//! Encodings keep every bit pattern, and are the same at every vector width. Nothing here needs
+//! aligned bytes.
 
-use halocline_core::{DType, Digest, Result, ensure, error};
+mod blocks;
+mod masks;
+mod packed;
+mod vectors;
+mod word;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use halocline_core::{DType, Digest, Result, error};
 
 const RAW: u8 = 0;
 const CONSTANT: u8 = 1;
+const PACKED: u8 = 2;
 
 /// The XXH3-128 hash of a tile's decoded cells.
 pub fn hash(cells: &[u8]) -> Digest {
@@ -15,31 +35,46 @@ pub fn bound(bytes: usize) -> usize {
     bytes + 1
 }
 
-/// Encodes cells, and returns the length of the encoding.
-pub fn encode(
-    dtype: DType,
-    _shape: &[u64],
-    cells: &[u8],
-    compress: bool,
-    into: &mut [u8],
-) -> usize {
+/// Encodes the cells of a box of this shape, and returns the encoding's length.
+///
+/// They stay raw unless `compress` is set and that saves a sixteenth or more.
+pub fn encode(dtype: DType, shape: &[u64], cells: &[u8], compress: bool, into: &mut [u8]) -> usize {
+    let (tag, body) = into[..bound(cells.len())].split_at_mut(1);
     let size = dtype.size();
-    let constant = compress && cells.len() > size && cells[size..] == cells[..cells.len() - size];
-    let (tag, body) = if constant { (CONSTANT, &cells[..size]) } else { (RAW, cells) };
-    into[0] = tag;
-    into[1..][..body.len()].copy_from_slice(body);
-    1 + body.len()
+    if compress && cells.len() > size && cells.len().is_multiple_of(size) {
+        if cells[size..] == cells[..cells.len() - size] {
+            tag[0] = CONSTANT;
+            body[..size].copy_from_slice(&cells[..size]);
+            return 1 + size;
+        }
+        let room = &mut body[..cells.len() - cells.len().div_ceil(16)];
+        if let Some(len) = packed::encode(dtype, shape, cells, room) {
+            tag[0] = PACKED;
+            return 1 + len;
+        }
+    }
+    tag[0] = RAW;
+    body.copy_from_slice(cells);
+    bound(cells.len())
 }
 
-/// Decodes exactly what [`encode`] wrote.
-pub fn decode(dtype: DType, _shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Result<()> {
-    match encoded {
-        [RAW, body @ ..] if body.len() == cells.len() => cells.copy_from_slice(body),
-        [CONSTANT, cell @ ..] => {
-            ensure!(cell.len() == dtype.size(), Corrupt, "a tile's encoding is malformed");
-            cells.chunks_exact_mut(cell.len()).for_each(|to| to.copy_from_slice(cell));
-        }
-        _ => return Err(error!(Corrupt, "a tile's encoding is malformed")),
-    }
-    Ok(())
+/// Decodes exactly the bytes that [`encode`] wrote for this type and shape.
+///
+/// Malformed bytes give `Corrupt`. Damage that leaves them well formed is for [`hash`] to find.
+pub fn decode(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Result<()> {
+    let whole = !cells.is_empty() && cells.len().is_multiple_of(dtype.size());
+    let decoded = match encoded {
+        [RAW, body @ ..] => (body.len() == cells.len()).then(|| cells.copy_from_slice(body)),
+        [CONSTANT, cell @ ..] if whole => (cell.len() == dtype.size()).then(|| repeat(cell, cells)),
+        [PACKED, body @ ..] if whole => packed::decode(dtype, shape, body, cells),
+        _ => None,
+    };
+    decoded.ok_or_else(|| error!(Corrupt, "a {dtype} tile of shape {shape:?} is malformed"))
+}
+
+fn repeat(cell: &[u8], cells: &mut [u8]) {
+    let line: [u8; 64] = std::array::from_fn(|i| cell[i % cell.len()]);
+    let (lines, rest) = cells.as_chunks_mut();
+    lines.fill(line);
+    rest.copy_from_slice(&line[..rest.len()]);
 }

@@ -5,3 +5,4 @@ mod generate;
 mod scan;
 mod scan_model;
 mod smooth;
+mod tile;

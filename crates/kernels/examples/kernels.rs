@@ -1,0 +1,212 @@
+//! Prints each kernel's speed on one core, in GB/s of input, at each vector width.
+//!
+//! `cargo run --release -p halocline-kernels --example kernels [FILTER]`
+//!
+//! Tiles stay in the second-level cache, as they do in a job.
+
+use std::{hint::black_box, time::Instant};
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use halocline_core::{DType, Missing, Region, Scan, ScanKind, Smooth};
+use halocline_kernels::{Generator, Scanner, Scratch, Width, smooth, tile};
+
+const TILE: [u64; 4] = [16, 1, 32, 128];
+const BYTES: usize = 4 << 16;
+const SUM: ScanKind = ScanKind::Sum { missing: Missing::Skip, output: DType::Float32 };
+const FILL: ScanKind = ScanKind::Fill { limit: None };
+
+fn main() {
+    print!("{:40}", "GB/s");
+    Width::each(|width| print!("{:>10}", format!("{width:?}")));
+    println!();
+
+    let generator = Generator::new(1, &[1024, 4, 256, 1024], 0);
+    let region = Region::of_shape(&TILE).plus(&[0, 0, 96, 128]);
+    let (mut input, mut output) = (Aligned::new(2 * BYTES), Aligned::new(2 * BYTES));
+    let (input, output) = (input.bytes(), output.bytes());
+    generator.fill(&region, &mut input[..BYTES]);
+    input.copy_within(..BYTES, BYTES);
+    report("generate", BYTES, || generator.fill(&region, &mut output[..BYTES]));
+    report("hash", BYTES, || _ = black_box(tile::hash(&input[..BYTES])));
+    scans(&input[..BYTES], &mut output[..BYTES]);
+    smooths(input, &mut output[..BYTES]);
+    codec();
+}
+
+/// Prints the best of several timings of `work`, which reads `bytes`.
+fn report(name: &str, bytes: usize, mut work: impl FnMut()) {
+    if std::env::args().nth(1).is_some_and(|filter| !name.contains(&filter)) {
+        return;
+    }
+    print!("{name:40}");
+    Width::each(|_| {
+        let time = |_| {
+            let start = Instant::now();
+            work();
+            start.elapsed()
+        };
+        let best = (0..((100 << 20) / bytes).max(3)).map(time).min().unwrap();
+        print!("{:10.1}", bytes as f64 / best.as_secs_f64() / 1e9);
+    });
+    println!();
+}
+
+fn scans(input: &[u8], output: &mut [u8]) {
+    let limited = ScanKind::Fill { limit: Some(3) };
+    let cases: [(&str, ScanKind, &[u64], usize, u64); 11] = [
+        ("cumsum, chunks of 32", SUM, &TILE, 0, 32),
+        ("cumsum, chunks of 4", SUM, &TILE, 0, 4),
+        ("cumsum, chunks of 1", SUM, &TILE, 0, 1),
+        ("cumsum, face of 1000", SUM, &[65, 1000], 0, 4),
+        ("cumsum, middle axis", SUM, &TILE, 2, 128),
+        ("cumsum, last axis", SUM, &TILE, 3, 256),
+        ("cumsum, one dimension", SUM, &[1 << 16], 0, 1000),
+        ("cummax", ScanKind::Max, &TILE, 0, 4),
+        ("ffill", FILL, &TILE, 0, 4),
+        ("ffill, last axis", FILL, &TILE, 3, 256),
+        ("ffill with a limit", limited, &TILE, 0, 4),
+    ];
+    for (name, kind, shape, axis, chunk) in cases {
+        let scanner = Scanner::new(Scan { kind, axis, reverse: false }, DType::Float32, chunk);
+        let (first, len) = (Region::of_shape(shape), shape[axis]);
+        let tiles: Vec<_> = (0..16).map(|i| first.with(axis, i * len..(i + 1) * len)).collect();
+        let bytes = 4 * first.cells() as usize;
+        for (suffix, writes) in [("", true), (" (totals)", false)] {
+            report(&format!("{name}{suffix}"), tiles.len() * bytes, || {
+                let mut lane = scanner.lane(&first.with(axis, 0..16 * len), None, None);
+                for tile in &tiles {
+                    lane.feed(tile, &input[..bytes], writes.then(|| &mut output[..bytes])).unwrap();
+                }
+                black_box(lane.finish());
+            });
+        }
+    }
+}
+
+fn smooths(input: &[u8], output: &mut [u8]) {
+    let scratch = &mut Scratch::default();
+    for passes in [1, 4] {
+        let op = Smooth { axes: [2, 3], periodic: [false; 2], passes, center_weight: 1.0 };
+        let halo = u64::from(passes);
+        let to = Region::of_shape(&TILE).plus(&[0, 0, halo, halo]);
+        let from = to.with(2, 0..TILE[2] + 2 * halo).with(3, 0..TILE[3] + 2 * halo);
+        let input = &input[..4 * from.cells() as usize];
+        report(&format!("smooth, passes = {passes}"), BYTES, || {
+            smooth(&op, DType::Float32, &from, input, &to, output, scratch);
+        });
+    }
+}
+
+/// Round-trips a column of the array, and what each operation makes of it.
+fn codec() {
+    let region = Region::of_shape(&[1024, 1, 32, 1024]).plus(&[0, 0, 96, 0]);
+    let mut source = vec![0f32; region.cells() as usize];
+    Generator::new(1, &[1024, 4, 256, 1024], 0).fill(&region, cast_slice_mut(&mut source));
+    let scan = |kind| {
+        let scanner = Scanner::new(Scan { kind, axis: 0, reverse: false }, DType::Float32, 32);
+        let (mut lane, mut output) = (scanner.lane(&region, None, None), source.clone());
+        lane.feed(&region, cast_slice(&source), Some(cast_slice_mut(&mut output))).unwrap();
+        output
+    };
+    let op = Smooth { axes: [2, 3], periodic: [false; 2], passes: 1, center_weight: 1.0 };
+    let mut smoothed = source.clone();
+    let (input, output) = (cast_slice(&source), cast_slice_mut(&mut smoothed));
+    smooth(&op, DType::Float32, &region, input, &region, output, &mut Scratch::default());
+
+    // Noise in the low bits, which the float32 cells lack.
+    let mut rng = fastrand::Rng::with_seed(1);
+    let wide: Vec<f64> = source.iter().map(|&cell| f64::from(cell) + rng.f64() * 1e-4).collect();
+    let short: Vec<i16> = source.iter().map(|cell| (cell * 100.0) as i16).collect();
+    round_trip("source", DType::Float32, &region, cast_slice(&source));
+    round_trip("cumsum", DType::Float32, &region, cast_slice(&scan(SUM)));
+    round_trip("ffill", DType::Float32, &region, cast_slice(&scan(FILL)));
+    round_trip("cummax", DType::Float32, &region, cast_slice(&scan(ScanKind::Max)));
+    round_trip("smooth", DType::Float32, &region, cast_slice(&smoothed));
+    round_trip("float64", DType::Float64, &region, cast_slice(&wide));
+    round_trip("int16", DType::Int16, &region, cast_slice(&short));
+}
+
+/// Times distinct tiles, so that the branch predictor cannot learn them.
+fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
+    let crop = |nth: u64| {
+        let tile = Region::of_shape(&TILE).plus(&[nth * 128 + 48, 0, 96, nth * 128]);
+        let mut part = Aligned::new(tile.cells() as usize * dtype.size());
+        halocline_core::copy_cells((region, cells), (&tile, part.bytes()), dtype.size());
+        part
+    };
+    let mut tiles: Vec<Aligned> = (0..8).map(crop).collect();
+    let bytes = tiles[0].bytes().len();
+    let (mut room, mut decoded) = (vec![0; tile::bound(bytes)], Aligned::new(bytes));
+    let encode = |cells: &mut Aligned| {
+        let len = tile::encode(dtype, &TILE, cells.bytes(), true, &mut room);
+        room[..len].to_vec()
+    };
+    let encoded: Vec<Vec<u8>> = tiles.iter_mut().map(encode).collect();
+    let all = tiles.len() * bytes;
+    let ratio = encoded.iter().map(Vec::len).sum::<usize>() as f64 / all as f64;
+    report(&format!("encode {name}, to {ratio:.3}"), all, || {
+        for cells in &mut tiles {
+            black_box(tile::encode(dtype, &TILE, cells.bytes(), true, &mut room));
+        }
+    });
+    report(&format!("decode {name}"), all, || {
+        for encoded in &encoded {
+            tile::decode(dtype, &TILE, encoded, decoded.bytes()).unwrap();
+        }
+    });
+    rivals(name, dtype.size(), &mut tiles);
+}
+
+/// LZ4 and zstd. Shuffling is not timed, which favours them.
+fn rivals(name: &str, size: usize, tiles: &mut [Aligned]) {
+    let bytes = tiles[0].bytes().len();
+    let shuffle = |cells: &mut Aligned| -> Vec<u8> {
+        let cells = &*cells.bytes();
+        (0..size).flat_map(|byte| cells.iter().skip(byte).step_by(size)).copied().collect()
+    };
+    let shuffled: Vec<Vec<u8>> = tiles.iter_mut().map(shuffle).collect();
+    let plain: Vec<Vec<u8>> = tiles.iter_mut().map(|cells| cells.bytes().to_vec()).collect();
+    type Codec = fn(&[u8], &mut [u8]) -> usize;
+    let lz4: [Codec; 2] = [
+        |from, to| lz4_flex::block::compress_into(from, to).unwrap(),
+        |from, to| lz4_flex::block::decompress_into(from, to).unwrap(),
+    ];
+    let zstd: [Codec; 2] = [
+        |from, to| zstd::bulk::compress_to_buffer(from, to, 1).unwrap(),
+        |from, to| zstd::bulk::decompress_to_buffer(from, to).unwrap(),
+    ];
+    let rivals = [
+        ("shuffle+lz4", lz4, &shuffled),
+        ("shuffle+zstd", zstd, &shuffled),
+        ("zstd", zstd, &plain),
+    ];
+    for (rival, [encode, decode], tiles) in rivals {
+        let (mut room, all) = (vec![0; 2 * bytes], tiles.len() * bytes);
+        let keep = |cells: &Vec<u8>| {
+            let len = encode(cells, &mut room);
+            room[..len].to_vec()
+        };
+        let encoded: Vec<Vec<u8>> = tiles.iter().map(keep).collect();
+        let ratio = encoded.iter().map(Vec::len).sum::<usize>() as f64 / all as f64;
+        report(&format!("rival {rival} {name}, to {ratio:.3}"), all, || {
+            tiles.iter().for_each(|cells| _ = encode(cells, &mut room));
+        });
+        report(&format!("rival {rival} {name}, back"), all, || {
+            encoded.iter().for_each(|encoded| _ = decode(encoded, &mut room));
+        });
+    }
+}
+
+/// Bytes that start on a cache line.
+struct Aligned(Vec<u8>);
+
+impl Aligned {
+    fn new(len: usize) -> Self {
+        Self(vec![0; len + 64])
+    }
+
+    fn bytes(&mut self) -> &mut [u8] {
+        let (skip, len) = (self.0.as_ptr().align_offset(64), self.0.len() - 64);
+        &mut self.0[skip..][..len]
+    }
+}

@@ -1,0 +1,136 @@
+//! The tile codec: lossless, frozen, and safe on any bytes.
+
+use fastrand::Rng;
+use halocline_core::{DType, ErrorKind, Region, Result};
+use halocline_kernels::{Generator, Width, tile};
+
+use crate::{
+    cells::{Cells, pick, random_dtype, random_region},
+    generate::generate,
+};
+
+const PACKED: u8 = 2;
+
+fn encode(cells: &Cells, compress: bool) -> Vec<u8> {
+    // Both sides start at an odd address.
+    let unaligned = [&[0], cells.bytes()].concat();
+    let mut into = vec![0xee; 1 + tile::bound(cells.bytes().len())];
+    let len =
+        tile::encode(cells.dtype, &cells.region.shape(), &unaligned[1..], compress, &mut into[1..]);
+    into[1..][..len].to_vec()
+}
+
+fn decode(like: &Cells, encoded: &[u8]) -> Result<Vec<u8>> {
+    let mut cells = vec![0xee; 1 + like.bytes().len()];
+    tile::decode(like.dtype, &like.region.shape(), encoded, &mut cells[1..])?;
+    Ok(cells.split_off(1))
+}
+
+/// Cells that vary in a random band of bits, with blanks, repeats and outliers.
+fn random_tile(rng: &mut Rng) -> Cells {
+    let (rank, dtype) = (rng.usize(1..=4), random_dtype(rng));
+    let region = random_region(rng, rank, 12_000);
+    let mut cells = Cells::random(rng, dtype, &region);
+    let bits = 8 * dtype.size() as u32;
+    let band = u64::MAX.unbounded_shr(64 - rng.u32(..=bits)) << pick(rng, &[0, 0, 1, 7, bits - 1]);
+    let (base, blank) = (rng.u64(..), pick(rng, &[0, u64::MAX, 0x7fc0_0000, 0x7ff8 << 48]));
+    let [blanks, repeats, outliers] = [0.3, 0.8, 0.001].map(|odds| pick(rng, &[0.0, odds, odds]));
+    let row = region.cells_over(1..rank) as usize;
+    for place in 0..cells.len() {
+        if rng.f64() < blanks {
+            cells.set_bits(place, blank);
+        } else if rng.f64() < repeats && place >= row {
+            cells.set_bits(place, cells.bits(place - row));
+        } else if rng.f64() >= outliers {
+            cells.set_bits(place, base.wrapping_add(rng.u64(..) & band));
+        }
+    }
+    cells
+}
+
+#[test]
+fn every_width_writes_the_same_bytes_and_reads_them_back() {
+    let mut tags = [0; 3];
+    for seed in 0..3000 {
+        let cells = random_tile(&mut Rng::with_seed(seed));
+        let (encoded, raw) = (encode(&cells, true), encode(&cells, false));
+        assert!(raw[1..] == *cells.bytes() && decode(&cells, &raw).unwrap() == cells.bytes());
+        tags[usize::from(encoded[0])] += 1;
+        Width::each(|width| {
+            assert!(encode(&cells, true) == encoded, "seed {seed}, {width:?}");
+            assert!(decode(&cells, &encoded).unwrap() == cells.bytes(), "seed {seed}, {width:?}");
+        });
+    }
+    assert!(tags.iter().all(|&count| count > 10), "{tags:?}");
+}
+
+#[test]
+fn damaged_bytes_are_refused_or_decode_alike_at_every_width() {
+    for seed in 0..600 {
+        let rng = &mut Rng::with_seed(seed);
+        let cells = random_tile(rng);
+        let encoded = encode(&cells, true);
+        for wrong_length in [&encoded[..rng.usize(..encoded.len())], &[&encoded[..], &[0]].concat()]
+        {
+            assert_eq!(decode(&cells, wrong_length).unwrap_err().kind, ErrorKind::Corrupt);
+        }
+        for _ in 0..30 {
+            let mut damaged = encoded.clone();
+            for _ in 0..pick(rng, &[1, 1, 3, 50]) {
+                // Headers are at the front, and masks at the back.
+                let depth = pick(rng, &[24, damaged.len()]).min(damaged.len());
+                let at = rng.usize(..depth);
+                let (at, any) = (pick(rng, &[at, damaged.len() - 1 - at]), rng.u8(..));
+                damaged[at] = pick(rng, &[0, PACKED, 32, 64, 255, any]);
+            }
+            let decoded = decode(&cells, &damaged);
+            Width::each(|width| assert!(decode(&cells, &damaged) == decoded, "{seed}, {width:?}"));
+        }
+    }
+}
+
+#[test]
+fn land_takes_a_few_bytes() {
+    let mut cells = Cells::blank(DType::Float32, &Region::of_shape(&[16, 32, 128]));
+    (0..cells.len()).for_each(|place| cells.set_float(place, f64::NAN));
+    assert_eq!(encode(&cells, true), [1, 0, 0, 0xc0, 0x7f]);
+}
+
+#[test]
+fn generated_cells_shrink_to_two_fifths() {
+    let shape = [16, 64, 160];
+    let cells = generate(&Generator::new(3, &shape, 0), &Region::of_shape(&shape));
+    assert!(encode(&cells, true).len() * 100 < cells.bytes().len() * 41);
+}
+
+/// Stored arrays must stay readable: never update these files.
+#[test]
+fn encodings_are_frozen() {
+    let frozen: [(DType, &[u8]); 4] = [
+        (DType::UInt8, include_bytes!("frozen/uint8.tile")),
+        (DType::Int16, include_bytes!("frozen/int16.tile")),
+        (DType::Float32, include_bytes!("frozen/float32.tile")),
+        (DType::Float64, include_bytes!("frozen/float64.tile")),
+    ];
+    for (dtype, encoded) in frozen {
+        let mut cells = Cells::blank(dtype, &Region::of_shape(&[5, 1, 120]));
+        for place in 0..cells.len() {
+            let value = if place % 7 == 0 { 7 } else { 100 + place * place % 11 };
+            match (dtype.is_float(), place % 120 > 100 || place % 23 == 0) {
+                (true, true) => cells.set_float(place, f64::NAN),
+                (true, false) => cells.set_float(place, 270.0 + value as f64 / 8.0),
+                (false, is_blank) => {
+                    cells.set_bits(place, if is_blank { 0 } else { value as u64 / 8 })
+                }
+            }
+        }
+        assert_eq!(encoded[0], PACKED);
+        assert_eq!(encode(&cells, true), encoded, "{dtype}");
+        assert_eq!(decode(&cells, encoded).unwrap(), cells.bytes(), "{dtype}");
+    }
+}
+
+#[test]
+fn the_hash_is_xxh3_128() {
+    assert_eq!(tile::hash(b"").to_string(), "99aa06d3014798d86001c324468d497f");
+}
