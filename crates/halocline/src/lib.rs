@@ -6,9 +6,12 @@
 //! - [`local`] starts and stops a cluster of processes on this machine.
 //! - [`node`] is one such process.
 
+mod bench;
+pub mod cli;
 pub mod client;
 mod interrupt;
 pub mod local;
 pub mod node;
+mod output;
 
 pub use halocline_api::model;

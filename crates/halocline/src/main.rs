@@ -1,3 +1,5 @@
 //! The `halocline` binary.
 
-fn main() {}
+fn main() -> std::process::ExitCode {
+    halocline::cli::main()
+}

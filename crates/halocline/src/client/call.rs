@@ -159,7 +159,11 @@ impl Client {
         };
         let (status, body) = answer.map_err(|cause| Miss::Silent(silence(cause)))?;
         self.nodes.answered(node);
-        if status.is_success() { Ok(body) } else { Err(Miss::Refused(refusal(node, status, &body))) }
+        if status.is_success() {
+            Ok(body)
+        } else {
+            Err(Miss::Refused(refusal(node, status, &body)))
+        }
     }
 }
 
@@ -180,7 +184,8 @@ impl Miss {
 async fn stall(http: &reqwest::Client, node: &Url, limit: Duration) -> reqwest::Error {
     loop {
         sleep(PING).await;
-        let ping = async { http.get(trust::ca_url(node)).timeout(limit).send().await?.bytes().await };
+        let ping =
+            async { http.get(trust::ca_url(node)).timeout(limit).send().await?.bytes().await };
         if let Err(cause) = ping.await {
             return cause;
         }
@@ -189,7 +194,8 @@ async fn stall(http: &reqwest::Client, node: &Url, limit: Duration) -> reqwest::
 
 fn refusal(node: &Url, status: StatusCode, body: &[u8]) -> Error {
     serde_json::from_slice(body).unwrap_or_else(|_| {
-        let kind = if status.is_server_error() { ErrorKind::Unavailable } else { ErrorKind::Invalid };
+        let kind =
+            if status.is_server_error() { ErrorKind::Unavailable } else { ErrorKind::Invalid };
         Error { kind, message: format!("{node} answered {status}; is it a Halocline node?") }
     })
 }
@@ -215,5 +221,6 @@ pub(crate) async fn probe(url: &str, limit: Duration) -> Probe {
     let request = trust::plain().get(format!("{url}/v1/health")).timeout(limit);
     let Ok(response) = request.send().await else { return Probe::Silent };
     let body = response.bytes().await.unwrap_or_default();
-    serde_json::from_slice(&body).map_or(Probe::Starting, |health: Health| Probe::Ready(health.node))
+    serde_json::from_slice(&body)
+        .map_or(Probe::Starting, |health: Health| Probe::Ready(health.node))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halocline_core::{Error, Result, Step, error};
+use halocline_core::{Error, Result, Schema, Step, error};
 
 use super::{Call, Client, request_id};
 use crate::model::{ArrayInfo, Generate, Job, JobState, Resubmit, Submit};
@@ -25,6 +25,19 @@ impl Client {
             steps,
             output: output.into(),
             reuse: true,
+        }
+    }
+
+    /// A request for [`Client::generate`].
+    pub fn generation(output: &str, schema: &Schema, seed: u64) -> Generate {
+        Generate {
+            request_id: request_id(),
+            output: output.into(),
+            dims: schema.dims.clone(),
+            shape: schema.region.shape(),
+            chunks: Some(schema.chunks.clone()),
+            dtype: Some(schema.dtype),
+            seed,
         }
     }
 
@@ -92,9 +105,10 @@ pub fn committed(job: &Job) -> Result<&ArrayInfo> {
     let id = job.id;
     match (&job.result, &job.error, job.state) {
         (Some(array), _, JobState::Committed) => Ok(array),
-        (_, Some(failure), JobState::Failed) => {
-            Err(Error { kind: failure.kind, message: format!("job {id} failed: {}", failure.message) })
-        }
+        (_, Some(failure), JobState::Failed) => Err(Error {
+            kind: failure.kind,
+            message: format!("job {id} failed: {}", failure.message),
+        }),
         (_, _, JobState::Cancelled) => Err(error!(Conflict, "job {id} was cancelled")),
         _ => Err(error!(Unavailable, "job {id} has not committed yet")),
     }

@@ -29,6 +29,7 @@ pub(crate) use call::{Probe, probe};
 use halocline_core::{Result, ensure, error};
 pub use jobs::committed;
 use nodes::Nodes;
+pub(crate) use transfer::blocking;
 use trust::Connections;
 
 use crate::{

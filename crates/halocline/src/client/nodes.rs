@@ -31,7 +31,8 @@ struct State {
 
 impl Nodes {
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self> {
-        let given: Vec<Url> = urls.into_iter().map(|url| parse(url.as_ref())).collect::<Result<_>>()?;
+        let given: Vec<Url> =
+            urls.into_iter().map(|url| parse(url.as_ref())).collect::<Result<_>>()?;
         ensure!(!given.is_empty(), Invalid, "give the URL of at least one node");
         Ok(Self { given, state: Mutex::default() })
     }
@@ -105,7 +106,8 @@ impl Nodes {
 
 pub(super) fn parse(text: &str) -> Result<Url> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    let url = url.ok_or_else(|| error!(Invalid, "{text:?} is not a URL like https://node1:7400"))?;
+    let url =
+        url.ok_or_else(|| error!(Invalid, "{text:?} is not a URL like https://node1:7400"))?;
     ensure!(
         url.scheme() == "https" || is_loopback(&url),
         Invalid,

@@ -36,7 +36,8 @@ impl Client {
             return Ok(self.read_part(array, part, Vec::new()).await?.into());
         }
         let width = width(parts.iter().map(Region::cells), size);
-        let reads = stream::iter(parts).map(|part| async move { self.read_part(array, &part, self.nodes.spread()).await });
+        let reads = stream::iter(parts)
+            .map(|part| async move { self.read_part(array, &part, self.nodes.spread()).await });
         let append = |mut all: Vec<u8>, cells: Bytes| async move {
             all.extend_from_slice(&cells);
             Ok(all)
@@ -53,7 +54,8 @@ impl Client {
         let width = width(parts.iter().map(Region::cells), array.schema.dtype.size());
         let sink = &Arc::new(sink);
         let transfers = stream::iter(parts).map(|part| async move {
-            let (cells, sink) = (self.read_part(array, &part, self.nodes.spread()).await?, sink.clone());
+            let (cells, sink) =
+                (self.read_part(array, &part, self.nodes.spread()).await?, sink.clone());
             blocking(move || sink(&part, &cells)).await
         });
         transfers.buffer_unordered(width).try_collect().await
@@ -68,7 +70,13 @@ impl Client {
     }
 
     /// Uploads an array that is in memory, and returns the job once it has ended.
-    pub async fn put(&self, name: &str, schema: &Schema, labels: Labels, cells: Bytes) -> Result<Job> {
+    pub async fn put(
+        &self,
+        name: &str,
+        schema: &Schema,
+        labels: Labels,
+        cells: Bytes,
+    ) -> Result<Job> {
         let (given, wanted) = (cells.len() as u64, schema.bytes());
         ensure!(given == wanted, Invalid, "the array has {wanted} bytes, but {given} were given");
         let (whole, size) = (Region::of_shape(&schema.region.shape()), schema.dtype.size());
@@ -82,7 +90,12 @@ impl Client {
     }
 
     /// Starts a job whose cells [`Client::upload`] sends.
-    pub async fn start_upload(&self, name: &str, schema: &Schema, labels: Labels) -> Result<Upload> {
+    pub async fn start_upload(
+        &self,
+        name: &str,
+        schema: &Schema,
+        labels: Labels,
+    ) -> Result<Upload> {
         let request = NewUpload {
             request_id: request_id(),
             output: name.into(),
@@ -104,13 +117,14 @@ impl Client {
         let (id, source, sent) = (upload.job.id, &Arc::new(source), &sent);
         // No type is wider than 8 bytes.
         let width = width(upload.parts.iter().map(|part| Region::from(&part.ranges).cells()), 8);
-        let sends = stream::iter(upload.parts.into_iter().enumerate()).map(|(place, part)| async move {
-            let (source, region) = (source.clone(), Region::from(&part.ranges));
-            let cells = blocking(move || source(&region)).await?;
-            let hash = self.send_part(id, &part, cells.into()).await?;
-            sent(&Region::from(&part.ranges));
-            Ok((place, hash))
-        });
+        let sends =
+            stream::iter(upload.parts.into_iter().enumerate()).map(|(place, part)| async move {
+                let (source, region) = (source.clone(), Region::from(&part.ranges));
+                let cells = blocking(move || source(&region)).await?;
+                let hash = self.send_part(id, &part, cells.into()).await?;
+                sent(&Region::from(&part.ranges));
+                Ok((place, hash))
+            });
         let mut receipts: Vec<_> = match sends.buffer_unordered(width).try_collect().await {
             Ok(receipts) => receipts,
             Err(cause) => {
@@ -126,7 +140,8 @@ impl Client {
     }
 
     async fn send_part(&self, job: u64, part: &Part, cells: Bytes) -> Result<String> {
-        let call = Call::new(Method::PUT, &["uploads", &job.to_string(), "parts", &part.id.to_string()]);
+        let call =
+            Call::new(Method::PUT, &["uploads", &job.to_string(), "parts", &part.id.to_string()]);
         let call = call.cells(cells).prefer(self.nodes.usable(&part.keepers));
         Ok(self.json::<PartReceipt>(call).await?.hash)
     }
@@ -152,7 +167,8 @@ fn slabs(region: Region, cells: u64) -> Vec<Region> {
     }
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+/// Runs work that blocks or computes, off the threads that pass messages.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;
     outcome.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic()))
 }

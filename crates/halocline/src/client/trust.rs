@@ -66,8 +66,10 @@ pub(super) fn plain() -> reqwest::Client {
 }
 
 fn builder(loopback: bool) -> ClientBuilder {
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+    let provider = rustls::crypto::ring::default_provider();
     // It fails only if a provider is installed already.
-    rustls::crypto::ring::default_provider().install_default().ok();
+    provider.install_default().ok();
     let builder = reqwest::Client::builder().redirect(redirect::Policy::none());
     let builder = builder.pool_max_idle_per_host(32);
     if loopback { builder.no_proxy() } else { builder }

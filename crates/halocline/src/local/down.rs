@@ -35,6 +35,10 @@ pub(super) fn stop(mut nodes: Vec<Process>) -> Result<usize> {
             nodes.retain(|node| node.pid().is_some());
         }
     }
-    ensure!(nodes.is_empty(), "{} nodes were killed but have not exited; is a disk stuck?", nodes.len());
+    ensure!(
+        nodes.is_empty(),
+        "{} nodes were killed but have not exited; is a disk stuck?",
+        nodes.len()
+    );
     Ok(running)
 }

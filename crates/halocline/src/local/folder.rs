@@ -40,7 +40,10 @@ impl Cluster {
     /// Reads the `cluster.json` in a folder.
     pub fn read(dir: &Path) -> Result<Self> {
         Self::find(dir)?.with_context(|| {
-            format!("there is no cluster in {0}; start one with `halocline up --nodes 5 --dir {0}`", dir.display())
+            format!(
+                "there is no cluster in {0}; start one with `halocline up --nodes 5 --dir {0}`",
+                dir.display()
+            )
         })
     }
 

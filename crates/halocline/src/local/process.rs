@@ -48,9 +48,9 @@ impl Process {
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
         // SAFETY: `setsid` is one system call, which is safe between fork and exec.
         unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
-        let child = command.spawn().with_context(|| {
-            format!("cannot run {}", command.as_std().get_program().display())
-        })?;
+        let child = command
+            .spawn()
+            .with_context(|| format!("cannot run {}", command.as_std().get_program().display()))?;
         let pid = child.id().context("a new process has no pid")?;
         writeln!(pid_file, "{pid}")?;
         Ok(pid)

@@ -37,7 +37,12 @@ pub(super) async fn running(dir: &Path, nodes: &[Node]) -> Vec<bool> {
 }
 
 /// Waits until the started nodes reach the goal. Fails as soon as one of them exits.
-pub(super) async fn wait(dir: &Path, cluster: &Cluster, started: &[usize], goal: Goal) -> Result<()> {
+pub(super) async fn wait(
+    dir: &Path,
+    cluster: &Cluster,
+    started: &[usize],
+    goal: Goal,
+) -> Result<()> {
     let (mut ids, mut reached, mut since) = (Vec::new(), 0, Instant::now());
     while let Some(&index) = started.get(reached) {
         match probe(&cluster.nodes[index].url, PROBE).await {

@@ -82,7 +82,10 @@ impl Up {
         let count = self.nodes.unwrap_or(known);
         let copies = self.settings.or(&earlier.settings).copy_count();
         ensure!(count > 0, "there is no cluster here yet; give --nodes, such as --nodes 5");
-        ensure!(count >= known, "this cluster has {known} nodes and cannot shrink; leave out --nodes");
+        ensure!(
+            count >= known,
+            "this cluster has {known} nodes and cannot shrink; leave out --nodes"
+        );
         ensure!(
             !earlier.founded || copies == earlier.settings.copy_count(),
             "a cluster's copies cannot change; leave out --copies, or use another --dir"
@@ -106,7 +109,11 @@ fn secrets_dir(dir: &Path) -> PathBuf {
 
 fn secrets(dir: &Path, remembered: &Remembered) -> Result<Secrets> {
     let dir = secrets_dir(dir);
-    Ok(if remembered.founded || dir.exists() { Secrets::load(&dir) } else { Secrets::create(&dir) }?)
+    Ok(if remembered.founded || dir.exists() {
+        Secrets::load(&dir)
+    } else {
+        Secrets::create(&dir)
+    }?)
 }
 
 /// Known nodes keep their addresses.
@@ -138,7 +145,11 @@ impl Launch<'_> {
         }
         let node = |(index, pid): (usize, u32)| {
             let (process, address) = (Process::new(self.dir, index), &self.addresses[index]);
-            Node { url: format!("http://{address}"), pid: process.pid().unwrap_or(pid), dir: process.dir }
+            Node {
+                url: format!("http://{address}"),
+                pid: process.pid().unwrap_or(pid),
+                dir: process.dir,
+            }
         };
         let nodes: Vec<Node> = pids.into_iter().enumerate().map(node).collect();
         let first = self.running.iter().position(|&runs| runs).unwrap_or(0);

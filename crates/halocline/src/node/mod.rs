@@ -5,14 +5,15 @@ mod settings;
 use std::{io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use halocline_core::{Digest, limits};
+use halocline_core::Digest;
 use halocline_engine::Engine;
 use halocline_transport::{Secrets, Transport};
-use rustix::process::{Resource, getrlimit, setrlimit};
 pub use settings::Settings;
 pub(crate) use settings::duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tracing_subscriber::{filter::Targets, prelude::*};
+
+use crate::interrupt::Interrupt;
 
 /// Where a node keeps its data, and how it finds the others.
 #[derive(Debug, clap::Args)]
@@ -40,7 +41,6 @@ pub struct Options {
 /// Runs a node until the process is told to stop.
 pub fn run(options: &Options) -> Result<()> {
     log_to_stderr()?;
-    raise_open_file_limit();
     let threads = options.settings.threads.map_or_else(cores, |threads| threads as usize);
     // These threads only pass messages. Cells are computed on the platform's workers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -48,8 +48,7 @@ pub fn run(options: &Options) -> Result<()> {
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
-        let stop = crate::interrupt::Interrupt::catch()?;
-        stop.or(serve(options, threads)).await.unwrap_or(Ok(()))
+        Interrupt::catch()?.or(serve(options, threads)).await.unwrap_or(Ok(()))
     });
     // A node survives a crash at any moment, so there is nothing to flush or to wait for.
     runtime.shutdown_background();
@@ -58,7 +57,7 @@ pub fn run(options: &Options) -> Result<()> {
 
 async fn serve(options: &Options, threads: usize) -> Result<()> {
     let secrets = Arc::new(Secrets::load(&options.secrets)?);
-    let (catalog, engine) = (options.catalog(&secrets)?, options.engine()?);
+    let (catalog, engine) = (options.catalog(&secrets)?, options.engine());
     let transport = Transport::new(&secrets, &catalog.advertise)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
     let socket = listen(&options.listen).await.with_context(|| {
@@ -89,19 +88,14 @@ impl Options {
         Ok(config)
     }
 
-    fn engine(&self) -> Result<halocline_engine::Settings> {
+    fn engine(&self) -> halocline_engine::Settings {
         let (settings, default) = (&self.settings, halocline_engine::Settings::default());
-        ensure!(
-            settings.brick_bytes.is_none_or(|bytes| bytes <= limits::BRICK_BYTES),
-            "--brick-bytes is at most {} MiB",
-            limits::BRICK_BYTES >> 20
-        );
-        Ok(halocline_engine::Settings {
+        halocline_engine::Settings {
             memory_bytes: settings.memory.unwrap_or(default.memory_bytes),
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
-        })
+        }
     }
 }
 
@@ -140,15 +134,6 @@ fn log_to_stderr() -> Result<()> {
         wanted.parse().context("set HALOCLINE_LOG to a filter such as warn,halocline=debug")?;
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
-}
-
-/// The usual soft limit of 1,024 is too low for a connection to each of many nodes.
-pub(crate) fn raise_open_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(cause) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%cause, "cannot raise the limit on open files");
-    }
 }
 
 pub(crate) fn cores() -> usize {

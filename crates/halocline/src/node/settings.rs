@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use halocline_core::limits;
 use serde::{Deserialize, Serialize};
 
 /// How a node is tuned. What is left out takes its default.
@@ -16,7 +17,7 @@ pub struct Settings {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
     /// Store new arrays in bricks of this size [default: chosen for each array]
-    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(long, value_name = "SIZE", value_parser = brick_size)]
     pub brick_bytes: Option<u64>,
     /// Store new cells uncompressed
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
@@ -84,6 +85,12 @@ impl Settings {
 fn size(text: &str) -> Result<u64, &'static str> {
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes.filter(|&bytes| bytes > 0).ok_or("give a size above 0, such as 65536, 64KiB or 2GiB")
+}
+
+fn brick_size(text: &str) -> Result<u64, String> {
+    let most = limits::BRICK_BYTES;
+    let bytes = Some(size(text)?).filter(|&bytes| bytes <= most);
+    bytes.ok_or_else(|| format!("a brick has at most {}", ByteSize(most)))
 }
 
 /// A bare number is seconds.

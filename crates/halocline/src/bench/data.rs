@@ -1,0 +1,124 @@
+//! The array that a benchmark reads.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use halocline_core::{DType, Schema};
+
+use super::Bench;
+use crate::{
+    cli::values::{self, Length, Named},
+    client::{Client, committed},
+    model::ArrayInfo,
+    output::{Output, by_dim, counted, size},
+};
+
+/// With no size given, enough to time, and little enough for any disk.
+const USUAL_MIB_PER_NODE: u64 = 128;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Data")]
+pub struct Data {
+    /// A named shape [default: wide, at 128 MiB a node]
+    #[arg(long, conflicts_with = "shape")]
+    preset: Option<Preset>,
+    /// Each dimension and its length, in order
+    #[arg(long, value_name = "DIM=N,...", value_delimiter = ',', requires = "chunks")]
+    shape: Vec<Length>,
+    /// Chunk lengths. A dimension that is left out keeps the preset's, or is not cut
+    #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
+    chunks: Vec<Length>,
+    /// Stretch or shrink time, to give each node this much input
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    mib_per_node: Option<u64>,
+    /// Read an array that is there already, and generate nothing
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["preset", "shape", "chunks", "mib_per_node"])]
+    source: Option<Named>,
+    /// The seed of the data and of the small jobs [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Preset {
+    /// 4.3 GB in 256 chunks of 16 MiB
+    Wide,
+    /// 1.3 GB in 20,000 chunks, all along time
+    Long,
+    /// 3.3 GB in 200,000 chunks, 20,000 along time
+    Lab,
+}
+
+impl Preset {
+    fn schema(self) -> halocline_core::Result<Schema> {
+        let (shape, chunks) = match self {
+            Self::Wide => ([1024, 4, 256, 1024], [32, 4, 128, 256]),
+            Self::Long => ([160_000, 1, 32, 64], [8, 1, 32, 64]),
+            Self::Lab => ([80_000, 1, 64, 160], [4, 1, 32, 32]),
+        };
+        let dims = ["time", "depth", "lat", "lon"].map(String::from).into();
+        Schema::new(dims, DType::Float32, &shape, chunks.into())
+    }
+}
+
+impl Data {
+    pub(super) async fn prepare<'a>(
+        &self,
+        client: &'a Client,
+        prefix: &'a str,
+        out: Output,
+    ) -> Result<Bench<'a>> {
+        let status = client.status().await?;
+        let nodes = status.nodes.iter().filter(|node| node.alive).count().max(1);
+        let (seed, start) = (self.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)), Instant::now());
+        let (source, whence) = match &self.source {
+            Some(named) => (named.open(client).await?, format!("the array {}", named.name)),
+            None => {
+                let source =
+                    generate(client, &format!("{prefix}source"), &self.schema(nodes)?, seed)
+                        .await?;
+                (
+                    source,
+                    format!("generated just now, with seed {seed}, in {:.1?}", start.elapsed()),
+                )
+            }
+        };
+        let schema = Schema::from(&source.schema);
+        out.say(format_args!(
+            "Cluster: {}, copies: {}\nSource: {whence}\n  {} {}, in {} of {}\n  {}, or {} a node; a stored copy is {}",
+            counted(nodes, "node"),
+            status.copies,
+            schema.dtype,
+            by_dim(&schema.dims, &source.schema.shape),
+            counted(schema.chunk_count(), "chunk"),
+            by_dim(&schema.dims, &schema.chunks),
+            size(source.bytes),
+            size(source.bytes / nodes as u64),
+            size(source.stored_bytes),
+        ));
+        Ok(Bench { client, out, prefix, nodes, copies: status.copies, seed, source })
+    }
+
+    fn schema(&self, nodes: usize) -> halocline_core::Result<Schema> {
+        let schema = match &self.shape[..] {
+            [] => values::rechunked(&self.preset.unwrap_or(Preset::Wide).schema()?, &self.chunks)?,
+            shape => values::schema(shape, &self.chunks, DType::Float32)?,
+        };
+        let usual = (self.preset.is_none() && self.shape.is_empty()).then_some(USUAL_MIB_PER_NODE);
+        let Some(mib) = self.mib_per_node.or(usual) else { return Ok(schema) };
+        let (mut shape, time) = (schema.region.shape(), schema.time_axis());
+        shape[time] = ((mib << 20) * nodes as u64).div_ceil(schema.bytes() / shape[time]);
+        Schema::new(schema.dims, schema.dtype, &shape, schema.chunks)
+    }
+}
+
+/// Makes synthetic sea temperatures, and waits until they are committed.
+pub async fn generate(
+    client: &Client,
+    name: &str,
+    schema: &Schema,
+    seed: u64,
+) -> Result<ArrayInfo> {
+    let job = client.generate(&Client::generation(name, schema, seed), Duration::ZERO).await?;
+    Ok(committed(&client.wait(job).await?)?.clone())
+}

@@ -1,0 +1,167 @@
+//! `bench`: timings of a running cluster, with every answer checked.
+//!
+//! Every timed job is cold (no reuse) and is timed from submit to committed. All that a benchmark
+//! makes has a name with its own prefix, and is purged at the end, however it ends.
+
+mod check;
+mod data;
+mod day;
+mod operation;
+mod schedule;
+mod traffic;
+mod waits;
+mod whole;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+pub use check::{Check, Coverage};
+pub use data::generate;
+use futures::{StreamExt, TryStreamExt, stream};
+use halocline_core::{Region, Step};
+pub use operation::Operation;
+use serde::Serialize;
+
+use crate::{
+    client::{Client, committed},
+    interrupt::Interrupt,
+    model::{ArrayInfo, Job, JobState, Submit},
+    output::Output,
+};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    whole: whole::Options,
+    #[command(flatten)]
+    data: data::Data,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// A lab's day: many users' small jobs, first alone and then beside a whole-array job
+    Day {
+        #[command(flatten)]
+        day: day::Options,
+        #[command(flatten)]
+        data: data::Data,
+    },
+}
+
+/// What every benchmark runs on.
+#[derive(Serialize)]
+struct Bench<'a> {
+    #[serde(skip)]
+    client: &'a Client,
+    #[serde(skip)]
+    out: Output,
+    /// Starts the name of everything that this benchmark makes.
+    #[serde(skip)]
+    prefix: &'a str,
+    /// Those that are alive.
+    nodes: usize,
+    copies: u32,
+    seed: u64,
+    source: ArrayInfo,
+}
+
+impl Arguments {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let prefix = &format!("bench-{:08x}-", fastrand::u32(..));
+        let measure = async {
+            match &self.command {
+                None => self.whole.run(&self.data.prepare(client, prefix, out).await?).await,
+                Some(Command::Day { day, data }) => {
+                    day.run(&data.prepare(client, prefix, out).await?).await
+                }
+            }
+        };
+        let mut interrupt = Interrupt::catch()?;
+        let measured = interrupt.or(measure).await;
+        let tidied = interrupt.or(purge_all(client, prefix)).await;
+        measured??;
+        tidied?
+    }
+}
+
+impl Bench<'_> {
+    fn name(&self, part: impl std::fmt::Display) -> String {
+        format!("{}{part}", self.prefix)
+    }
+
+    fn whole(&self) -> Region {
+        Region::of_shape(&self.source.schema.shape)
+    }
+
+    /// Runs a step on the whole source. Returns the committed job, and the seconds that it took.
+    async fn time(&self, step: &Step) -> Result<(Job, f64)> {
+        let request = cold(&self.source, vec![step.clone()], &self.name("whole"));
+        let start = Instant::now();
+        let job = self.client.run(&request).await?;
+        let seconds = start.elapsed().as_secs_f64();
+        committed(&job)?;
+        Ok((job, seconds))
+    }
+
+    /// Checks the output of [`Bench::time`], and returns the share of its cells that were compared.
+    async fn check(&self, step: &Step, job: &Job, coverage: Coverage) -> Result<f64> {
+        let (source, output) = (&self.source, committed(job)?);
+        Check { source, window: &self.whole(), step, output }.run(self.client, coverage).await
+    }
+
+    async fn free_bytes(&self) -> Result<u64> {
+        Ok(self.client.status().await?.nodes.iter().map(|node| node.free_bytes).sum())
+    }
+
+    /// Purges an output, and waits for its space, so that deleting does not slow the next run.
+    async fn purge(&self, output: &ArrayInfo, free_before: u64) -> Result<()> {
+        // Nodes report their free space with their heartbeats, so it lags. Others may be using the
+        // disks too, so the wait also ends once the space has stopped growing.
+        let (lag, steady, longest) =
+            (Duration::from_secs(1), Duration::from_secs(3), Duration::from_secs(120));
+        let slack = output.stored_bytes * u64::from(self.copies) / 20;
+        self.client.remove(&output.name, true).await?;
+        let (start, mut grew, mut last) = (Instant::now(), Instant::now(), 0);
+        tokio::time::sleep(lag).await;
+        loop {
+            let free = self.free_bytes().await?;
+            if free > last + slack {
+                (last, grew) = (free, Instant::now());
+            }
+            if free + slack >= free_before || grew.elapsed() > steady || start.elapsed() > longest {
+                return Ok(());
+            }
+            tokio::time::sleep(lag / 4).await;
+        }
+    }
+}
+
+fn cold(source: &ArrayInfo, steps: Vec<Step>, output: &str) -> Submit {
+    Submit { reuse: false, ..Client::request(source, steps, output) }
+}
+
+/// Cancels the jobs, and purges the arrays, whose names start with `prefix`.
+async fn purge_all(client: &Client, prefix: &str) -> Result<()> {
+    for job in client.jobs(1000).await? {
+        if job.state == JobState::Running && job.output.starts_with(prefix) {
+            client.cancel(job.id).await?;
+        }
+    }
+    let ours = client.arrays().await?.into_iter().filter(|array| array.name.starts_with(prefix));
+    let purge = |array: ArrayInfo| async move { client.remove(&array.name, true).await };
+    Ok(stream::iter(ours).map(purge).buffer_unordered(16).try_collect().await?)
+}
+
+/// A rate of jobs a second.
+fn rate(text: &str) -> Result<f64, &'static str> {
+    let rate = text.parse().ok().filter(|rate| (0.1..=10_000.0).contains(rate));
+    rate.ok_or("give 0.1 to 10000 jobs a second")
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
+}

@@ -1,0 +1,181 @@
+//! Commands about arrays.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use halocline_core::{Schema, Step, ensure, error};
+use serde_json::{Value, json};
+
+use super::{Shown, values::Named};
+use crate::{
+    client::Client,
+    model::{ArrayInfo, Origin, UrlRequest, Verification},
+    node,
+    output::{Output, by_dim, counted, headed, join, size, table, time},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a read-only Zarr URL for one version. Anyone who has it can read that version
+    Url {
+        /// NAME, or NAME@VERSION
+        array: Named,
+        /// How long it works, up to 30 days [default: 24h]
+        #[arg(long, value_name = "TIME", value_parser = node::duration)]
+        expires_in: Option<Duration>,
+    },
+    /// List the arrays
+    Ls,
+    /// Show one version of an array
+    Info {
+        /// NAME, or NAME@VERSION
+        array: Named,
+    },
+    /// List an array's readable versions
+    Versions {
+        /// The array's name
+        name: String,
+    },
+    /// Remove an array. Its versions stay readable for the retention period
+    Rm {
+        /// The array's name
+        name: Named,
+        /// Drop its versions at once, and free their space
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Read and check every copy of a version. Damaged copies are repaired
+    Verify {
+        /// NAME, or NAME@VERSION
+        array: Named,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        match self {
+            Self::Url { array, expires_in } => {
+                let request =
+                    UrlRequest { expires_in_seconds: expires_in.map(|time| time.as_secs()) };
+                let url = client.zarr_url(&array.open(client).await?, &request).await?;
+                out.show(&url, &url.url);
+            }
+            Self::Ls => list(&client.arrays().await?, out),
+            Self::Versions { name } => list(&client.versions(&name).await?, out),
+            Self::Info { array } => {
+                let array = array.open(client).await?;
+                out.show(&array, details(&array));
+            }
+            Self::Rm { name: Named { name, version }, purge } => {
+                ensure!(
+                    version.is_none(),
+                    Invalid,
+                    "rm removes a name with all its versions; leave out the @"
+                );
+                client.remove(&name, purge).await?;
+                let kept =
+                    "Its versions stay readable until they expire; --purge frees their space now.";
+                let text = if purge {
+                    format!("Purged {name}.")
+                } else {
+                    format!("Removed {name}. {kept}")
+                };
+                out.show(&json!({"name": name, "purged": purge}), text);
+            }
+            Self::Verify { array } => verify(client, &array.open(client).await?, out).await?,
+        }
+        Ok(())
+    }
+}
+
+async fn verify(client: &Client, array: &ArrayInfo, out: Output) -> Result<()> {
+    let found = client.verify(array).await?;
+    let Verification { bricks, copies_good, copies_damaged, copies_unreachable, bricks_lost } =
+        found;
+    let name = format!("{}@{}", array.name, array.version);
+    let repair = if copies_damaged > 0 { " and queued for repair" } else { "" };
+    let text = format!(
+        "{name} has {}. Copies: {copies_good} good, {copies_damaged} damaged{repair}, {copies_unreachable} unreachable.",
+        counted(bricks, "brick")
+    );
+    out.show(&found, text);
+    if bricks_lost == 0 {
+        return Ok(());
+    }
+    let advice = "bring back the nodes that `halocline status` shows as silent, or make it again";
+    Err(Shown(error!(
+        Unavailable,
+        "{name} has {} with no good copy; {advice}",
+        counted(bricks_lost, "brick")
+    ))
+    .into())
+}
+
+fn list(arrays: &[ArrayInfo], out: Output) {
+    let row = |array: &ArrayInfo| {
+        let ArrayInfo { name, version, schema, bytes, user, created_ms, .. } = array;
+        let (dtype, shape) = (schema.dtype.to_string(), by_dim(&schema.dims, &schema.shape));
+        [
+            name.clone(),
+            version.to_string(),
+            dtype,
+            shape,
+            size(*bytes),
+            user.clone(),
+            time(*created_ms),
+        ]
+    };
+    let headings = ["NAME", "VERSION", "TYPE", "SHAPE", "SIZE", "USER", "COMMITTED"];
+    out.show(&arrays, headed(headings, arrays.iter().map(row)));
+}
+
+fn details(array: &ArrayInfo) -> String {
+    let (schema, dims) = (&array.schema, &array.schema.dims);
+    let chunks = Schema::from(schema).chunk_count();
+    let record = [
+        ("name", array.name.clone()),
+        ("version", array.version.to_string()),
+        ("type", schema.dtype.to_string()),
+        ("shape", by_dim(dims, &schema.shape)),
+        ("chunks", format!("{} ({chunks} in all)", by_dim(dims, &schema.chunks))),
+        ("grid origin", by_dim(dims, &schema.grid_origin)),
+        ("size", format!("{} (a stored copy is {})", size(array.bytes), size(array.stored_bytes))),
+        ("committed", format!("{} by {}", time(array.created_ms), array.user)),
+        ("made by", origin(&array.made_by)),
+    ];
+    let attr = |(name, value): (&String, &Value)| [format!("attrs.{name}"), value.to_string()];
+    let attrs = array.attrs.iter().flatten().map(attr);
+    table(record.map(|(name, value)| [name.into(), value]).into_iter().chain(attrs))
+}
+
+/// How an array is made, much as Python would ask: `sst@1.isel(time=5:50).cummax(dim=time)`.
+pub fn origin(origin: &Origin) -> String {
+    match origin {
+        Origin::Upload => "upload".into(),
+        Origin::Generate { seed } => format!("generate(seed={seed})"),
+        Origin::Derive { source, version, steps } => {
+            format!("{source}@{version}{}", join(steps.iter().map(call), ""))
+        }
+    }
+}
+
+fn call(step: &Step) -> String {
+    let step = json!(step);
+    let arguments = step.get("ranges").unwrap_or(&step).as_object().into_iter().flatten();
+    let shown = arguments.filter_map(|(name, value)| {
+        let text = plain(value);
+        (name != "op" && !text.is_empty()).then(|| format!("{name}={text}"))
+    });
+    format!(".{}({})", plain(&step["op"]), join(shown, ", "))
+}
+
+/// An argument's value, or nothing if it is not set.
+fn plain(value: &Value) -> String {
+    match value {
+        Value::Null | Value::Bool(false) => String::new(),
+        Value::String(text) => text.clone(),
+        Value::Array(items) => join(items.iter().map(plain), ","),
+        Value::Object(_) => format!("{}:{}", plain(&value["start"]), plain(&value["stop"])),
+        Value::Bool(true) | Value::Number(_) => value.to_string(),
+    }
+}

@@ -1,0 +1,108 @@
+//! Commands about the cluster itself.
+
+use std::path::Path;
+
+use anyhow::Result;
+use halocline_transport::Secrets;
+use serde_json::json;
+
+use crate::{
+    client::Client,
+    local,
+    model::{Node, Status},
+    output::{Output, counted, headed, size},
+};
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Print a new token for a user. It needs the administrator's token
+    Create {
+        /// The user's name
+        user: String,
+    },
+}
+
+impl TokenCommand {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let Self::Create { user } = self;
+        let token = client.create_token(&user).await?;
+        out.show(&token, &token.token);
+        Ok(())
+    }
+}
+
+pub async fn up(dir: &Path, asked: &local::Up, out: Output) -> Result<()> {
+    let cluster = local::up(&std::env::current_exe()?, dir, asked).await?;
+    let text = match asked.only {
+        Some(index) => format!("Node {index} is running at {}.", cluster.nodes[index].url),
+        None => format!(
+            "A cluster of {} is running at {}.\nUse it with --cluster {dir}, or: export HALOCLINE_CLUSTER={dir}",
+            counted(cluster.nodes.len(), "node"),
+            cluster.url,
+            dir = dir.display()
+        ),
+    };
+    // The token stays in `cluster.json`, where only its owner can read it.
+    out.show(&json!({"url": cluster.url, "nodes": cluster.nodes}), text);
+    Ok(())
+}
+
+pub fn down(dir: &Path, out: Output) -> Result<()> {
+    let stopped = local::down(dir)?;
+    let text =
+        format!("Stopped {}. The data stays in {}.", counted(stopped, "node"), dir.display());
+    out.show(&json!({"stopped": stopped}), text);
+    Ok(())
+}
+
+pub fn init(dir: &Path, out: Output) -> Result<()> {
+    let secrets = Secrets::create(dir)?;
+    let (dir, token) = (dir.display().to_string(), secrets.admin_token());
+    let text = format!(
+        "Made the cluster's keys in {dir}. Copy that folder to every node, and keep it secret.\n\
+         The administrator's token: {token}"
+    );
+    out.show(&json!({"dir": dir, "token": token}), text);
+    Ok(())
+}
+
+pub async fn status(client: &Client, out: Output) -> Result<()> {
+    let status = client.status().await?;
+    let row = |node: &Node| {
+        let state = if node.alive { "alive" } else { "silent" };
+        let role = if node.leader {
+            "leader"
+        } else if node.voter {
+            "voter"
+        } else {
+            ""
+        };
+        [node.id.clone(), node.url.clone(), state.into(), size(node.free_bytes), role.into()]
+    };
+    let nodes = headed(["NODE", "URL", "STATE", "FREE", "CATALOG"], status.nodes.iter().map(row));
+    out.show(&status, format_args!("{nodes}\n\n{}", summary(&status)));
+    Ok(())
+}
+
+fn summary(status: &Status) -> String {
+    let alive = status.nodes.iter().filter(|node| node.alive).count();
+    let jobs = if status.ready { "takes jobs" } else { "does not take jobs now" };
+    let safety = match (status.copies, status.losses_tolerable) {
+        (1, _) => "It keeps one copy, and survives no loss.".into(),
+        (copies, 0) => format!("It keeps {copies} copies, but survives no further loss."),
+        (copies, losses) => {
+            format!(
+                "It keeps {copies} copies, and survives the loss of {}.",
+                counted(losses, "node")
+            )
+        }
+    };
+    let repair = match status.groups_filling {
+        0 => String::new(),
+        groups => format!(" Repair is under way in {}.", counted(groups, "group")),
+    };
+    format!(
+        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}",
+        counted(status.nodes.len(), "node")
+    )
+}

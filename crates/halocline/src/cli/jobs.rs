@@ -1,0 +1,211 @@
+//! Following a job to its end, and the commands about jobs.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use halocline_core::{Region, error};
+
+use super::{Shown, arrays::origin};
+use crate::{
+    client::{Client, committed, request_id},
+    interrupt::Interrupt,
+    model::{Job, JobState, Origin, Progress, Ranges, Submit},
+    output::{Output, Unit, by_dim, counted, headed, join, size, table, time},
+};
+
+/// The time between two looks at a job's progress.
+const TICK: Duration = Duration::from_millis(250);
+/// The boxes of unfinished chunks that fit on a screen. JSON has them all.
+const BOXES: usize = 20;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the newest jobs
+    Jobs {
+        /// How many
+        #[arg(long, default_value_t = 100, value_name = "N")]
+        limit: usize,
+    },
+    /// Show one job
+    Job {
+        /// Its id
+        id: u64,
+        /// Wait until it ends, and exit with 0 only if it committed
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Stop a job
+    Cancel {
+        /// Its id
+        id: u64,
+    },
+    /// Run a job again on the same source version, reusing what it finished
+    Resubmit {
+        /// Its id
+        id: u64,
+        #[command(flatten)]
+        running: Running,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Running {
+    /// Print the job's id and return, without waiting for it
+    #[arg(long)]
+    detach: bool,
+    /// Ignore all earlier work, for measuring
+    #[arg(long)]
+    pub no_reuse: bool,
+}
+
+impl Running {
+    /// A small job ends within this wait, and so takes one round trip.
+    pub fn first_wait(&self) -> Duration {
+        if self.detach { Duration::ZERO } else { TICK }
+    }
+
+    pub async fn finish(&self, client: &Client, job: Job, out: Output) -> Result<()> {
+        if !self.detach {
+            return follow(client, job, out).await;
+        }
+        out.show(&job, job.id);
+        Ok(())
+    }
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        match self {
+            Self::Jobs { limit } => {
+                let jobs = client.jobs(limit).await?;
+                let headings = ["JOB", "STATE", "USER", "SUBMITTED", "OUTPUT", "REQUEST"];
+                out.show(&jobs, headed(headings, jobs.iter().map(row)));
+            }
+            Self::Job { id, wait } => {
+                let job = client.job(id, Duration::ZERO).await?;
+                if wait {
+                    return follow(client, job, out).await;
+                }
+                out.show(&job, details(&job));
+            }
+            Self::Cancel { id } => {
+                let job = client.cancel(id).await?;
+                if job.state == JobState::Committed {
+                    return Err(error!(Conflict, "job {id} has committed already").into());
+                }
+                out.show(&job, format_args!("Job {id} is {}.", state(&job)));
+            }
+            Self::Resubmit { id, running } => {
+                return running.finish(client, resubmit(client, id, &running).await?, out).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn resubmit(client: &Client, id: u64, running: &Running) -> Result<Job> {
+    if running.no_reuse
+        && let Job { request: Origin::Derive { source, version, steps }, output, .. } =
+            client.job(id, Duration::ZERO).await?
+    {
+        let (request_id, version) = (request_id(), Some(version));
+        let request = Submit { request_id, source, version, steps, output, reuse: false };
+        return Ok(client.submit(&request, running.first_wait()).await?);
+    }
+    Ok(client.resubmit(id, running.first_wait()).await?)
+}
+
+/// Shows a job's progress until it ends, and then how it ended.
+async fn follow(client: &Client, job: Job, out: Output) -> Result<()> {
+    let (id, bar) = (job.id, out.bar(Unit::Bricks, String::new(), 0));
+    let draw = |job: &Job| {
+        let Progress { stage, stages, bricks_done, bricks_total } = job.progress;
+        let stage =
+            if stages > 1 { format!(", stage {} of {stages}", stage + 1) } else { String::new() };
+        bar.set_message(format!("job {id}{stage}"));
+        bar.set_length(bricks_total);
+        bar.set_position(bricks_done);
+    };
+    let every = if bar.is_hidden() { 80 * TICK } else { TICK };
+    let watched = Interrupt::catch()?.or(client.watch(job, every, draw)).await;
+    bar.finish_and_clear();
+    let advice =
+        || format!("job {id} goes on (see `halocline job {id}` and `halocline cancel {id}`)");
+    conclude(&watched.with_context(advice)??, out)
+}
+
+/// Shows how a job ended. It is an error unless the job committed.
+pub fn conclude(job: &Job, out: Output) -> Result<()> {
+    let array = committed(job).map_err(|mut failure| {
+        out.show(job, "");
+        if !job.unfinished.is_empty() {
+            let advice =
+                format!("Once that is put right, `halocline resubmit {}` runs it again.", job.id);
+            failure.message += &format!("\n{}\n{advice}", unfinished(job));
+        }
+        Shown(failure)
+    })?;
+    let count = |name| job.stats.counts.get(name).copied().unwrap_or(0);
+    let reused = match count("chunks_reused") {
+        0 => String::new(),
+        reused => format!(", reusing {reused} of {}", counted(count("chunks_total"), "chunk")),
+    };
+    let (schema, took) = (&array.schema, seconds(job).unwrap_or(0.0));
+    let what =
+        format!("{} {}, {}", schema.dtype, by_dim(&schema.dims, &schema.shape), size(array.bytes));
+    let text = format!(
+        "Job {} committed {}@{} ({what}) in {took:.2} s{reused}.",
+        job.id, array.name, array.version
+    );
+    out.show(job, text);
+    Ok(())
+}
+
+fn seconds(job: &Job) -> Option<f64> {
+    Some(job.ended_ms?.saturating_sub(job.submitted_ms) as f64 / 1e3)
+}
+
+fn state(job: &Job) -> String {
+    format!("{:?}", job.state).to_lowercase()
+}
+
+fn unfinished(job: &Job) -> String {
+    let chunks: u64 = job.unfinished.iter().map(|ranges| Region::from(ranges).cells()).sum();
+    let line = |ranges: &Ranges| format!("\n  [{ranges}]");
+    let more = match job.unfinished.len().saturating_sub(BOXES) {
+        0 => String::new(),
+        more => format!("\n  and {more} more, which `halocline job {} --json` lists", job.id),
+    };
+    let boxes = join(job.unfinished.iter().take(BOXES).map(line), "");
+    format!(
+        "{}, as half-open ranges of chunk indices:{boxes}{more}",
+        counted(chunks, "unfinished chunk")
+    )
+}
+
+fn row(job: &Job) -> [String; 6] {
+    let (user, output) = (job.user.clone(), job.output.clone());
+    [job.id.to_string(), state(job), user, time(job.submitted_ms), output, origin(&job.request)]
+}
+
+fn details(job: &Job) -> String {
+    let Progress { stage, stages, bricks_done, bricks_total } = job.progress;
+    let progress =
+        format!("{bricks_done} of {bricks_total} bricks, in stage {} of {stages}", stage + 1);
+    let names = ["job", "state", "user", "submitted", "output", "request"];
+    let optional = [
+        ("progress", (job.state == JobState::Running && bricks_total > 0).then_some(progress)),
+        ("coordinator", job.coordinator.clone()),
+        ("took", seconds(job).map(|seconds| format!("{seconds:.3} s"))),
+        ("version", job.result.as_ref().map(|array| array.version.to_string())),
+        ("error", job.error.as_ref().map(|failure| failure.message.clone())),
+    ];
+    let known = optional.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    let record =
+        names.into_iter().zip(row(job)).chain(known).map(|(name, value)| [name.into(), value]);
+    let counts = job.stats.counts.iter().map(|(name, count)| [name.clone(), count.to_string()]);
+    let phases =
+        job.stats.seconds.iter().map(|(name, s)| [format!("seconds.{name}"), format!("{s:.3}")]);
+    let lines = table(record.chain(counts).chain(phases));
+    if job.unfinished.is_empty() { lines } else { format!("{lines}\n{}", unfinished(job)) }
+}

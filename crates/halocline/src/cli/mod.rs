@@ -1,0 +1,177 @@
+//! The command line: its grammar, and the way from a command to an exit code.
+
+mod arrays;
+mod cluster;
+mod demo;
+mod files;
+mod jobs;
+mod operations;
+mod selection;
+pub(crate) mod values;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use halocline_core::{ErrorKind, error};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use serde_json::json;
+
+use crate::{
+    bench,
+    client::Client,
+    interrupt::Interrupted,
+    local, node,
+    output::{Output, complain},
+};
+
+/// Scans and stencils on chunked arrays too large for one machine
+#[derive(Parser)]
+#[command(name = "halocline", version)]
+struct Arguments {
+    /// A local cluster's folder, or URLs with commas between. URLs need HALOCLINE_TOKEN
+    #[arg(long, global = true, env = "HALOCLINE_CLUSTER", value_name = "DIR_OR_URL")]
+    #[arg(help_heading = "Every command")]
+    cluster: Option<String>,
+    /// Print the result, or the error, as one JSON value
+    #[arg(long, global = true, help_heading = "Every command")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a throwaway cluster, run four jobs, check every cell and clean up
+    Demo,
+    /// Start a cluster on this machine, or its nodes that are not running
+    Up {
+        /// The cluster's folder [default: that of --cluster]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+        #[command(flatten)]
+        asked: local::Up,
+    },
+    /// Stop a cluster on this machine. Its data stays
+    Down {
+        /// The cluster's folder [default: that of --cluster]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+    },
+    /// Make the keys for a cluster of real machines
+    Init {
+        /// The folder to make, to be copied to every machine
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Run one node, until it is stopped
+    Node(node::Options),
+    #[command(flatten)]
+    Files(files::Command),
+    #[command(flatten)]
+    Operation(operations::Command),
+    #[command(flatten)]
+    Arrays(arrays::Command),
+    #[command(flatten)]
+    Jobs(jobs::Command),
+    /// Show the nodes, and how many more losses the data can take
+    Status,
+    /// Manage users' tokens
+    #[command(subcommand)]
+    Token(cluster::TokenCommand),
+    /// Time whole-array jobs against the disks' floor, and check their answers
+    Bench(bench::Arguments),
+}
+
+/// An error whose JSON form is on standard output already, inside the command's result.
+#[derive(Debug)]
+struct Shown(halocline_core::Error);
+
+impl std::fmt::Display for Shown {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for Shown {}
+
+/// Runs the command that this process was given.
+pub fn main() -> ExitCode {
+    let arguments = Arguments::try_parse().unwrap_or_else(|wrong| {
+        if wrong.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+            show_error(ErrorKind::Invalid, wrong.to_string().trim_start_matches("error: ").trim());
+        }
+        wrong.exit()
+    });
+    let json = arguments.json;
+    let Err(failure) = run(arguments) else { return ExitCode::SUCCESS };
+    let message = format!("{failure:#}");
+    if json && !failure.is::<Shown>() {
+        let kind = failure.downcast_ref::<halocline_core::Error>().map(|error| error.kind);
+        show_error(kind.unwrap_or(ErrorKind::Invalid), &message);
+    }
+    complain(format_args!("error: {message}"));
+    ExitCode::from(if failure.is::<Interrupted>() { 130 } else { 1 })
+}
+
+fn show_error(kind: ErrorKind, message: &str) {
+    Output { json: true }.show(&json!({"error": {"kind": kind, "message": message}}), "");
+}
+
+fn run(Arguments { cluster, json, command }: Arguments) -> Result<()> {
+    raise_open_file_limit();
+    if let Command::Node(options) = &command {
+        return node::run(options);
+    }
+    let threads = node::cores().min(4);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(dispatch(command, cluster, Output { json }));
+    // An interrupted import may still be reading its file.
+    runtime.shutdown_background();
+    result
+}
+
+async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Result<()> {
+    let client = || {
+        Client::connect(cluster.as_deref().ok_or_else(|| {
+            error!(Invalid, "name a cluster with --cluster DIR_OR_URL, or set HALOCLINE_CLUSTER")
+        })?)
+    };
+    let folder = |dir: Option<PathBuf>| {
+        let named = cluster.as_ref().filter(|cluster| !cluster.contains("://")).map(PathBuf::from);
+        dir.or(named).ok_or_else(|| error!(Invalid, "name the cluster's folder with --dir"))
+    };
+    match command {
+        Command::Demo => demo::run(out).await,
+        Command::Up { dir, asked } => cluster::up(&folder(dir)?, &asked, out).await,
+        Command::Down { dir } => cluster::down(&folder(dir)?, out),
+        Command::Init { dir } => cluster::init(&dir, out),
+        Command::Node(_) => unreachable!("a node has its own runtime"),
+        Command::Files(command) => command.run(&client()?, out).await,
+        Command::Operation(command) => command.run(&client()?, out).await,
+        Command::Arrays(command) => command.run(&client()?, out).await,
+        Command::Jobs(command) => command.run(&client()?, out).await,
+        Command::Status => cluster::status(&client()?, out).await,
+        Command::Token(command) => command.run(&client()?, out).await,
+        Command::Bench(arguments) => arguments.run(&client()?, out).await,
+    }
+}
+
+/// The usual soft limit of 1,024 is too low for a connection to each of many nodes.
+fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // If this is refused, a small cluster still fits, and a large one says what it ran out of.
+    setrlimit(Resource::Nofile, limit).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_grammar_is_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,169 @@
+//! Commands that start a job on the nodes: `generate`, the scans and `smooth`.
+
+use anyhow::Result;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use halocline_core::{DType, Missing, Step};
+
+use super::{
+    jobs::Running,
+    selection::Selection,
+    values::{self, Length, Named},
+};
+use crate::{
+    client::{Client, request_id},
+    model::Submit,
+    output::Output,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make seeded, noisy sea temperatures, with land and gaps, on the nodes themselves
+    Generate(Generate),
+    /// Running total. Unlike in xarray's cumsum, land stays missing; see --missing
+    ///
+    /// By default a missing cell adds nothing, and the total is missing until the first value, so
+    /// land stays missing. xarray's cumsum turns land into zeros: for that, give --missing zero.
+    Cumsum {
+        #[command(flatten)]
+        scan: Scan,
+        /// What missing cells do. The examples are totals of NaN,2,NaN,3
+        #[arg(long, default_value = "skip", value_name = "RULE", value_parser = missing())]
+        missing: Missing,
+        /// The type that a total of floats is rounded to: float32 or float64 [default: the source's]
+        #[arg(long)]
+        dtype: Option<DType>,
+        /// Run from the end of the dimension to its start
+        #[arg(long)]
+        reverse: bool,
+    },
+    /// The greatest value so far
+    Cummax(Scan),
+    /// The least value so far
+    Cummin(Scan),
+    /// Fill each missing cell with the nearest earlier value
+    Ffill(Fill),
+    /// Fill each missing cell with the nearest later value
+    Bfill(Fill),
+    /// The 5-point mean over two dimensions. Missing cells stay missing
+    Smooth {
+        /// The two dimensions
+        #[arg(long, required = true, value_name = "DIM,DIM", value_delimiter = ',')]
+        dims: Vec<String>,
+        /// How many times to smooth
+        #[arg(long, default_value_t = 1, value_name = "N")]
+        passes: u32,
+        /// Those of the two that wrap round, such as longitude
+        #[arg(long, value_name = "DIM,...", value_delimiter = ',')]
+        periodic: Vec<String>,
+        /// The weight of the centre. Each neighbour weighs 1
+        #[arg(long, default_value_t = 1.0, value_name = "WEIGHT", allow_negative_numbers = true)]
+        center_weight: f64,
+        #[command(flatten)]
+        derive: Derive,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Generate {
+    /// The name to commit to
+    output: String,
+    /// Each dimension and its length, in order
+    #[arg(long, required = true, value_name = "DIM=N,...", value_delimiter = ',')]
+    shape: Vec<Length>,
+    /// Chunk lengths. A dimension that is left out is not cut [default: chosen from the shape]
+    #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
+    chunks: Vec<Length>,
+    /// The same seed and shape give the same cells
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// float32 or float64
+    #[arg(long, default_value = "float32")]
+    dtype: DType,
+    #[command(flatten)]
+    running: Running,
+}
+
+#[derive(clap::Args)]
+pub struct Derive {
+    /// The array to read: NAME, or NAME@VERSION
+    source: Named,
+    /// The name to commit to
+    output: String,
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    running: Running,
+}
+
+#[derive(clap::Args)]
+pub struct Scan {
+    /// The dimension to run along
+    #[arg(long)]
+    dim: String,
+    #[command(flatten)]
+    derive: Derive,
+}
+
+#[derive(clap::Args)]
+pub struct Fill {
+    #[command(flatten)]
+    scan: Scan,
+    /// Fill at most this many cells from a value [default: no limit]
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let (derive, step) = match self {
+            Self::Generate(generate) => return generate.run(client, out).await,
+            Self::Cumsum { scan: Scan { dim, derive }, missing, dtype, reverse } => {
+                (derive, Step::Cumsum { dim, missing, dtype, reverse })
+            }
+            Self::Cummax(Scan { dim, derive }) => (derive, Step::Cummax { dim }),
+            Self::Cummin(Scan { dim, derive }) => (derive, Step::Cummin { dim }),
+            Self::Ffill(Fill { scan, limit }) => {
+                (scan.derive, Step::Ffill { dim: scan.dim, limit })
+            }
+            Self::Bfill(Fill { scan, limit }) => {
+                (scan.derive, Step::Bfill { dim: scan.dim, limit })
+            }
+            Self::Smooth { dims, passes, periodic, center_weight, derive } => {
+                (derive, Step::Smooth { dims, passes, periodic, center_weight })
+            }
+        };
+        let Derive { source, output, selection: Selection(mut steps), running } = derive;
+        steps.push(step);
+        let request = Submit {
+            request_id: request_id(),
+            source: source.name,
+            version: source.version,
+            steps,
+            output,
+            reuse: !running.no_reuse,
+        };
+        running.finish(client, client.submit(&request, running.first_wait()).await?, out).await
+    }
+}
+
+impl Generate {
+    async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let schema = values::schema(&self.shape, &self.chunks, self.dtype)?;
+        let mut request = Client::generation(&self.output, &schema, self.seed);
+        request.chunks.take_if(|_| self.chunks.is_empty());
+        let job = client.generate(&request, self.running.first_wait()).await?;
+        self.running.finish(client, job, out).await
+    }
+}
+
+fn missing() -> impl TypedValueParser<Value = Missing> {
+    let rules = [
+        ("skip", "NaN,2,2,5, like xarray's cumulative().sum()"),
+        ("keep", "NaN,2,NaN,5, like pandas; right for depth"),
+        ("zero", "0,2,2,5, like xarray's cumsum"),
+        ("propagate", "NaN,NaN,NaN,NaN, like numpy.cumsum"),
+    ];
+    let names =
+        PossibleValuesParser::new(rules.map(|(name, help)| PossibleValue::new(name).help(help)));
+    names.try_map(|name| serde_json::from_value(name.into()))
+}
