@@ -1,7 +1,33 @@
 //! The replicated record of names, versions, jobs and members.
+//!
+//! Every node has a [`Catalog`]. Five of them are voters, which hold the record under Raft and are
+//! replaced automatically. The rest hold nothing, and call the leader. What has been acknowledged
+//! survives any two voters being lost, emptied or rolled back, and a power cut of them all.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `state` | The rules, as a pure state machine |
+//! | `consensus` | Raft's log, snapshots and messages, and catching up after a restart |
+//! | `leader` | Answering calls, and looking after nodes, jobs and voters |
+//! | `link` | This node's identity, and finding the leader |
+//! | `founding`, `node` | Joining a cluster, registering, and heartbeats |
 
+mod cache;
+mod catalog;
+mod codec;
+mod config;
+mod consensus;
+mod files;
+mod founding;
+mod leader;
+mod link;
+mod members;
 mod model;
+mod node;
+mod state;
 mod status;
 
+pub use catalog::Catalog;
+pub use config::Config;
 pub use model::*;
 pub use status::{NodeStatus, Status};

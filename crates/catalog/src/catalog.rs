@@ -1,0 +1,243 @@
+//! The handle through which the rest of a node uses the catalog.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use halocline_core::{
+    Digest, Error, JobId, Labels, Peer, Result, ShardId, StageId, ensure, limits,
+};
+use halocline_platform::{Channel, Handler, Platform};
+use serde::de::DeserializeOwned;
+use tokio::{sync::watch, task::JoinSet, time::timeout};
+
+use crate::{
+    Config, Duties, GroupId, Holdings, Job, LabelsRef, Located, Member, Outcome, Stats, Status,
+    Submission, User, Verdict, Version,
+    cache::Cache,
+    link::{
+        PATIENCE,
+        wire::{Errand, Query},
+    },
+    node::Node,
+    state::Change,
+};
+
+const PIECE_BYTES: usize = 256 << 10;
+const PIECES_AT_ONCE: usize = 4;
+const CACHED_USERS: usize = 10_000;
+const CACHE_TIME: Duration = Duration::from_secs(60);
+
+/// The catalog, as seen from any node. The node leaves off when the last clone is dropped.
+///
+/// Reads are linearizable unless stated. A call finds the leader and retries for about ten
+/// seconds. If it then gives `Unavailable`, a write may or may not have happened, and is safe to
+/// repeat.
+#[derive(Clone)]
+pub struct Catalog(Arc<Inner>);
+
+struct Inner {
+    node: Arc<Node>,
+    users: Cache<User>,
+    labels: Cache<Arc<Labels>>,
+    _tasks: JoinSet<()>,
+}
+
+impl Catalog {
+    /// Opens this node's files and returns. Joining goes on in the background.
+    pub async fn start(platform: Platform, config: Config) -> Result<Self> {
+        let (node, tasks) = Node::start(platform, config).await?;
+        let users = Cache::new(CACHED_USERS, CACHE_TIME);
+        let labels = Cache::new(limits::LABEL_BYTES, Duration::MAX);
+        Ok(Self(Arc::new(Inner { node, users, labels, _tasks: tasks })))
+    }
+
+    /// Waits until the cluster refuses this node for good, as when their `copies` differ.
+    pub async fn refused(&self) -> Error {
+        self.0.node.refusal.wait().await.clone()
+    }
+
+    /// This node.
+    pub fn me(&self) -> &Peer {
+        &self.0.node.link.me
+    }
+
+    /// The copies kept of each shard.
+    pub fn copies(&self) -> u32 {
+        self.0.node.link.config.copies
+    }
+
+    /// What the leader last told this node. None until it has registered since starting.
+    pub fn duties(&self) -> watch::Receiver<Option<Duties>> {
+        self.0.node.duties.subscribe()
+    }
+
+    /// The nodes that are not retired, sorted by id, as of the last heartbeat.
+    pub fn members(&self) -> Arc<Vec<Member>> {
+        self.0.node.members.list()
+    }
+
+    /// As [`members`](Self::members), but up to date.
+    pub async fn fresh_members(&self) -> Result<Arc<Vec<Member>>> {
+        let members = &self.0.node.members;
+        members.update(self.read(Query::Roster { since: members.stamp() }).await?);
+        Ok(members.list())
+    }
+
+    /// The cluster's health.
+    pub async fn status(&self) -> Result<Status> {
+        self.read(Query::Status).await
+    }
+
+    /// The holder of a token. The answer may be a minute old.
+    pub async fn authenticate(&self, token: &str) -> Result<User> {
+        let token_hash = Digest::of(token.as_bytes());
+        if token_hash == self.0.node.link.config.admin_token_hash {
+            return Ok(User { name: "admin".into(), admin: true });
+        }
+        if let Some(user) = self.0.users.get(token_hash) {
+            return Ok(user);
+        }
+        let user: User = self.read(Query::User { token_hash }).await?;
+        self.0.users.insert(token_hash, user.clone(), 1);
+        Ok(user)
+    }
+
+    /// Lets the token with this [`Digest::of`] stand for a user.
+    pub async fn add_token(&self, user: &str, hash: Digest) -> Result<()> {
+        self.write(Change::AddToken { user: user.into(), hash }).await
+    }
+
+    /// A name's current version, or the one with this number. `Gone` if that has expired.
+    pub async fn open(&self, name: &str, number: Option<u64>) -> Result<Version> {
+        self.read(Query::Open { name: name.into(), number }).await
+    }
+
+    /// Where a version's shards are: all, or those of `shards` that exist. `Gone` once the version
+    /// is neither readable nor read by a running job.
+    pub async fn locate(&self, cells: StageId, shards: Option<Vec<u32>>) -> Result<Located> {
+        self.read(Query::Locate { cells, shards }).await
+    }
+
+    /// The current version of every name, in order of name.
+    pub async fn list(&self) -> Result<Vec<Version>> {
+        self.read(Query::List).await
+    }
+
+    /// A name's readable versions, oldest first.
+    pub async fn versions(&self, name: &str) -> Result<Vec<Version>> {
+        self.read(Query::Versions { name: name.into() }).await
+    }
+
+    /// Removes a name, and fails the jobs that are writing it. Its versions stay readable by number
+    /// for the retention period, unless `purge` ends them, and its jobs' reusable work, at once.
+    pub async fn remove(&self, request_id: &str, name: &str, purge: bool) -> Result<()> {
+        self.write(Change::Remove { request_id: request_id.into(), name: name.into(), purge }).await
+    }
+
+    /// Stores encoded [`Labels`], and returns their pieces. A job must take them up within an hour.
+    pub async fn put_labels(&self, bytes: &[u8]) -> Result<Vec<Digest>> {
+        let pieces: Vec<_> = bytes.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
+        let put = |piece: Bytes| async move {
+            let hash = Digest::of(&piece);
+            self.write(Change::PutLabels { piece }).await.map(|()| hash)
+        };
+        stream::iter(pieces).map(put).buffered(PIECES_AT_ONCE).try_collect().await
+    }
+
+    /// Stored labels, for the whole of [`LabelsRef::region`].
+    pub async fn labels(&self, labels: &LabelsRef) -> Result<Arc<Labels>> {
+        let key = Digest::of_value(&labels.pieces);
+        if let Some(labels) = self.0.labels.get(key) {
+            return Ok(labels);
+        }
+        let get = |hash: Digest| async move {
+            let piece: Bytes = self.read(Query::LabelPiece(hash)).await?;
+            ensure!(Digest::of(&piece) == hash, Corrupt, "stored coordinates are damaged");
+            Ok::<_, Error>(Vec::from(piece))
+        };
+        let pieces = stream::iter(labels.pieces.clone()).map(get).buffered(PIECES_AT_ONCE);
+        let bytes = pieces.try_concat().await?;
+        let labels = Arc::new(Labels::decode(&bytes)?);
+        self.0.labels.insert(key, labels.clone(), bytes.len().max(size_of::<Labels>()));
+        Ok(labels)
+    }
+
+    /// Records a job. This node coordinates it, unless it is an upload or was submitted before.
+    pub async fn submit(&self, submission: Submission) -> Result<Job> {
+        let (node, incarnation) = (self.me().id, self.incarnation().await?);
+        self.write(Change::Submit { submission: Box::new(submission), node, incarnation }).await
+    }
+
+    /// Makes this node a job's coordinator, with a higher fence. A job that has ended, or that
+    /// another node claims at the same moment, is returned as it is.
+    pub async fn claim(&self, job: JobId) -> Result<Job> {
+        self.incarnation().await?;
+        let fence = self.job(job).await?.fence;
+        self.write(Change::Assign { job, fence, node: self.me().id }).await
+    }
+
+    /// Commits or fails a job, if `fence` is still its fence.
+    pub async fn finish(
+        &self,
+        job: JobId,
+        fence: u64,
+        outcome: Outcome,
+        stats: Stats,
+    ) -> Result<Verdict> {
+        self.write(Change::Finish { job, fence, outcome, stats }).await
+    }
+
+    /// Stops a job. One that has ended is returned as it is.
+    pub async fn cancel(&self, job: JobId) -> Result<Job> {
+        self.write(Change::Cancel { job }).await
+    }
+
+    /// A job's record.
+    pub async fn job(&self, job: JobId) -> Result<Job> {
+        self.read(Query::Job(job)).await
+    }
+
+    /// The latest jobs, newest first.
+    pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
+        self.read(Query::Jobs { limit }).await
+    }
+
+    /// All that this node must keep.
+    pub async fn holdings(&self) -> Result<Holdings> {
+        self.read(Query::Holdings).await
+    }
+
+    /// Makes this node `Settled` in each of these groups whose epoch is still the one given.
+    pub async fn filled(&self, groups: Vec<(GroupId, u64)>) -> Result<()> {
+        self.write(Change::Filled { node: self.me().id, groups }).await
+    }
+
+    /// Makes this node `Filling` again in a shard's group, with a new epoch.
+    pub async fn damaged(&self, shard: ShardId) -> Result<()> {
+        self.write(Change::Damaged { node: self.me().id, shard }).await
+    }
+
+    async fn incarnation(&self) -> Result<u64> {
+        let mut duties = self.duties();
+        let registered = timeout(PATIENCE, duties.wait_for(Option::is_some)).await;
+        let incarnation =
+            registered.ok().and_then(|duties| Some(duties.ok()?.as_ref()?.incarnation));
+        incarnation.ok_or_else(|| self.0.node.link.unavailable("this node has yet to register"))
+    }
+
+    async fn read<T: DeserializeOwned>(&self, query: Query) -> Result<T> {
+        self.0.node.link.ask(Errand::Read(query), PATIENCE).await
+    }
+
+    async fn write<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
+        self.0.node.link.ask(Errand::Write(change), PATIENCE).await
+    }
+}
+
+impl Handler for Catalog {
+    fn handle(&self, _: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let node = self.0.node.clone();
+        Box::pin(async move { node.handle(&request).await })
+    }
+}

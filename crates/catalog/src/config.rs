@@ -1,0 +1,67 @@
+//! What a node is told about the cluster when it starts.
+
+use std::time::Duration;
+
+use halocline_core::{Digest, Result, ensure};
+
+/// The number of voters, so that the catalog survives the loss of any two.
+pub(crate) const VOTERS: usize = 5;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A node's settings. The three periods are those of whichever node leads.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The `host:port` at which others reach this node.
+    pub advertise: String,
+    /// Nodes to join through. The first of them, or a node with none, may found the cluster.
+    pub seeds: Vec<String>,
+    /// [`Digest::of`] the administrator's token.
+    pub admin_token_hash: Digest,
+    /// The copies kept of each shard. Fixed when the cluster is founded.
+    pub copies: u32,
+    /// The empty nodes needed to found a cluster. Fewer than five only with one copy.
+    pub founders: u32,
+    /// How long a replaced or removed version stays readable.
+    pub retention: Duration,
+    /// How long a failed job's work is kept for reuse. A committed job's is kept an hour at most.
+    pub work_retention: Duration,
+    /// How long a node may be silent before its shards are copied elsewhere.
+    pub dead_after: Duration,
+}
+
+impl Config {
+    /// The defaults: three copies, five founders, a day's retention, and dead after five minutes.
+    pub fn new(advertise: String, seeds: Vec<String>, admin_token_hash: Digest) -> Self {
+        Self {
+            advertise,
+            seeds,
+            admin_token_hash,
+            copies: 3,
+            founders: VOTERS as u32,
+            retention: DAY,
+            work_retention: DAY,
+            dead_after: Duration::from_secs(5 * 60),
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let Self { copies, founders, .. } = *self;
+        ensure!(
+            copies == 1 || founders as usize >= VOTERS,
+            Invalid,
+            "a cluster needs {VOTERS} nodes to survive losses; for fewer, pass --copies 1"
+        );
+        ensure!(
+            (1..=founders).contains(&copies),
+            Invalid,
+            "--copies is {copies}, but must be from 1 to the {founders} founding nodes"
+        );
+        Ok(())
+    }
+
+    /// The voters that the catalog must have before it records anything for users.
+    pub(crate) fn least_voters(&self) -> usize {
+        if self.copies == 1 { 1 } else { VOTERS }
+    }
+}

@@ -1,0 +1,262 @@
+//! Raft's log and vote: read from memory, and made durable in order by one writer.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::RangeBounds,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use halocline_core::Result;
+use halocline_platform::{Platform, Workers};
+use openraft::{
+    LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+};
+
+use super::{Entry, Position, Types, Vote, log_file::LogFile};
+use crate::codec::{decode, encode};
+
+const QUEUED_WRITES: usize = 256;
+/// Roughly the most that one message to a follower carries.
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Vote(Vote),
+    Entry(Entry),
+    TruncateAfter(Option<Position>),
+    Purge(Position),
+}
+
+#[derive(Default)]
+struct Contents {
+    vote: Option<Vote>,
+    purged: Option<Position>,
+    /// Each entry, with its size when encoded.
+    entries: BTreeMap<u64, (Entry, usize)>,
+}
+
+impl Contents {
+    fn apply(&mut self, record: Record, size: usize) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, (entry, size))),
+            Record::TruncateAfter(last) => drop(self.entries.split_off(&last.next_index())),
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(last);
+            }
+        }
+    }
+
+    /// The fewest records that give these contents.
+    fn records(&self) -> Vec<Bytes> {
+        let entries = self.entries.values().map(|(entry, _)| Record::Entry(entry.clone()));
+        let head = self.vote.map(Record::Vote).into_iter().chain(self.purged.map(Record::Purge));
+        head.chain(entries).map(|record| encode(&record)).collect()
+    }
+}
+
+struct Write {
+    records: Vec<Bytes>,
+    /// All that the file need hold once `records` are in it.
+    compacted: Option<Vec<Bytes>>,
+    done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+#[derive(Clone)]
+pub(super) struct Log {
+    contents: Arc<Mutex<Contents>>,
+    writes: mpsc::Sender<Write>,
+    written_bytes: Arc<AtomicU64>,
+    cramped: Arc<AtomicBool>,
+}
+
+impl Log {
+    /// Also returns the writer, which ends at its first error or with the last handle.
+    pub async fn open(platform: &Platform) -> Result<(Self, JoinHandle<()>)> {
+        let disk = platform.disk.clone();
+        let load = move || -> Result<_> {
+            let (file, records) = LogFile::open(disk)?;
+            let mut contents = Contents::default();
+            for record in &records {
+                contents.apply(decode(record)?, record.len());
+            }
+            Ok((file, contents, records.iter().map(|record| record.len() as u64).sum::<u64>()))
+        };
+        let (file, contents, bytes) = platform.workers.io(load).await?;
+        let (writes, queue) = mpsc::channel(QUEUED_WRITES);
+        let cramped = Arc::new(AtomicBool::new(file.is_cramped()));
+        let writer = tokio::spawn(write(file, queue, platform.workers.clone(), cramped.clone()));
+        let (contents, written_bytes) = (Arc::new(Mutex::new(contents)), Arc::new(bytes.into()));
+        Ok((Self { contents, writes, written_bytes, cramped }, writer))
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.contents.lock().vote
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        let contents = self.contents.lock();
+        contents.entries.values().next_back().map(|(entry, _)| entry.log_id).or(contents.purged)
+    }
+
+    /// The size of the log when it was opened, and of all records since.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+
+    /// See [`LogFile::is_cramped`].
+    pub fn is_cramped(&self) -> bool {
+        self.cramped.load(Relaxed)
+    }
+
+    /// Waits for all earlier writes, and restores the reserve if the disk has room.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.write_durably(Vec::new(), None).await
+    }
+
+    fn record(&self, records: impl IntoIterator<Item = Record>) -> Vec<Bytes> {
+        let mut contents = self.contents.lock();
+        let apply = |record| {
+            let bytes = encode(&record);
+            self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            contents.apply(record, bytes.len());
+            bytes
+        };
+        records.into_iter().map(apply).collect()
+    }
+
+    async fn write_durably(
+        &self,
+        records: Vec<Bytes>,
+        compacted: Option<Vec<Bytes>>,
+    ) -> io::Result<()> {
+        let (sender, result) = oneshot::channel();
+        let done = Box::new(|result| drop(sender.send(result)));
+        self.writes.send(Write { records, compacted, done }).await.map_err(stopped)?;
+        result.await.map_err(stopped)?
+    }
+}
+
+fn stopped<E>(_: E) -> io::Error {
+    io::Error::other("an earlier write to the catalog's log failed")
+}
+
+/// Writes whatever has queued up with one sync, and stops at the first error.
+async fn write(
+    mut file: LogFile,
+    mut queue: mpsc::Receiver<Write>,
+    workers: Arc<dyn Workers>,
+    cramped: Arc<AtomicBool>,
+) {
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, QUEUED_WRITES).await > 0 {
+        let mut records = Vec::new();
+        let mut compacted: Option<Vec<Bytes>> = None;
+        for write in &mut batch {
+            if write.compacted.is_some() {
+                compacted = write.compacted.take();
+            } else if let Some(all) = &mut compacted {
+                all.extend_from_slice(&write.records);
+            }
+            records.append(&mut write.records);
+        }
+        let result;
+        (file, result) = workers
+            .io(move || {
+                let appended = file.append(&records);
+                let result =
+                    appended.and_then(|()| compacted.map_or(Ok(()), |all| file.compact(&all)));
+                (file, result)
+            })
+            .await;
+        cramped.store(file.is_cramped(), Relaxed);
+        for write in batch.drain(..) {
+            (write.done)(
+                result
+                    .as_ref()
+                    .copied()
+                    .map_err(|cause| io::Error::new(cause.kind(), cause.to_string())),
+            );
+        }
+        if result.is_err() {
+            return;
+        }
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let contents = self.contents.lock();
+        let from = contents.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        let within = from.take_while(|(index, _)| range.contains(index));
+        Ok(within.map(|(_, (entry, _))| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (contents, mut bytes) = (self.contents.lock(), 0);
+        let within =
+            contents.entries.range(start..end.max(start)).map_while(|(_, (entry, size))| {
+                let has_room = bytes < BATCH_BYTES;
+                bytes += size;
+                has_room.then(|| entry.clone())
+            });
+        Ok(within.collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_log_id = self.last();
+        Ok(LogState { last_purged_log_id: self.contents.lock().purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_durably(self.record([Record::Vote(*vote)]), None).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let records = self.record(entries.into_iter().map(Record::Entry));
+        let done = Box::new(|result| callback.io_completed(result));
+        self.writes.send(Write { records, compacted: None, done }).await.map_err(stopped)
+    }
+
+    async fn truncate_after(&mut self, last: Option<Position>) -> io::Result<()> {
+        self.write_durably(self.record([Record::TruncateAfter(last)]), None).await
+    }
+
+    async fn purge(&mut self, last: Position) -> io::Result<()> {
+        let records = self.record([Record::Purge(last)]);
+        let compacted = Some(self.contents.lock().records());
+        // Raft need not wait: a failure stops the writer, and so every later write.
+        self.writes.send(Write { records, compacted, done: Box::new(drop) }).await.map_err(stopped)
+    }
+}

@@ -1,0 +1,184 @@
+//! Raft's messages, and their way out over the link.
+
+use std::{future::Future, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Digest, Peer};
+use openraft::{
+    AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+        VoteRequest, VoteResponse,
+    },
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{select, time::timeout};
+
+use super::{
+    Position, Types, Vote,
+    gate::Gate,
+    machine::{Meta, Snapshot},
+    peer,
+};
+use crate::link::{
+    Link,
+    wire::{Refusal, Request},
+};
+
+/// How long a message without entries may take.
+pub(super) const MESSAGE_TIME: Duration = Duration::from_secs(1);
+const LONGEST_WRITE: Duration = Duration::from_secs(16);
+const PART_BYTES: usize = 2 << 20;
+/// The last part's answer waits until the whole snapshot is installed.
+const PART_TIME: Duration = Duration::from_secs(30);
+
+/// What one seated node sends another.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(SnapshotPart),
+    /// From a voter that has restarted: report, after taking up this term if one is given.
+    Survey {
+        fence: Option<u64>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotPart {
+    pub(super) vote: Vote,
+    pub(super) meta: Meta,
+    /// The hash of the whole snapshot, which also tells one transfer from another.
+    pub(super) hash: Digest,
+    pub(super) offset: usize,
+    pub(super) bytes: Bytes,
+    pub(super) last: bool,
+}
+
+/// The wire form of [`AppendError`], which has none of its own.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Rejected {
+    Conflict(Position, Option<Vec<Position>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for Rejected {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Rejected> for AppendError<Types> {
+    fn from(rejected: Rejected) -> Self {
+        match rejected {
+            Rejected::Conflict(log_id, hint) => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            Rejected::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+pub(super) struct Dialer {
+    pub link: Arc<Link>,
+    pub gate: Arc<Gate>,
+}
+
+pub(super) struct Line {
+    link: Arc<Link>,
+    gate: Arc<Gate>,
+    to: Peer,
+    /// Twice what the last took: a lost message is soon sent again, yet a slow disk gets its time.
+    append_time: Duration,
+}
+
+impl RaftNetworkFactory<Types> for Dialer {
+    type Network = Line;
+
+    async fn new_client(&mut self, id: u64, node: &BasicNode) -> Line {
+        let (link, gate) = (self.link.clone(), self.gate.clone());
+        Line { link, gate, to: peer((&id, node)), append_time: MESSAGE_TIME }
+    }
+}
+
+impl Line {
+    async fn send<T: DeserializeOwned>(
+        &self,
+        message: Message,
+        allowed: Duration,
+    ) -> Result<T, Unreachable<Types>> {
+        let send = async {
+            self.gate.admit(&message)?;
+            let request = Request::Voter(message);
+            timeout(allowed, self.link.send(&self.to, &request)).await.map_err(Refusal::retry)?
+        };
+        send.await.map_err(|refusal| Unreachable::new(&halocline_core::Error::from(refusal)))
+    }
+}
+
+impl RaftNetworkV2<Types> for Line {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let allowed = if request.entries.is_empty() { MESSAGE_TIME } else { self.append_time };
+        let started = tokio::time::Instant::now();
+        let result = self.send::<Result<_, Rejected>>(Message::Append(request), allowed).await;
+        self.append_time = (2 * started.elapsed()).clamp(MESSAGE_TIME, LONGEST_WRITE);
+        Ok(result?.map_err(AppendError::from))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(Message::PreVote(request), MESSAGE_TIME).await?)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(Message::Vote(request), LONGEST_WRITE).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let transfer = async {
+            let whole = snapshot.clone();
+            let hash = self.link.platform.workers.io(move || Digest::of(&whole)).await;
+            for offset in (0..snapshot.len()).step_by(PART_BYTES) {
+                let end = snapshot.len().min(offset + PART_BYTES);
+                let (bytes, last) = (snapshot.slice(offset..end), end == snapshot.len());
+                let part = SnapshotPart { vote, meta: meta.clone(), hash, offset, bytes, last };
+                if let Some(response) = self.send(Message::Snapshot(part), PART_TIME).await? {
+                    return Ok(response);
+                }
+            }
+            Err(Unreachable::new(&AnyError::error("the snapshot was not installed")).into())
+        };
+        select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            result = transfer => result,
+        }
+    }
+}

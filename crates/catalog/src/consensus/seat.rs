@@ -1,0 +1,115 @@
+//! Starts a node's Raft when it is wanted, starts it again after a disk error, and removes it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Peer, Result};
+use tokio::{
+    select,
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::{Message, Position, Voter, log_file, machine, network::MESSAGE_TIME};
+use crate::{
+    files,
+    link::{Link, wire::Refusal},
+};
+
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Seat {
+    link: Arc<Link>,
+    wanted: watch::Sender<bool>,
+    voter: watch::Sender<Option<Arc<Voter>>>,
+}
+
+impl Seat {
+    pub async fn open(link: Arc<Link>) -> Result<Self> {
+        let disk = link.platform.disk.clone();
+        let has_log =
+            link.platform.workers.io(move || files::exists(&*disk, log_file::NAME)).await?;
+        Ok(Self { link, wanted: watch::Sender::new(has_log), voter: watch::Sender::default() })
+    }
+
+    pub fn voter(&self) -> Option<Arc<Voter>> {
+        self.voter.borrow().clone()
+    }
+
+    /// Waits until this node is seated.
+    pub async fn taken(&self) -> Arc<Voter> {
+        let mut voters = self.voter.subscribe();
+        let voter = voters.wait_for(Option::is_some).await;
+        voter.ok().and_then(|voter| voter.clone()).expect("the seat holds the sender")
+    }
+
+    async fn take(&self) -> Arc<Voter> {
+        self.wanted.send_if_modified(|wanted| !std::mem::replace(wanted, true));
+        self.taken().await
+    }
+
+    /// Starts a new catalog on this node.
+    pub async fn found(&self) -> Result<()> {
+        self.take().await.found().await
+    }
+
+    /// Any voter's message seats this node. Having no log proves nothing, as the disk may be from
+    /// before it had one, so it too starts by catching up.
+    pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
+        let voter = timeout(MESSAGE_TIME, self.take()).await;
+        voter
+            .map_err(|_| Refusal::retry("this node's log is not open"))?
+            .handle(from, message)
+            .await
+    }
+
+    /// Gives up the seat, given that this node had none at a committed position.
+    pub fn vacate(&self, position: Option<Position>) {
+        if self.voter().is_some_and(|voter| voter.log.last() <= position) {
+            self.wanted.send_replace(false);
+        }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut wanted = self.wanted.subscribe();
+        loop {
+            wanted.wait_for(|wanted| *wanted).await.ok();
+            if let Err(trouble) = self.serve(&mut wanted).await {
+                self.link.report(trouble);
+                sleep(REOPEN_PAUSE).await;
+            }
+        }
+    }
+
+    /// Runs a voter until it fails or is no longer wanted.
+    async fn serve(&self, wanted: &mut watch::Receiver<bool>) -> Result<()> {
+        let (voter, files) = Voter::open(&self.link).await?;
+        let voter = Arc::new(voter);
+        self.voter.send_replace(Some(voter.clone()));
+        let catch_up = async {
+            voter.catch_up().await;
+            std::future::pending().await
+        };
+        let ending = select! {
+            biased;
+            _ = wanted.wait_for(|wanted| !wanted) => Ok(()),
+            trouble = voter.upkeep() => Err(trouble),
+            never = catch_up => never,
+        };
+        self.voter.send_replace(None);
+        voter.raft.shutdown().await.ok();
+        drop(voter);
+        files.released().await;
+        ending?;
+
+        self.link.clear_trouble();
+        let disk = self.link.platform.disk.clone();
+        // A snapshot without a log can be opened, but not a purged log without its snapshot.
+        let erase = move || {
+            [log_file::NAME, machine::NAME]
+                .into_iter()
+                .try_for_each(|name| files::remove(&*disk, name))
+        };
+        Ok(self.link.platform.workers.io(erase).await?)
+    }
+}

@@ -1,0 +1,229 @@
+//! A running Raft node: a voter, or a learner about to become one.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Digest, Error, Peer, Result, ensure, error};
+use openraft::{
+    Raft, SnapshotPolicy,
+    async_runtime::WatchReceiver,
+    raft::{SnapshotResponse, VoteRequest},
+    vote::leader_id_adv::LeaderId,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{task::JoinHandle, time::sleep};
+
+use super::{
+    Membership, Message, Position, Replica, Runtime, Types, Vote,
+    gate::Gate,
+    log::Log,
+    machine::{Machine, Snapshot},
+    network::{Dialer, Rejected, SnapshotPart},
+    restart::Report,
+};
+use crate::{
+    codec::encode,
+    link::{
+        Link,
+        wire::{Leader, Refusal},
+    },
+};
+
+/// The log grows by this much, or by half a snapshot if that is more, between snapshots.
+const SNAPSHOT_AFTER_BYTES: u64 = 4 << 20;
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Followers wait out the leader's lease, which is the longest election timeout, and then one
+/// timeout more. So a leader may be busy for 1.2 s, and is replaced about 1.4 s after it is lost.
+fn raft_config() -> openraft::Config {
+    openraft::Config {
+        heartbeat_interval: 150,
+        heartbeat_min_interval: Some(100),
+        election_timeout_min: 400,
+        election_timeout_max: 800,
+        enable_pre_vote: Some(true),
+        backoff: Some("100ms 100ms 200ms ...400ms".into()),
+        broadcast_submitted_on_append: Some(true),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 64,
+        install_snapshot_timeout: 600_000,
+        // A restarted voter may have lost entries, and campaigns only once its gate is open.
+        allow_log_reversion: Some(true),
+        enable_leader_restore: Some(false),
+        enable_elect: false,
+        ..Default::default()
+    }
+}
+
+pub(crate) struct Voter {
+    pub raft: Raft<Types, Machine>,
+    pub(super) link: Arc<Link>,
+    pub(super) log: Log,
+    pub(super) gate: Arc<Gate>,
+    /// The last voter to call, which is the only one that a node with no log knows.
+    pub(super) caller: Mutex<Option<Peer>>,
+    machine: Machine,
+    /// The snapshot being received: its hash, and its bytes so far.
+    incoming: Mutex<(Digest, Vec<u8>)>,
+}
+
+/// Ends once nothing of a stopped voter can touch its files.
+pub(super) struct Files(JoinHandle<()>, Machine);
+
+impl Files {
+    pub async fn released(self) {
+        self.0.await.ok();
+        self.1.last_handle().await;
+    }
+}
+
+fn stopped(cause: impl std::fmt::Display) -> Error {
+    error!(Unavailable, "this node's copy of the catalog has stopped: {cause}")
+}
+
+impl Voter {
+    pub(super) async fn open(link: &Arc<Link>) -> Result<(Self, Files)> {
+        let machine = Machine::open(&link.platform).await?;
+        let (log, writer) = Log::open(&link.platform).await?;
+        let gate = Arc::new(Gate::default());
+        let dialer = Dialer { link: link.clone(), gate: gate.clone() };
+        let config = Arc::new(raft_config().validate().expect("the timings are consistent"));
+        let raft = Raft::new(link.me.id.0, config, dialer, log.clone(), machine.clone());
+        let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
+        let files = Files(writer, machine.clone());
+        let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
+        Ok((Self { raft, link, log, gate, caller, machine, incoming }, files))
+    }
+
+    /// Starts a new log, with this node as its only voter.
+    pub(super) async fn found(&self) -> Result<()> {
+        let Peer { id, addr } = &self.link.me;
+        let voters = std::collections::BTreeMap::from([(id.0, openraft::BasicNode::new(addr))]);
+        if self.log.last().is_none() {
+            self.raft.initialize(voters).await.map_err(stopped)?;
+        }
+        self.log.flush().await?;
+        self.admit_from(None).await;
+        Ok(())
+    }
+
+    pub fn replica(&self) -> MutexGuard<'_, Replica> {
+        self.machine.replica()
+    }
+
+    /// The newest in the log, committed or not.
+    pub fn membership(&self) -> Membership {
+        self.raft.metrics().borrow_watched().membership_config.membership().clone()
+    }
+
+    pub fn is_taking_part(&self) -> bool {
+        self.gate.is_open()
+    }
+
+    /// Whether the disk is too full for the log to keep its reserve.
+    pub fn is_cramped(&self) -> bool {
+        self.log.is_cramped()
+    }
+
+    pub(super) async fn admit_from(&self, floor: Option<Position>) {
+        self.gate.open(floor);
+        self.raft.runtime_config().elect(true);
+        if !self.raft.is_leader() && self.membership().voter_ids().eq([self.link.me.id.0]) {
+            self.raft.trigger().elect(false).await.ok();
+        }
+    }
+
+    /// Durably raises this node's vote, which Raft refuses while it follows a live leader.
+    pub(super) async fn take_up(&self, vote: Vote) -> Result<()> {
+        if self.log.vote() < Some(vote) {
+            let newest = Position::new(LeaderId { term: u64::MAX, node_id: 0 }, 0);
+            self.raft.vote(VoteRequest::new(vote, Some(newest))).await.map_err(stopped)?;
+        }
+        ensure!(self.log.vote() >= Some(vote), Unavailable, "this voter follows a leader");
+        Ok(self.log.flush().await?)
+    }
+
+    pub(super) async fn report(&self, fence: Option<u64>) -> Result<Report> {
+        if let Some(term) = fence {
+            self.take_up(Vote::new(term, 0)).await?;
+        }
+        let report = self
+            .raft
+            .with_raft_state(|state| state.membership_state.effective().membership().clone());
+        let membership = report.await.map_err(stopped)?;
+        let term = self.log.vote().map_or(0, |vote| vote.leader_id.term);
+        Ok(Report { term, last: self.log.last(), membership })
+    }
+
+    pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
+        if let Message::Append(append) = &message {
+            self.link.follow(Leader { term: append.vote.leader_id.term, peer: from.clone() });
+        }
+        *self.caller.lock() = Some(from);
+        self.gate.admit(&message)?;
+        let raft = &self.raft;
+        Ok(match message {
+            Message::Append(append) => encode(
+                &raft.append_entries(append).await.map_err(Refusal::retry)?.map_err(Rejected::from),
+            ),
+            Message::PreVote(ask) => encode(&raft.pre_vote(ask).await.map_err(Refusal::retry)?),
+            Message::Vote(ask) => encode(&raft.vote(ask).await.map_err(Refusal::retry)?),
+            Message::Snapshot(part) => encode(&self.receive(part).await?),
+            Message::Survey { fence } => encode(&self.report(fence).await?),
+        })
+    }
+
+    async fn receive(&self, part: SnapshotPart) -> Result<Option<SnapshotResponse<Types>>> {
+        let snapshot = {
+            let (hash, bytes) = &mut *self.incoming.lock();
+            if *hash != part.hash {
+                (*hash, *bytes) = (part.hash, Vec::new());
+            }
+            ensure!(part.offset <= bytes.len(), Unavailable, "part of the snapshot is missing");
+            if part.offset == bytes.len() {
+                bytes.extend_from_slice(&part.bytes);
+            }
+            if !part.last {
+                return Ok(None);
+            }
+            Bytes::from(std::mem::take(bytes))
+        };
+        let whole = snapshot.clone();
+        let hash = self.link.platform.workers.io(move || Digest::of(&whole)).await;
+        ensure!(hash == part.hash, Corrupt, "the snapshot was damaged on its way");
+        let install =
+            self.raft.install_full_snapshot(part.vote, Snapshot { meta: part.meta, snapshot });
+        install.await.map(Some).map_err(stopped)
+    }
+
+    /// Takes snapshots and restores the log's reserve, until Raft stops.
+    pub(super) async fn upkeep(&self) -> Error {
+        let mut covered_bytes = 0;
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            if let Err(fatal) = self.raft.metrics().borrow_watched().running_state.clone() {
+                return stopped(fatal);
+            }
+            if self.is_cramped()
+                && let Err(cause) = self.log.flush().await
+            {
+                return stopped(cause);
+            }
+            let snapshot_bytes = self.machine.snapshot_bytes().await;
+            let growth = self.log.written_bytes() - covered_bytes;
+            if growth >= SNAPSHOT_AFTER_BYTES.max(snapshot_bytes / 2)
+                && self.can_snapshot(snapshot_bytes + growth).await
+            {
+                covered_bytes += growth;
+                self.raft.trigger().snapshot().await.ok();
+            }
+        }
+    }
+
+    /// Raft stops if a snapshot cannot be saved, so none is tried without ample room.
+    async fn can_snapshot(&self, bytes: u64) -> bool {
+        let disk = self.link.platform.disk.clone();
+        let space = self.link.platform.workers.io(move || disk.space()).await;
+        self.is_taking_part() && space.is_ok_and(|space| space.free > 2 * bytes)
+    }
+}

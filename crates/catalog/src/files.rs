@@ -1,0 +1,102 @@
+//! The catalog's files. Each starts with a format version, and is replaced only as a whole.
+//!
+//! Every call blocks.
+
+use std::{io, sync::Arc};
+
+use halocline_core::{Digest, Result, ensure, error};
+use halocline_platform::{Access, Disk, File};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::codec::{decode, encode};
+
+pub(crate) const FOLDER: &str = "catalog";
+
+const MAGIC: &[u8; 12] = b"halocline/ct";
+const FORMAT: u32 = 1;
+
+pub(crate) fn header() -> Vec<u8> {
+    [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat()
+}
+
+fn path(name: &str) -> String {
+    format!("{FOLDER}/{name}")
+}
+
+fn damaged(name: &str) -> halocline_core::Error {
+    error!(Corrupt, "{} is damaged; empty this node's folder, and it will rejoin", path(name))
+}
+
+pub(crate) fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list(FOLDER)?.iter().any(|found| found == name))
+}
+
+pub(crate) fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    disk.open(&path(name), Access::Write)
+}
+
+/// What follows a file's header, if the file exists.
+pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
+    if !exists(disk, name)? {
+        return Ok(None);
+    }
+    let file = disk.open(&path(name), Access::Read)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(&mut bytes, 0)?;
+    let format = bytes.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
+    let format = u32::from_le_bytes(*format.ok_or_else(|| damaged(name))?);
+    ensure!(
+        format == FORMAT,
+        Corrupt,
+        "{} has format {format}, and this release reads only format {FORMAT}; \
+         run the release that wrote it",
+        path(name)
+    );
+    bytes.drain(..header().len());
+    Ok(Some(bytes))
+}
+
+/// Writes and syncs a file under a temporary name, which [`publish`] then changes.
+pub(crate) fn draft(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<Arc<dyn File>> {
+    let draft = format!("{name}.new");
+    let write = || {
+        let (file, mut offset) = (open(disk, &draft)?, 0);
+        file.resize(0)?;
+        for part in parts {
+            file.write_at(part, offset)?;
+            offset += part.len() as u64;
+        }
+        file.sync()?;
+        Ok(file)
+    };
+    // Half a draft would hold space that a full disk needs. If this fails, the next draft reuses it.
+    write().inspect_err(|_| drop(disk.remove_file(&path(&draft))))
+}
+
+pub(crate) fn publish(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.rename(&path(&format!("{name}.new")), &path(name))?;
+    disk.sync_dir(FOLDER)
+}
+
+pub(crate) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if exists(disk, name)? {
+        disk.remove_file(&path(name))?;
+        disk.sync_dir(FOLDER)?;
+    }
+    Ok(())
+}
+
+/// Durably replaces a file with one checksummed record.
+pub(crate) fn save(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
+    let body = encode(record);
+    draft(disk, name, &[&header(), &Digest::of(&body).0, &body])?;
+    publish(disk, name)
+}
+
+pub(crate) fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    let Some(bytes) = read(disk, name)? else { return Ok(None) };
+    match bytes.split_first_chunk() {
+        Some((hash, body)) if Digest(*hash) == Digest::of(body) => decode(body).map(Some),
+        _ => Err(damaged(name)),
+    }
+}

@@ -1,0 +1,77 @@
+//! How an empty node comes to belong to a cluster.
+//!
+//! An empty disk is no reason to found one: the node may have been emptied. The founder waits
+//! until it is one of `founders` empty nodes, and none that it can reach knows of a cluster. No
+//! more than two nodes are emptied at a time, so they never found a second one.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use halocline_core::{Result, error};
+use tokio::time::sleep;
+
+use crate::{link::Cluster, node::Node};
+
+const PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Returns once this node belongs to a cluster, or with the reason why it never will.
+    pub async fn join(&self) -> Result<()> {
+        let link = &self.link;
+        if link.cluster.initialized() {
+            return Ok(());
+        }
+        let (cluster, is_new) = tokio::select! {
+            biased;
+            &offered = link.offered.wait() => (offered, false),
+            () = self.gather_founders() => {
+                (Cluster { id: link.platform.host.random(), copies: link.config.copies }, true)
+            }
+        };
+        cluster.check(&link.config)?;
+        while let Err(trouble) = self.enter(cluster, is_new).await {
+            link.report(trouble);
+            sleep(LONGEST_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    async fn enter(&self, cluster: Cluster, is_new: bool) -> Result<()> {
+        if is_new {
+            tracing::info!("founding a cluster");
+            self.seat.found().await?;
+        }
+        self.link.join(cluster).await
+    }
+
+    /// Greets others for as long as it takes. Returns only if this node is to found a cluster.
+    async fn gather_founders(&self) {
+        let link = &self.link;
+        let needed = link.config.founders as usize;
+        let mut pause = PAUSE / 4;
+        link.report(error!(
+            Unavailable,
+            "this node is waiting to reach a cluster through --join, or for {needed} new nodes \
+             to found one"
+        ));
+        loop {
+            let addresses = if link.founder.initialized() {
+                link.addresses()
+            } else {
+                link.contacts().into_iter().chain(link.config.seeds.iter().cloned()).collect()
+            };
+            let greetings = link.greet_all(addresses).await;
+            let empty: BTreeSet<_> =
+                greetings.iter().map(|other| other.from.id).chain([link.me.id]).collect();
+            // Nodes that were given their seeds in different orders may each think itself first.
+            let outranked =
+                greetings.iter().any(|other| other.founder && other.from.id < link.me.id);
+            let unopposed = link.founder.initialized() && !outranked && !link.offered.initialized();
+            if unopposed && empty.len() >= needed {
+                return;
+            }
+            sleep(pause).await;
+            pause = (pause + PAUSE / 4).min(LONGEST_PAUSE);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Answers heartbeats, reads and writes, for one term.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use halocline_core::{NodeId, Peer, Result, ensure};
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::liveness::Liveness;
+use crate::{
+    Outcome,
+    codec::encode,
+    consensus::{Replica, Voter, peer},
+    link::{
+        Link,
+        wire::{Beat, Errand, Orders, Query, Refusal, Roster},
+    },
+    state::{Applied, Change, Command, State},
+};
+
+pub(super) struct Desk {
+    pub link: Arc<Link>,
+    pub voter: Arc<Voter>,
+    /// Taken after the replica's lock, never before it.
+    pub liveness: Mutex<Liveness>,
+    /// When this term began, and the catalog's clock at the time.
+    began: (Instant, u64),
+}
+
+impl Desk {
+    pub fn new(link: Arc<Link>, voter: Arc<Voter>, silent: BTreeSet<NodeId>) -> Self {
+        let began = (Instant::now(), voter.replica().state.clock_ms());
+        Self { link, voter, liveness: Mutex::new(Liveness::new(silent)), began }
+    }
+
+    /// See [`Command::clock_ms`].
+    pub fn clock_ms(&self) -> u64 {
+        self.began.1 + self.began.0.elapsed().as_millis() as u64
+    }
+
+    pub async fn handle(&self, from: Peer, errand: Errand) -> Result<Bytes, Refusal> {
+        let answer = match errand {
+            Errand::Beat(beat) => {
+                self.liveness.lock().hear(from.id, beat);
+                // Orders are hints, so the lease is proof enough of leading.
+                self.confirm(ReadPolicy::LeaseRead).await?;
+                Ok(encode(&self.orders(from.id, beat)))
+            }
+            Errand::Barrier => {
+                Ok(encode(&self.voter.raft.write_blank().await.map_err(Refusal::retry)?.log_id))
+            }
+            Errand::Write(change) => self.accept(change).await.map(|applied| encode(&applied)),
+            Errand::Read(query) => {
+                self.confirm(ReadPolicy::ReadIndex).await?;
+                Ok(self.read(from.id, query)?)
+            }
+        };
+        self.link.witness(self.voter.replica().applied);
+        answer
+    }
+
+    pub async fn confirm(&self, policy: ReadPolicy) -> Result<(), Refusal> {
+        let confirmed = self.voter.raft.ensure_linearizable(policy).await;
+        confirmed.map(drop).map_err(|_| Refusal::retry("its leader cannot reach enough voters"))
+    }
+
+    async fn accept(&self, change: Change) -> Result<Applied, Refusal> {
+        if !matches!(change, Change::Register { .. }) && !self.is_established(&self.voter.replica())
+        {
+            return Err(Refusal::retry("the cluster is still being founded"));
+        }
+        if matches!(change, Change::Submit { .. } | Change::PutLabels { .. }) {
+            self.check_room(&self.voter.replica())?;
+        }
+        let commits = matches!(change, Change::Finish { outcome: Outcome::Commit { .. }, .. });
+        let mark = |step| commits.then(|| self.link.platform.host.reached(step));
+        mark("catalog.before_commit");
+        let applied = self.write(change).await?;
+        mark("catalog.after_commit");
+        Ok(applied)
+    }
+
+    pub async fn write(&self, change: Change) -> Result<Applied, Refusal> {
+        let command = Command {
+            wall_ms: self.link.platform.host.now_ms(),
+            clock_ms: self.clock_ms(),
+            change,
+        };
+        let written = self.voter.raft.client_write(command).await;
+        Ok(written.map_err(|_| Refusal::retry("its leader has stepped down"))?.data?)
+    }
+
+    pub fn is_established(&self, replica: &Replica) -> bool {
+        let sets = replica.membership.get_joint_config();
+        sets.iter().all(|voters| voters.len() >= self.link.config.least_voters())
+    }
+
+    /// Refuses new work once a quorum would need its reserve, which is kept for making room.
+    pub fn check_room(&self, replica: &Replica) -> Result<()> {
+        let voters: Vec<_> = replica.membership.voter_ids().map(NodeId).collect();
+        let liveness = self.liveness.lock();
+        let cramped =
+            voters.iter().filter(|&&id| liveness.live(id).is_some_and(|beat| beat.cramped));
+        ensure!(
+            !self.voter.is_cramped() && 2 * cramped.count() < voters.len(),
+            Full,
+            "the catalog's disks are full; free space with `halocline rm --purge`"
+        );
+        Ok(())
+    }
+
+    fn roster(&self, state: &State, since: u64) -> Roster {
+        let silent = self.liveness.lock().silent().iter().copied().collect();
+        Roster { update: state.roster_since(since), silent }
+    }
+
+    fn orders(&self, node: NodeId, beat: Beat) -> Orders {
+        let replica = self.voter.replica();
+        Orders {
+            duties: replica.state.duties(node),
+            established: self.is_established(&replica),
+            roster: self.roster(&replica.state, beat.roster_stamp),
+            seats: replica.membership.nodes().map(peer).collect(),
+            position: replica.applied,
+        }
+    }
+
+    fn read(&self, node: NodeId, query: Query) -> Result<Bytes> {
+        let replica = self.voter.replica();
+        let state = &replica.state;
+        Ok(match query {
+            Query::Roster { since } => encode(&self.roster(state, since)),
+            Query::Status => encode(&self.status(&replica)),
+            Query::User { token_hash } => encode(&state.user(token_hash)?),
+            Query::Open { name, number } => encode(state.open(&name, number)?),
+            Query::Locate { cells, shards } => encode(&state.locate(cells, shards.as_deref())?),
+            Query::List => encode(&state.list().collect::<Vec<_>>()),
+            Query::Versions { name } => encode(&state.versions(&name).collect::<Vec<_>>()),
+            Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
+            Query::Job(id) => encode(state.job(id)?),
+            Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),
+            Query::Holdings => encode(&state.holdings(node, self.liveness.lock().silent())),
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Works out the cluster's [`Status`].
+
+use std::collections::BTreeSet;
+
+use halocline_core::NodeId;
+
+use super::desk::Desk;
+use crate::{NodeStatus, Status, consensus::Replica};
+
+impl Desk {
+    pub fn status(&self, replica: &Replica) -> Status {
+        let open = self.is_established(replica) && self.check_room(replica).is_ok();
+        let (state, copies, liveness) =
+            (&replica.state, self.link.config.copies, self.liveness.lock());
+        let voters: BTreeSet<_> = replica.membership.voter_ids().map(NodeId).collect();
+        let node = |id| {
+            let beat = liveness.pulse(id).beat.unwrap_or_default();
+            NodeStatus {
+                peer: state.peer(id),
+                alive: liveness.live(id).is_some(),
+                voter: voters.contains(&id),
+                leader: id == self.link.me.id,
+                free_bytes: beat.free_bytes,
+                total_bytes: beat.total_bytes,
+            }
+        };
+        let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();
+        let down: BTreeSet<_> =
+            nodes.iter().filter(|node| !node.alive).map(|node| node.peer.id).collect();
+        let safe_copies = || state.groups().map(|group| group.safe_copies(&down));
+        let spare_voters = replica.membership.get_joint_config().iter().map(|set| {
+            let seated =
+                set.iter().filter(|&&id| liveness.live(NodeId(id)).is_some_and(|beat| beat.seated));
+            seated.count().saturating_sub(set.len() / 2 + 1) as u32
+        });
+        Status {
+            copies,
+            ready: open && nodes.len() - down.len() >= copies as usize,
+            data_losses_tolerable: safe_copies().min().unwrap_or(copies).saturating_sub(1),
+            catalog_losses_tolerable: spare_voters.min().unwrap_or(0),
+            groups: state.groups().count() as u64,
+            groups_filling: state.groups().filter(|group| !group.is_settled(copies)).count() as u64,
+            groups_unavailable: safe_copies().filter(|&safe| safe == 0).count() as u64,
+            arrays: state.list().count() as u64,
+            jobs_running: state.running_count() as u64,
+            nodes,
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The leader's rounds: retiring the dead, refilling groups, handing jobs on, and tidying.
+//!
+//! Each change is conditional on the state that prompted it, so one that lands late does no harm.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use halocline_core::NodeId;
+use openraft::ReadPolicy;
+use tokio::time::sleep;
+
+use super::{
+    desk::Desk,
+    liveness::{Liveness, TICK},
+};
+use crate::{
+    Config, Job,
+    state::{Applied, Change, Retention, State},
+};
+
+/// Ticks between the rounds that look at every group and deadline.
+const SLOW_ROUND_TICKS: u64 = 4;
+/// How much of the catalog's clock a change of leader may lose while something waits on it.
+const CLOCK_STEP_MS: u64 = 5 * 60 * 1000;
+const CALL_BACK_INTERVAL: Duration = Duration::from_secs(1);
+/// Rounds of calls to silent nodes, for each to retired ones.
+const RETIRED_ROUNDS: u64 = 5;
+
+impl Desk {
+    pub async fn keep_time(&self) {
+        loop {
+            sleep(TICK).await;
+            if self.confirm(ReadPolicy::LeaseRead).await.is_ok() {
+                let nodes = self.voter.replica().state.active_nodes().map(|(id, _)| id).collect();
+                self.liveness.lock().tick(&nodes);
+            }
+        }
+    }
+
+    /// Greets the nodes that have not been heard from. That tells all of a new leader at once, and
+    /// brings back an emptied node that has nobody to ask.
+    pub async fn call_back(&self) {
+        for round in 0.. {
+            let addresses = {
+                let (replica, liveness) = (self.voter.replica(), self.liveness.lock());
+                let state = &replica.state;
+                let heard = state.active_nodes().filter(|&(id, _)| liveness.live(id).is_some());
+                let heard: BTreeSet<_> = heard.map(|(_, node)| &node.addr).collect();
+                let due =
+                    state.nodes().filter(|(_, node)| !node.retired || round % RETIRED_ROUNDS == 0);
+                due.map(|(_, node)| &node.addr)
+                    .filter(|addr| !heard.contains(addr))
+                    .cloned()
+                    .collect()
+            };
+            self.link.greet_all(addresses).await;
+            sleep(CALL_BACK_INTERVAL).await;
+        }
+    }
+
+    pub async fn steward(&self) {
+        for tick in 0.. {
+            sleep(TICK).await;
+            let changes = {
+                let (replica, liveness) = (self.voter.replica(), self.liveness.lock());
+                let (state, config) = (&replica.state, &self.link.config);
+                let mut changes = handovers(state, &liveness);
+                if tick % SLOW_ROUND_TICKS == 0 {
+                    changes.extend(repairs(state, &liveness, config));
+                    changes.extend(tidying(state, self.clock_ms(), config));
+                }
+                changes
+            };
+            // A change that fails is still called for at the next round.
+            let applied = join_all(changes.into_iter().map(|change| self.write(change))).await;
+            let coordinators = applied.into_iter().filter_map(|applied| match applied {
+                Ok(Applied::Job(job)) => job.coordinator.clone().map(|peer| peer.addr),
+                _ => None,
+            });
+            self.link.greet_all(coordinators.collect()).await;
+        }
+    }
+}
+
+/// Gives each job whose coordinator has gone to the live node that has the fewest.
+fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
+    let orphans = state
+        .coordinated()
+        .filter(|(_, holder)| holder.is_none_or(|node| liveness.silent().contains(&node)));
+    let orphans: Vec<_> = orphans.map(|(job, _)| job).collect();
+    if orphans.is_empty() {
+        return Vec::new();
+    }
+    let live = state.active_nodes().filter(|&(id, _)| liveness.live(id).is_some());
+    let mut loads: BTreeMap<NodeId, usize> = live.map(|(id, _)| (id, 0)).collect();
+    for holder in state.coordinated().filter_map(|(_, holder)| holder) {
+        loads.entry(holder).and_modify(|load| *load += 1);
+    }
+    let hand_on = |job: &Job| {
+        let last = job.coordinator.as_ref().map(|peer| peer.id);
+        let (&node, load) =
+            loads.iter_mut().min_by_key(|(id, load)| (Some(**id) == last, **load))?;
+        *load += 1;
+        tracing::info!(job = %job.id, %node, "handing a job to a new coordinator");
+        Some(Change::Assign { job: job.id, fence: job.fence, node })
+    };
+    orphans.into_iter().filter_map(hand_on).collect()
+}
+
+fn repairs(state: &State, liveness: &Liveness, config: &Config) -> Vec<Change> {
+    let mut changes = Vec::new();
+    let mut silent = BTreeSet::new();
+    for (id, node) in state.active_nodes().filter(|&(id, _)| liveness.live(id).is_none()) {
+        silent.insert(id);
+        if liveness.silent().contains(&id) && liveness.pulse(id).silence >= config.dead_after {
+            tracing::warn!(node = %id, addr = node.addr, "retiring a silent node");
+            changes.push(Change::Retire { node: id, incarnation: node.incarnation });
+        }
+    }
+    if !changes.is_empty() || state.can_refill(&silent) {
+        changes.push(Change::Refill { silent });
+    }
+    changes
+}
+
+fn tidying(state: &State, clock_ms: u64, config: &Config) -> Option<Change> {
+    let millis = |period: Duration| u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
+    let retention =
+        Retention { version_ms: millis(config.retention), work_ms: millis(config.work_retention) };
+    let due_ms = state.next_deadline_ms(retention)?.min(state.clock_ms() + CLOCK_STEP_MS);
+    (clock_ms >= due_ms).then_some(Change::Tidy(retention))
+}

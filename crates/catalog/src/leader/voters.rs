@@ -1,0 +1,88 @@
+//! Keeps five voters: a live node becomes a learner, catches up, and takes a lost voter's place.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use halocline_core::NodeId;
+use openraft::{BasicNode, ChangeMembers, RaftMetrics, async_runtime::WatchReceiver};
+use tokio::time::sleep;
+
+use super::{desk::Desk, liveness::TICK};
+use crate::{config::VOTERS, consensus::Types};
+
+/// How long a voter may be away before it is replaced. No array data moves, so this can be short.
+const LOST_AFTER: Duration = Duration::from_secs(10);
+
+type Step = ChangeMembers<u64, BasicNode>;
+
+impl Desk {
+    pub async fn keep_voters(&self) {
+        loop {
+            let metrics = self.voter.raft.metrics().borrow_watched().clone();
+            if let Some(step) = self.next_step(&metrics) {
+                tracing::info!(?step, "changing the catalog's voters");
+                if self.voter.raft.change_membership(step, false).await.is_ok() {
+                    continue;
+                }
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    /// Decided afresh each time, so a new leader carries on wherever the last one stopped.
+    fn next_step(&self, metrics: &RaftMetrics<Types>) -> Option<Step> {
+        let (replica, mut liveness) = (self.voter.replica(), self.liveness.lock());
+        let (state, membership) = (&replica.state, metrics.membership_config.membership());
+        let voters = match membership.get_joint_config().as_slice() {
+            [voters] => voters,
+            joint => return joint.last().cloned().map(Step::ReplaceAllVoters),
+        };
+        let is_lost = |&id: &u64| {
+            let gone = state.incarnation(NodeId(id)).is_none();
+            id != self.link.me.id.0 && (gone || liveness.pulse(NodeId(id)).absence >= LOST_AFTER)
+        };
+        let (lost, sound): (Vec<u64>, Vec<u64>) = voters.iter().copied().partition(is_lost);
+        let (stray, learners): (Vec<u64>, Vec<u64>) =
+            membership.non_write_voter_ids().partition(is_lost);
+        let wanted = VOTERS.saturating_sub(sound.len());
+        let node = |id: NodeId| (id.0, BasicNode::new(state.peer(id).addr));
+
+        let active = membership.nodes().filter(|(id, _)| state.incarnation(NodeId(**id)).is_some());
+        let moved = active
+            .map(|(&id, _)| node(NodeId(id)))
+            .filter(|(id, now)| membership.get_node(id) != Some(now));
+        let moved: BTreeMap<_, _> = moved.collect();
+        if !moved.is_empty() {
+            return Some(Step::SetNodes(moved));
+        }
+        let surplus: BTreeSet<u64> =
+            stray.iter().chain(learners.iter().skip(wanted)).copied().collect();
+        if !surplus.is_empty() {
+            return Some(Step::RemoveNodes(surplus));
+        }
+        let matched = |id: &u64| *metrics.replication.as_ref()?.get(id)?;
+        let ready: Vec<_> = learners
+            .iter()
+            .filter(|id| matched(id) >= *metrics.membership_config.log_id())
+            .collect();
+        if !ready.is_empty() {
+            // A lost voter stays until it is replaced: it may come back, and removing it gains nothing.
+            let next = sound.iter().chain(ready).chain(&lost).take(VOTERS);
+            return Some(Step::ReplaceAllVoters(next.copied().collect()));
+        }
+        if learners.len() == wanted {
+            return None;
+        }
+
+        let outside = state.active_nodes().filter(|(id, _)| membership.get_node(&id.0).is_none());
+        let mut candidates: Vec<_> =
+            outside.filter_map(|(id, _)| liveness.live(id).map(|_| id)).collect();
+        // At random, so that a node which cannot take its seat is not chosen for ever.
+        candidates.sort_by_cached_key(|_| self.link.platform.host.random());
+        candidates.truncate(wanted - learners.len());
+        candidates.iter().for_each(|&id| liveness.expect(id));
+        (!candidates.is_empty()).then(|| Step::AddNodes(candidates.into_iter().map(node).collect()))
+    }
+}

@@ -1,0 +1,88 @@
+//! What every node keeps on disk: who it is, and what it last knew of the cluster.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{NodeId, Result, ensure};
+use halocline_platform::Platform;
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, consensus::Position, files};
+
+const IDENTITY: &str = "identity";
+const MEMORY: &str = "memory";
+
+/// What is fixed when a cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cluster {
+    pub id: u64,
+    pub copies: u32,
+}
+
+impl Cluster {
+    pub fn check(self, config: &Config) -> Result<()> {
+        let (fixed, given) = (self.copies, config.copies);
+        ensure!(
+            fixed == given,
+            Invalid,
+            "this node was started with --copies {given}, but its cluster was founded with \
+             {fixed}; start it with --copies {fixed}"
+        );
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub node: NodeId,
+    pub cluster: Option<Cluster>,
+}
+
+impl Identity {
+    pub async fn save(self, platform: &Platform) -> Result<()> {
+        let disk = platform.disk.clone();
+        Ok(platform.workers.io(move || files::save(&*disk, IDENTITY, &self)).await?)
+    }
+}
+
+/// Enough to find the cluster with every seed dead, and to bear witness after a power cut.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    pub seen: Option<Position>,
+    pub voters: Vec<String>,
+    pub addresses: BTreeSet<String>,
+}
+
+impl Memory {
+    pub async fn save(self, platform: &Platform) -> Result<()> {
+        let disk = platform.disk.clone();
+        Ok(platform.workers.io(move || files::save(&*disk, MEMORY, &self)).await?)
+    }
+}
+
+/// Reads both files. A folder that has none gets a new identity.
+pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
+    // Zero is kept for the votes that belong to nobody.
+    let (disk, fresh) = (platform.disk.clone(), NodeId(platform.host.random().max(1)));
+    let load = move || {
+        disk.create_dir(files::FOLDER)?;
+        let identity = match files::load(&*disk, IDENTITY)? {
+            Some(identity @ Identity { cluster: Some(_), .. }) => identity,
+            found => {
+                // A log without a cluster is what a crash in the middle of founding leaves.
+                disk.remove_dir(files::FOLDER)?;
+                disk.create_dir(files::FOLDER)?;
+                let identity = found.unwrap_or(Identity { node: fresh, cluster: None });
+                files::save(&*disk, IDENTITY, &identity)?;
+                identity
+            }
+        };
+        disk.sync_dir("")?;
+        // The memory is only a help, and is soon learnt again.
+        let memory = files::load(&*disk, MEMORY).unwrap_or_else(|error| {
+            tracing::warn!(%error, "starting without the addresses of other nodes");
+            None
+        });
+        Ok((identity, memory.unwrap_or_default()))
+    };
+    platform.workers.io(load).await
+}

@@ -1,0 +1,192 @@
+//! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
+
+mod identity;
+mod route;
+pub(crate) mod wire;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use halocline_core::{Error, NodeId, Peer, Result, error};
+use halocline_platform::{Channel, Platform};
+use identity::Identity;
+pub(crate) use identity::{Cluster, Memory};
+use parking_lot::Mutex;
+pub(crate) use route::{PATIENCE, beat_interval};
+use serde::de::DeserializeOwned;
+use tokio::{
+    sync::{Notify, SetOnce, watch},
+    time::timeout,
+};
+use wire::{Envelope, Greeting, Leader, Refusal, Reply, Request};
+
+use crate::{
+    Config,
+    codec::{decode, encode},
+    consensus::Position,
+};
+
+/// How long a greeting may take. The first one to a node includes a handshake.
+pub(crate) const GREETING_TIME: Duration = Duration::from_secs(1);
+const GREETINGS_AT_ONCE: usize = 256;
+const MOST_ADDRESSES: usize = 10_000;
+
+pub(crate) struct Link {
+    pub platform: Platform,
+    pub config: Config,
+    pub me: Peer,
+    /// The cluster that this node belongs to, once that is on its disk.
+    pub cluster: SetOnce<Cluster>,
+    /// The first cluster that an empty node hears of.
+    pub offered: SetOnce<Cluster>,
+    /// Set once this node knows that it is the first of the seeds.
+    pub founder: SetOnce<()>,
+    pub memory: Mutex<Memory>,
+    /// Why this node cannot join or vote, for the errors that callers see.
+    trouble: Mutex<Option<Error>>,
+    /// Woken when the leader wants a heartbeat at once.
+    pub summoned: Notify,
+    leader: watch::Sender<Option<Leader>>,
+    /// Woken when a call finds the leader missing or slow.
+    doubt: Notify,
+}
+
+impl Link {
+    pub async fn open(platform: Platform, config: Config) -> Result<Self> {
+        let (Identity { node, cluster }, memory) = identity::load(&platform).await?;
+        cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
+        let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
+        Ok(Self {
+            me: Peer { id: node, addr: config.advertise.clone() },
+            platform,
+            config,
+            cluster: SetOnce::new_with(cluster),
+            offered: SetOnce::new(),
+            founder: SetOnce::new_with(founder.then_some(())),
+            memory: Mutex::new(memory),
+            trouble: Mutex::default(),
+            summoned: Notify::new(),
+            leader: watch::Sender::default(),
+            doubt: Notify::new(),
+        })
+    }
+
+    /// Makes this node part of a cluster, for good.
+    pub async fn join(&self, cluster: Cluster) -> Result<()> {
+        Identity { node: self.me.id, cluster: Some(cluster) }.save(&self.platform).await?;
+        self.cluster.set(cluster).expect("a node joins once");
+        self.clear_trouble();
+        Ok(())
+    }
+
+    /// Tells the operator, once, and callers for as long as it lasts.
+    pub fn report(&self, trouble: Error) {
+        if self.trouble.lock().replace(trouble.clone()).as_ref() != Some(&trouble) {
+            tracing::warn!("{trouble}");
+        }
+    }
+
+    pub fn clear_trouble(&self) {
+        *self.trouble.lock() = None;
+    }
+
+    /// The error for a call that ran out of time.
+    pub fn unavailable(&self, cause: &str) -> Error {
+        let trouble = self.trouble.lock().clone();
+        trouble.unwrap_or_else(|| {
+            error!(
+                Unavailable,
+                "the catalog is not answering ({cause}); check that its nodes are up"
+            )
+        })
+    }
+
+    pub fn witness(&self, position: Option<Position>) {
+        let seen = &mut self.memory.lock().seen;
+        *seen = position.max(*seen);
+    }
+
+    /// Every address that this node has been given or has learnt, other than its own.
+    pub fn addresses(&self) -> BTreeSet<String> {
+        let memory = self.memory.lock();
+        let all = memory.addresses.iter().chain(&memory.voters).chain(&self.config.seeds);
+        all.filter(|addr| **addr != self.me.addr).cloned().collect()
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        let memory = self.memory.lock();
+        let contacts = if memory.voters.is_empty() { &self.config.seeds } else { &memory.voters };
+        Greeting {
+            from: self.me.clone(),
+            cluster: self.cluster.get().copied(),
+            founder: self.founder.initialized(),
+            leader: self.leader(),
+            contacts: contacts.clone(),
+            seen: memory.seen,
+        }
+    }
+
+    /// Learns what a greeting has to teach.
+    pub fn hear(&self, greeting: &Greeting) {
+        match (self.cluster.get(), greeting.cluster) {
+            (Some(&mine), Some(theirs)) if mine == theirs => {
+                greeting.leader.iter().for_each(|leader| self.follow(leader.clone()));
+            }
+            (Some(_), Some(_)) => return,
+            (None, Some(theirs)) => drop(self.offered.set(theirs)),
+            (_, None) => {}
+        }
+        let mut memory = self.memory.lock();
+        if memory.voters.is_empty() && greeting.leader.is_some() {
+            memory.voters.clone_from(&greeting.contacts);
+        }
+        if memory.addresses.len() < MOST_ADDRESSES {
+            memory.addresses.extend(greeting.contacts.iter().chain([&greeting.from.addr]).cloned());
+        }
+    }
+
+    /// Exchanges greetings with whoever is at an address.
+    pub async fn greet(&self, addr: String) -> Option<Greeting> {
+        let hello = self.seal(None, &Request::Hello(self.greeting()));
+        let greeting: Greeting =
+            timeout(GREETING_TIME, self.exchange(&addr, hello)).await.ok()?.ok()?;
+        // The first seed may be this node under another spelling.
+        if greeting.from.id == self.me.id && self.config.seeds.first() == Some(&addr) {
+            self.founder.set(()).ok();
+        }
+        self.hear(&greeting);
+        Some(greeting)
+    }
+
+    pub async fn greet_all(&self, addresses: BTreeSet<String>) -> Vec<Greeting> {
+        let greetings = stream::iter(addresses).map(|addr| self.greet(addr));
+        let greetings: Vec<_> = greetings.buffer_unordered(GREETINGS_AT_ONCE).collect().await;
+        greetings.into_iter().flatten().collect()
+    }
+
+    /// Calls one node, which answers only if it is the one meant. There is no deadline.
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        to: &Peer,
+        request: &Request,
+    ) -> Result<T, Refusal> {
+        let cluster = self.cluster.wait().await;
+        self.exchange(&to.addr, self.seal(Some((cluster.id, to.id)), request)).await
+    }
+
+    fn seal(&self, to: Option<(u64, NodeId)>, request: &Request) -> Bytes {
+        encode(&Envelope { from: self.me.clone(), to, request })
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        addr: &str,
+        request: Bytes,
+    ) -> Result<T, Refusal> {
+        let reply = self.platform.network.call(addr, Channel::Catalog, request).await;
+        let reply: Reply = reply.and_then(|reply| decode(&reply)).map_err(Refusal::retry)?;
+        self.witness(reply.seen);
+        Ok(decode(&reply.body?)?)
+    }
+}

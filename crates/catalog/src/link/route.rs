@@ -1,0 +1,114 @@
+//! Finding the leader, and calling it without hanging on one that has stalled.
+//!
+//! A call goes to the newest leader that this node has heard of, and moves on as soon as it hears
+//! of a newer. However many calls are waiting, only the scout asks around.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use halocline_core::Result;
+use serde::de::DeserializeOwned;
+use tokio::{
+    select,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{
+    Link,
+    wire::{Errand, Leader, Refusal, Request},
+};
+
+/// How long a caller's request is retried.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// How long the first attempt may take. Each later one gets twice as long.
+const FIRST_ATTEMPT: Duration = Duration::from_millis(1500);
+const MOST_GREETINGS: usize = 64;
+
+/// The time between a node's heartbeats, which keeps the leader to 500 a second.
+pub(crate) fn beat_interval(nodes: usize) -> Duration {
+    Duration::from_millis((2 * nodes as u64).max(400))
+}
+
+impl Link {
+    pub fn leader(&self) -> Option<Leader> {
+        self.leader.borrow().clone()
+    }
+
+    /// Notes a leader, unless a newer one is known.
+    pub fn follow(&self, leader: Leader) {
+        self.leader.send_if_modified(|known| {
+            let newer = known.as_ref().is_none_or(|known| leader > *known);
+            if newer {
+                *known = Some(leader);
+            }
+            newer
+        });
+    }
+
+    fn retry_pause(&self) -> Duration {
+        beat_interval(self.memory.lock().addresses.len()) / 4
+    }
+
+    /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
+    pub async fn ask<T: DeserializeOwned>(&self, errand: Errand, patience: Duration) -> Result<T> {
+        let (request, deadline) = (Request::Leader(errand), Instant::now() + patience);
+        let mut leaders = self.leader.subscribe();
+        let (mut allowed, mut cause) = (FIRST_ATTEMPT, "it has no leader".to_owned());
+        loop {
+            let leader = leaders.borrow_and_update().clone();
+            let attempt = async {
+                if let Some(Leader { peer, .. }) = leader {
+                    match timeout(allowed, self.send(&peer, &request)).await {
+                        Ok(Ok(answer)) => return Some(Ok(answer)),
+                        Ok(Err(Refusal::Final(error))) => return Some(Err(error)),
+                        Ok(Err(Refusal::Retry(why))) => cause = why,
+                        Err(_) => {
+                            cause = format!("its leader at {} is silent", peer.addr);
+                            allowed *= 2;
+                        }
+                    }
+                }
+                self.doubt.notify_one();
+                sleep(self.retry_pause()).await;
+                None
+            };
+            let grow_doubtful = async {
+                loop {
+                    sleep(4 * self.retry_pause()).await;
+                    self.doubt.notify_one();
+                }
+            };
+            select! {
+                biased;
+                answer = attempt => if let Some(answer) = answer { return answer },
+                _ = leaders.changed() => {}
+                () = sleep_until(deadline) => return Err(self.unavailable(&cause)),
+                () = grow_doubtful => {}
+            }
+        }
+    }
+
+    /// Asks around for the leader whenever a call is in doubt.
+    pub async fn scout(self: Arc<Self>) {
+        let mut greetings = JoinSet::new();
+        loop {
+            self.doubt.notified().await;
+            while greetings.try_join_next().is_some() {}
+            for addr in self.contacts().into_iter().take(MOST_GREETINGS - greetings.len()) {
+                let link = self.clone();
+                greetings.spawn(async move { drop(link.greet(addr).await) });
+            }
+            sleep(self.retry_pause()).await;
+        }
+    }
+
+    /// The voters, and in case they have all been replaced, a seed and one other node.
+    pub fn contacts(&self) -> BTreeSet<String> {
+        let memory = self.memory.lock();
+        let any = |count: usize| self.platform.host.random() as usize % count.max(1);
+        let seed = self.config.seeds.get(any(self.config.seeds.len()));
+        let other = memory.addresses.iter().nth(any(memory.addresses.len()));
+        let all = memory.voters.iter().chain(seed).chain(other);
+        all.filter(|addr| **addr != self.me.addr).cloned().collect()
+    }
+}

@@ -1,0 +1,141 @@
+//! The messages on the catalog's channel.
+
+use bytes::Bytes;
+use halocline_core::{Digest, Error, JobId, NodeId, Peer, StageId};
+use serde::{Deserialize, Serialize};
+
+use super::Cluster;
+use crate::{
+    Duties,
+    consensus::{Message, Position},
+    state::{Change, RosterUpdate},
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<R> {
+    pub from: Peer,
+    /// The cluster and node that it is meant for. Only a greeting goes to whoever is there.
+    pub to: Option<(u64, NodeId)>,
+    pub request: R,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with another greeting.
+    Hello(Greeting),
+    Voter(Message),
+    Leader(Errand),
+}
+
+/// What a node knows of the cluster.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub from: Peer,
+    pub cluster: Option<Cluster>,
+    /// Whether it would found a cluster.
+    pub founder: bool,
+    pub leader: Option<Leader>,
+    /// The voters' addresses, or its seeds until it knows those.
+    pub contacts: Vec<String>,
+    /// The newest position that it knows to be committed.
+    pub seen: Option<Position>,
+}
+
+/// A node that led at some time. The greater of two is the more recent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Leader {
+    pub term: u64,
+    pub peer: Peer,
+}
+
+/// What only the leader can do.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Answered with [`Orders`].
+    Beat(Beat),
+    /// Commit an empty entry, and answer with its position.
+    Barrier,
+    Write(Change),
+    Read(Query),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Query {
+    Roster { since: u64 },
+    Status,
+    User { token_hash: Digest },
+    Open { name: String, number: Option<u64> },
+    Locate { cells: StageId, shards: Option<Vec<u32>> },
+    List,
+    Versions { name: String },
+    LabelPiece(Digest),
+    Job(JobId),
+    Jobs { limit: usize },
+    Holdings,
+}
+
+/// A node's heartbeat.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub roster_stamp: u64,
+    /// Whether it has a log, and is taking part in consensus.
+    pub seated: bool,
+    /// Whether that log is eating into its reserve.
+    pub cramped: bool,
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// None if the node must register again.
+    pub duties: Option<Duties>,
+    /// Whether the catalog has enough voters to be used.
+    pub established: bool,
+    pub roster: Roster,
+    /// The voters and learners as of `position`.
+    pub seats: Vec<Peer>,
+    pub position: Option<Position>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub update: RosterUpdate,
+    pub silent: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// See [`Greeting::seen`]. A node that is told of a commit thus becomes a witness to it.
+    pub seen: Option<Position>,
+    pub body: Result<Bytes, Refusal>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// Another node, or this one later, may do better.
+    Retry(String),
+    /// The catalog's answer.
+    Final(Error),
+}
+
+impl Refusal {
+    pub fn retry(cause: impl ToString) -> Self {
+        Self::Retry(cause.to_string())
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Final(error)
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Retry(cause) => halocline_core::error!(Unavailable, "{cause}"),
+            Refusal::Final(error) => error,
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The catalog's part of one node: its pieces, the messages that it answers, and its heartbeat.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Error, ErrorKind, Result};
+use halocline_platform::{Platform, Space};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{SetOnce, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Config, Duties,
+    codec::{decode, encode},
+    consensus::Seat,
+    leader::Office,
+    link::{
+        Link, PATIENCE, beat_interval,
+        wire::{Beat, Envelope, Errand, Orders, Refusal, Reply, Request},
+    },
+    members::Members,
+    state::Change,
+};
+
+const REMEMBER_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) struct Node {
+    pub link: Arc<Link>,
+    pub seat: Arc<Seat>,
+    pub members: Members,
+    pub duties: watch::Sender<Option<Duties>>,
+    /// Set if the cluster will not have this node.
+    pub refusal: SetOnce<Error>,
+    office: Office,
+    space: Mutex<Space>,
+}
+
+impl Node {
+    /// The node runs until its tasks are dropped.
+    pub async fn start(platform: Platform, config: Config) -> Result<(Arc<Self>, JoinSet<()>)> {
+        config.check()?;
+        let link = Arc::new(Link::open(platform, config).await?);
+        let seat = Arc::new(Seat::open(link.clone()).await?);
+        let node = Arc::new(Self {
+            link: link.clone(),
+            seat: seat.clone(),
+            members: Members::default(),
+            duties: watch::Sender::default(),
+            refusal: SetOnce::new(),
+            office: Office::default(),
+            space: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(link.scout());
+        tasks.spawn(seat.run());
+        tasks.spawn(node.clone().remember());
+        tasks.spawn(node.clone().belong());
+        let leader = node.clone();
+        tasks.spawn(
+            async move { leader.office.run(&leader.link, &leader.seat, &leader.members).await },
+        );
+        Ok((node, tasks))
+    }
+
+    pub async fn handle(&self, request: &[u8]) -> Bytes {
+        let reply = match decode::<Envelope<Request>>(request) {
+            Ok(envelope) => self.answer(envelope).await,
+            Err(error) => Reply { seen: None, body: Err(error.into()) },
+        };
+        encode(&reply)
+    }
+
+    async fn answer(&self, Envelope { from, to, request }: Envelope<Request>) -> Reply {
+        let link = &self.link;
+        let is_for_me =
+            to.is_some() && to == link.cluster.get().map(|cluster| (cluster.id, link.me.id));
+        let body = match request {
+            Request::Hello(greeting) => {
+                link.hear(&greeting);
+                if greeting.leader.is_some_and(|leader| leader.peer == from) {
+                    link.summoned.notify_one();
+                }
+                Ok(encode(&link.greeting()))
+            }
+            _ if !is_for_me => {
+                Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
+            }
+            Request::Voter(message) => self.seat.handle(from, message).await,
+            Request::Leader(errand) => self.office.handle(from, errand).await,
+        };
+        Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }
+    }
+
+    /// Joins, registers and sends heartbeats, and registers again whenever it has been retired.
+    async fn belong(self: Arc<Self>) {
+        let run = async {
+            self.join().await?;
+            loop {
+                let incarnation = self.register().await?;
+                tracing::info!(incarnation, node = %self.link.me.id, "registered");
+                self.beat_while(incarnation).await;
+            }
+        };
+        let Err::<(), Error>(refusal) = run.await else { return };
+        self.link.report(refusal.clone());
+        self.refusal.set(refusal).ok();
+    }
+
+    async fn register(&self) -> Result<u64> {
+        let link = &self.link;
+        let attempt = link.platform.host.random();
+        loop {
+            let change =
+                Change::Register { peer: link.me.clone(), attempt, copies: link.config.copies };
+            match link.ask(Errand::Write(change), PATIENCE).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => {}
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn beat_while(&self, incarnation: u64) {
+        let mut patience = PATIENCE;
+        loop {
+            let Ok(orders) = self.link.ask::<Orders>(Errand::Beat(self.beat()), patience).await
+            else {
+                patience = PATIENCE.min(2 * patience);
+                continue;
+            };
+            let (duties, established) = (orders.duties.clone(), orders.established);
+            self.obey(orders);
+            let interval = beat_interval(self.members.list().len());
+            if duties.as_ref().is_none_or(|duties| duties.incarnation != incarnation) {
+                // Two nodes that claim one address would otherwise retire each other without rest.
+                return sleep(interval).await;
+            }
+            if established {
+                self.duties
+                    .send_if_modified(|known| std::mem::replace(known, duties.clone()) != duties);
+            }
+            // A lost heartbeat is given up in time for the next to count.
+            patience = 3 * interval / 2;
+            let pause = if established { interval } else { interval / 4 };
+            timeout(pause, self.link.summoned.notified()).await.ok();
+        }
+    }
+
+    fn beat(&self) -> Beat {
+        let (voter, space) = (self.seat.voter(), *self.space.lock());
+        Beat {
+            roster_stamp: self.members.stamp(),
+            seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part()),
+            cramped: voter.is_some_and(|voter| voter.is_cramped()),
+            free_bytes: space.free,
+            total_bytes: space.total,
+        }
+    }
+
+    fn obey(&self, Orders { roster, seats, position, .. }: Orders) {
+        let changed = roster.update.stamp != self.members.stamp();
+        self.members.update(roster);
+        if seats.iter().all(|seat| seat.id != self.link.me.id) {
+            self.seat.vacate(position);
+        }
+        let mut memory = self.link.memory.lock();
+        memory.voters = seats.into_iter().map(|seat| seat.addr).collect();
+        if changed {
+            memory.addresses =
+                self.members.list().iter().map(|member| member.peer.addr.clone()).collect();
+        }
+    }
+
+    /// Does the disk work that a heartbeat must not wait for.
+    async fn remember(self: Arc<Self>) {
+        let platform = &self.link.platform;
+        let mut saved = self.link.memory.lock().clone();
+        loop {
+            let disk = platform.disk.clone();
+            let space = platform.workers.io(move || disk.space()).await;
+            *self.space.lock() = space.unwrap_or_default();
+            sleep(REMEMBER_INTERVAL).await;
+            if self.link.cluster.initialized() && *self.link.memory.lock() != saved {
+                let memory = self.link.memory.lock().clone();
+                // On a full disk the old memory stays, and this is tried again.
+                if memory.clone().save(platform).await.is_ok() {
+                    saved = memory;
+                }
+            }
+        }
+    }
+}

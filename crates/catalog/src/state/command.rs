@@ -1,0 +1,97 @@
+//! What goes into the log, and what comes back.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use bytes::Bytes;
+use halocline_core::{Digest, JobId, NodeId, Peer, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::Retention;
+use crate::{GroupId, Job, Outcome, Stats, Submission, Verdict};
+
+/// A change, stamped by the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    /// The date, which is only ever shown to people.
+    pub wall_ms: u64,
+    /// How long the catalog has had a leader. Each leader carries it on with its monotonic clock,
+    /// so a wrong date never expires anything early.
+    pub clock_ms: u64,
+    pub change: Change,
+}
+
+/// Each is harmless when applied twice, or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// `attempt` is a random number that tells a repeat from a new registration.
+    Register {
+        peer: Peer,
+        attempt: u64,
+        copies: u32,
+    },
+    Retire {
+        node: NodeId,
+        incarnation: u64,
+    },
+    /// Gives the empty places in groups to nodes other than these.
+    Refill {
+        silent: BTreeSet<NodeId>,
+    },
+    Filled {
+        node: NodeId,
+        groups: Vec<(GroupId, u64)>,
+    },
+    Damaged {
+        node: NodeId,
+        shard: ShardId,
+    },
+    AddToken {
+        user: String,
+        hash: Digest,
+    },
+    PutLabels {
+        piece: Bytes,
+    },
+    Submit {
+        submission: Box<Submission>,
+        node: NodeId,
+        incarnation: u64,
+    },
+    /// Makes `node` the coordinator, if the job's fence is still `fence`.
+    Assign {
+        job: JobId,
+        fence: u64,
+        node: NodeId,
+    },
+    Finish {
+        job: JobId,
+        fence: u64,
+        outcome: Outcome,
+        stats: Stats,
+    },
+    Cancel {
+        job: JobId,
+    },
+    Remove {
+        request_id: String,
+        name: String,
+        purge: bool,
+    },
+    Tidy(Retention),
+}
+
+/// A change's result. It has no tag, since the caller knows which kind to expect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Applied {
+    Done,
+    Incarnation(u64),
+    Job(Arc<Job>),
+    Verdict(Verdict),
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "command at {} ms", self.clock_ms)
+    }
+}

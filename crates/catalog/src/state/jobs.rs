@@ -1,0 +1,187 @@
+//! A job's life: submitted, handed from one coordinator to another, and ended.
+
+use std::sync::Arc;
+
+use halocline_core::{Digest, Error, JobId, NodeId, Op, Placement, Result, check_name, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{HISTORY, State};
+use crate::{Duties, Input, Job, JobState, Stats, Submission};
+
+const MOST_RUNNING: usize = 10_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Running {
+    pub since_ms: u64,
+    /// The coordinator, as it was when it got the job.
+    holder: Option<(NodeId, u64)>,
+}
+
+/// What an ended job left that another could reuse.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Work {
+    pub since_ms: u64,
+    pub stages: u32,
+    pub committed: bool,
+}
+
+impl Submission {
+    pub(super) fn is_upload(&self) -> bool {
+        self.program.stages.first().is_some_and(|stage| stage.op == Op::Upload)
+    }
+
+    fn request(&self) -> Digest {
+        Digest::of_value(&(&self.user, &self.request_id))
+    }
+}
+
+impl State {
+    pub(super) fn submit(
+        &mut self,
+        submission: Submission,
+        node: NodeId,
+        incarnation: u64,
+        wall_ms: u64,
+    ) -> Result<Arc<Job>> {
+        if let Some(first) = self.submissions.get(&submission.request()) {
+            return Ok(self.jobs[first].clone());
+        }
+        self.admit(&submission, node)?;
+        self.last_job += 1;
+        let id = JobId(self.last_job);
+        let holder = (!submission.is_upload()).then_some((node, incarnation));
+        self.labels.hold(&submission.labels);
+        self.submissions.insert(submission.request(), id);
+        self.running.insert(id, Running { since_ms: self.clock_ms, holder });
+        let job = Arc::new(Job {
+            id,
+            submission,
+            submitted_ms: wall_ms,
+            ended_ms: None,
+            coordinator: holder.map(|_| self.peer(node)),
+            fence: 1,
+            state: JobState::Running,
+            stats: Stats::default(),
+        });
+        self.jobs.insert(id, job.clone());
+        Ok(job)
+    }
+
+    fn admit(&self, submission: &Submission, node: NodeId) -> Result<()> {
+        check_name(&submission.output)?;
+        ensure!(!submission.request_id.is_empty(), Invalid, "a job needs a request id");
+        ensure!(!submission.program.stages.is_empty(), Invalid, "a job needs a stage");
+        self.check_active(node)?;
+        ensure!(
+            self.running.len() < MOST_RUNNING,
+            Unavailable,
+            "{MOST_RUNNING} jobs are running; wait for some to end, or cancel them"
+        );
+        if let Input::Version { name, number, cells } = &submission.input {
+            let source = self.open(name, Some(*number))?;
+            ensure!(source.cells == *cells, Invalid, "those are not the cells of {name}@{number}");
+        }
+        self.labels.check(&submission.labels)
+    }
+
+    fn check_active(&self, node: NodeId) -> Result<()> {
+        let active = self.incarnation(node).is_some();
+        ensure!(active, Unavailable, "node {node} is rejoining the cluster; try again");
+        Ok(())
+    }
+
+    pub(super) fn assign(&mut self, id: JobId, fence: u64, node: NodeId) -> Result<Arc<Job>> {
+        if self.job(id)?.fence == fence && self.running.contains_key(&id) {
+            self.check_active(node)?;
+            let holder = self.incarnation(node).map(|incarnation| (node, incarnation));
+            self.running.entry(id).and_modify(|running| running.holder = holder);
+            let coordinator = Some(self.peer(node));
+            let job = self.job_mut(id);
+            (job.coordinator, job.fence) = (coordinator, fence + 1);
+        }
+        self.job(id).cloned()
+    }
+
+    pub(super) fn cancel(&mut self, id: JobId, wall_ms: u64) -> Result<Arc<Job>> {
+        if self.running.contains_key(&id) {
+            self.end(id, JobState::Cancelled, wall_ms);
+        }
+        self.job(id).cloned()
+    }
+
+    /// Fails a job on the catalog's own authority. None of its chunks counts as finished.
+    pub(super) fn fail(&mut self, id: JobId, error: Error, wall_ms: u64) {
+        let output = &self.jobs[&id].submission.program.output;
+        let unfinished = vec![output.chunks_of(&output.region)];
+        self.end(id, JobState::Failed { error, unfinished }, wall_ms);
+    }
+
+    pub(super) fn end(&mut self, id: JobId, state: JobState, wall_ms: u64) {
+        self.running.remove(&id).expect("a job ends once");
+        let committed = matches!(state, JobState::Committed(_));
+        let job = self.job_mut(id);
+        (job.state, job.ended_ms) = (state, Some(wall_ms));
+        if let Input::Fresh(placement) = &mut job.submission.input {
+            *placement = Placement::default();
+        }
+
+        let job = self.jobs[&id].clone();
+        let stages = job.submission.program.stages.len() as u32 - u32::from(committed);
+        // An upload's cells come from its client, so no other job could find them.
+        if stages > 0 && !job.submission.is_upload() {
+            self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, committed });
+        }
+        self.labels.release(&job.submission.labels, self.clock_ms);
+        if let Input::Version { cells, .. } = job.submission.input {
+            self.discard_if_unused(cells);
+        }
+        self.holdings_clock += 1;
+
+        self.ended.push_back(id);
+        if self.ended.len() > HISTORY
+            && let Some(oldest) = self.ended.pop_front().and_then(|id| self.jobs.remove(&id))
+        {
+            self.submissions.remove(&oldest.submission.request());
+            self.reusable.remove(&oldest.id);
+        }
+    }
+
+    pub(super) fn job_mut(&mut self, id: JobId) -> &mut Job {
+        Arc::make_mut(self.jobs.get_mut(&id).expect("the job is on record"))
+    }
+
+    pub fn job(&self, id: JobId) -> Result<&Arc<Job>> {
+        ensure!((1..=self.last_job).contains(&id.0), NotFound, "there is no job {id}");
+        self.jobs.get(&id).ok_or_else(|| {
+            halocline_core::error!(Gone, "job {id} ended long ago, and its record has been dropped")
+        })
+    }
+
+    /// Newest first.
+    pub fn jobs(&self) -> impl Iterator<Item = &Arc<Job>> {
+        self.jobs.values().rev()
+    }
+
+    pub fn running_count(&self) -> usize {
+        self.running.len()
+    }
+
+    /// Each running job other than an upload, with its coordinator unless that has since restarted
+    /// or been retired.
+    pub fn coordinated(&self) -> impl Iterator<Item = (&Job, Option<NodeId>)> {
+        let jobs = self.running.iter().map(|(id, running)| {
+            let holder =
+                running.holder.filter(|&(node, then)| self.incarnation(node) == Some(then));
+            (self.jobs[id].as_ref(), holder.map(|(node, _)| node))
+        });
+        jobs.filter(|(job, _)| !job.submission.is_upload())
+    }
+
+    /// None for a node that must register again.
+    pub fn duties(&self, node: NodeId) -> Option<Duties> {
+        let incarnation = self.incarnation(node)?;
+        let held = self.running.iter().filter(|(_, job)| job.holder == Some((node, incarnation)));
+        let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
+        Some(Duties { incarnation, jobs, holdings_clock: self.holdings_clock })
+    }
+}

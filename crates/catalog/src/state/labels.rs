@@ -1,0 +1,70 @@
+//! Stored labels, as counted, content-addressed pieces.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use halocline_core::{Digest, Result, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::LabelsRef;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Pieces {
+    pieces: BTreeMap<Digest, Piece>,
+    /// The pieces that nothing refers to, and since when.
+    pub unused: BTreeMap<Digest, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Piece {
+    bytes: Bytes,
+    references: u64,
+}
+
+impl Pieces {
+    pub fn put(&mut self, bytes: Bytes, clock_ms: u64) {
+        let hash = Digest::of(&bytes);
+        if self.pieces.entry(hash).or_insert(Piece { bytes, references: 0 }).references == 0 {
+            self.unused.insert(hash, clock_ms);
+        }
+    }
+
+    pub fn check(&self, labels: &LabelsRef) -> Result<()> {
+        ensure!(
+            labels.pieces.iter().all(|hash| self.pieces.contains_key(hash)),
+            Gone,
+            "the job's coordinates and attributes are not in the catalog; submit it afresh"
+        );
+        Ok(())
+    }
+
+    pub fn hold(&mut self, labels: &LabelsRef) {
+        for hash in &labels.pieces {
+            self.pieces.get_mut(hash).expect("checked at submission").references += 1;
+            self.unused.remove(hash);
+        }
+    }
+
+    pub fn release(&mut self, labels: &LabelsRef, clock_ms: u64) {
+        for hash in &labels.pieces {
+            let piece = self.pieces.get_mut(hash).expect("a held piece exists");
+            piece.references -= 1;
+            if piece.references == 0 {
+                self.unused.insert(*hash, clock_ms);
+            }
+        }
+    }
+
+    pub fn discard(&mut self, hash: Digest) {
+        self.unused.remove(&hash);
+        self.pieces.remove(&hash);
+    }
+}
+
+impl State {
+    pub fn label_piece(&self, hash: Digest) -> Result<&Bytes> {
+        let piece = self.labels.pieces.get(&hash).map(|piece| &piece.bytes);
+        piece.ok_or_else(|| error!(Gone, "this version's coordinates have expired with it"))
+    }
+}

@@ -1,0 +1,114 @@
+//! The state machine: everything that the catalog knows, and the rules for changing it.
+//!
+//! It is pure. Time and liveness come in only through a [`Command`], so every voter that applies
+//! the same log holds the same state. Large records are shared, which makes a copy for a snapshot
+//! cheap.
+
+mod command;
+mod commit;
+mod groups;
+mod jobs;
+mod labels;
+mod names;
+mod nodes;
+mod recent;
+#[cfg(test)]
+mod tests;
+mod tidy;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+pub(crate) use command::{Applied, Change, Command};
+use halocline_core::{Digest, JobId, NodeId, Result, StageId, check_name, error};
+pub(crate) use nodes::RosterUpdate;
+use serde::{Deserialize, Serialize};
+pub(crate) use tidy::Retention;
+
+use crate::{GroupId, Job, User};
+
+/// How many ended jobs, and how many removals, are remembered so that retries are harmless.
+const HISTORY: usize = 20_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct State {
+    /// Fixed by the first registration.
+    copies: u32,
+    /// See [`Command::clock_ms`].
+    clock_ms: u64,
+    holdings_clock: u64,
+    tokens: BTreeMap<Digest, String>,
+
+    /// Raised at each registration and retirement. Incarnations are drawn from it.
+    roster_stamp: u64,
+    /// The stamp of the newest retirement that has been forgotten.
+    roster_horizon: u64,
+    nodes: BTreeMap<NodeId, nodes::Node>,
+    last_group: u32,
+    groups: BTreeMap<GroupId, Arc<groups::Group>>,
+
+    names: BTreeMap<String, names::Name>,
+    /// Every version that is readable, or read by a running job.
+    versions: BTreeMap<StageId, Arc<names::Stored>>,
+    /// The versions that are readable but not current, and since when.
+    superseded: BTreeMap<StageId, u64>,
+    removals: recent::Recent<Result<()>>,
+    labels: labels::Pieces,
+
+    last_job: u64,
+    jobs: BTreeMap<JobId, Arc<Job>>,
+    submissions: BTreeMap<Digest, JobId>,
+    running: BTreeMap<JobId, jobs::Running>,
+    /// Oldest first.
+    ended: VecDeque<JobId>,
+    reusable: BTreeMap<JobId, jobs::Work>,
+}
+
+impl State {
+    pub fn apply(&mut self, Command { wall_ms, clock_ms, change }: Command) -> Result<Applied> {
+        self.clock_ms = self.clock_ms.max(clock_ms);
+        match change {
+            Change::Register { peer, attempt, copies } => {
+                return self.register(peer, attempt, copies).map(Applied::Incarnation);
+            }
+            Change::Submit { submission, node, incarnation } => {
+                return self.submit(*submission, node, incarnation, wall_ms).map(Applied::Job);
+            }
+            Change::Assign { job, fence, node } => {
+                return self.assign(job, fence, node).map(Applied::Job);
+            }
+            Change::Finish { job, fence, outcome, stats } => {
+                return self.finish(job, fence, outcome, stats, wall_ms).map(Applied::Verdict);
+            }
+            Change::Cancel { job } => return self.cancel(job, wall_ms).map(Applied::Job),
+            Change::Remove { request_id, name, purge } => {
+                self.remove_once(&request_id, &name, purge, wall_ms)?;
+            }
+            Change::AddToken { user, hash } => {
+                check_name(&user)?;
+                self.tokens.insert(hash, user);
+            }
+            Change::PutLabels { piece } => self.labels.put(piece, self.clock_ms),
+            Change::Retire { node, incarnation } => self.retire(node, incarnation),
+            Change::Refill { silent } => self.refill(&silent),
+            Change::Filled { node, groups } => self.filled(node, &groups),
+            Change::Damaged { node, shard } => self.damaged(node, shard),
+            Change::Tidy(retention) => self.tidy(retention, wall_ms),
+        }
+        Ok(Applied::Done)
+    }
+
+    pub fn clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
+    pub fn user(&self, token_hash: Digest) -> Result<User> {
+        let name = self.tokens.get(&token_hash).ok_or_else(|| {
+            error!(Unauthenticated, "unknown token; ask for one from `halocline token create`")
+        })?;
+        Ok(User { name: name.clone(), admin: false })
+    }
+}

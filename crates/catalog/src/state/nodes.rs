@@ -1,0 +1,121 @@
+//! Registering and retiring nodes.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{NodeId, Peer, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::GroupId;
+
+/// How many retired nodes that keep nothing are remembered, so that the leader can call them back.
+const RETIRED_KEPT: usize = 1000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub addr: String,
+    /// The roster's stamp when it last registered or was retired.
+    pub incarnation: u64,
+    pub retired: bool,
+    attempt: u64,
+    /// Those of which it is a member or a former member.
+    pub(super) groups: BTreeSet<GroupId>,
+}
+
+/// What has happened to the list of nodes since an earlier stamp.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RosterUpdate {
+    pub stamp: u64,
+    pub registered: Vec<Peer>,
+    pub retired: Vec<NodeId>,
+    /// Whether `registered` is the whole list, as when some retirements have been forgotten.
+    pub whole: bool,
+}
+
+impl State {
+    pub(super) fn register(&mut self, peer: Peer, attempt: u64, copies: u32) -> Result<u64> {
+        if self.copies == 0 {
+            self.copies = copies;
+        }
+        ensure!(copies == self.copies, Invalid, "this cluster needs --copies {}", self.copies);
+        if let Some(node) = self.nodes.get(&peer.id).filter(|node| node.attempt == attempt) {
+            return Ok(node.incarnation);
+        }
+        let predecessor =
+            self.active_nodes().find(|(id, node)| *id != peer.id && node.addr == peer.addr);
+        let vacated = match predecessor.map(|(id, node)| (id, node.incarnation)) {
+            Some((id, incarnation)) => {
+                let places = self.places_of(id);
+                self.retire(id, incarnation);
+                places
+            }
+            None => Vec::new(),
+        };
+
+        self.roster_stamp += 1;
+        let node = self.nodes.entry(peer.id).or_default();
+        (node.addr, node.attempt) = (peer.addr, attempt);
+        (node.incarnation, node.retired) = (self.roster_stamp, false);
+        for group in self.places_of(peer.id).into_iter().chain(vacated) {
+            self.start_filling(group, peer.id);
+        }
+        // Even with no place of its own, it may be the source that others were waiting for.
+        self.holdings_clock += 1;
+        Ok(self.roster_stamp)
+    }
+
+    pub(super) fn retire(&mut self, id: NodeId, incarnation: u64) {
+        if self.incarnation(id) != Some(incarnation) {
+            return;
+        }
+        for group in self.places_of(id) {
+            self.leave(group, id);
+        }
+        self.roster_stamp += 1;
+        let node = self.nodes.get_mut(&id).expect("it has an incarnation");
+        (node.incarnation, node.retired) = (self.roster_stamp, true);
+
+        let idle = || self.nodes().filter(|(_, node)| node.retired && node.groups.is_empty());
+        if idle().count() > RETIRED_KEPT
+            && let Some((oldest, node)) = idle().min_by_key(|(_, node)| node.incarnation)
+        {
+            self.roster_horizon = self.roster_horizon.max(node.incarnation);
+            self.nodes.remove(&oldest);
+        }
+    }
+
+    /// Every node on record, retired or not.
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(&id, node)| (id, node))
+    }
+
+    pub fn active_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes().filter(|(_, node)| !node.retired)
+    }
+
+    /// A node's incarnation, unless it is retired or unknown.
+    pub fn incarnation(&self, id: NodeId) -> Option<u64> {
+        self.nodes.get(&id).filter(|node| !node.retired).map(|node| node.incarnation)
+    }
+
+    /// The address of a node that is on record.
+    pub fn peer(&self, id: NodeId) -> Peer {
+        Peer { id, addr: self.nodes[&id].addr.clone() }
+    }
+
+    pub fn roster_since(&self, since: u64) -> RosterUpdate {
+        let whole = since == 0 || since < self.roster_horizon;
+        let mut update = RosterUpdate { stamp: self.roster_stamp, whole, ..<_>::default() };
+        if since == self.roster_stamp {
+            return update;
+        }
+        for (id, node) in self.nodes().filter(|(_, node)| whole || node.incarnation > since) {
+            if !node.retired {
+                update.registered.push(self.peer(id));
+            } else if !whole {
+                update.retired.push(id);
+            }
+        }
+        update
+    }
+}
