@@ -1,6 +1,6 @@
 //! A seeded host whose wall clock follows tokio's.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -23,13 +23,15 @@ pub(super) struct Hardware {
 
 pub(super) struct SimHost {
     pub hardware: Arc<Mutex<Hardware>>,
-    pub origin: Instant,
+    pub booted: Instant,
+    /// How long after the start of the simulation that was.
+    pub booted_after: Duration,
     pub life: CancellationToken,
 }
 
 impl Host for SimHost {
     fn now_ms(&self) -> u64 {
-        let exact = START_MS + self.origin.elapsed().as_millis() as u64;
+        let exact = START_MS + (self.booted_after + self.booted.elapsed()).as_millis() as u64;
         exact.saturating_add_signed(self.hardware.lock().skew_ms)
     }
 

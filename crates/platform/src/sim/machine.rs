@@ -62,14 +62,19 @@ impl Machine {
 
     /// Ends any node that is running, and gives the platform for a new one.
     pub fn boot(&self) -> Platform {
+        self.boot_at(self.first_boot.get_or_init(Instant::now).elapsed())
+    }
+
+    /// Boots on a runtime of its own, which must be told how long the simulation has run.
+    pub fn boot_at(&self, time: Duration) -> Platform {
         self.crash();
         let life = CancellationToken::new();
         *self.life.lock() = life.clone();
-        let origin = *self.first_boot.get_or_init(Instant::now);
+        let (hardware, booted) = (self.hardware.clone(), Instant::now());
         let rng = Mutex::new(self.hardware.lock().rng.fork());
         let (net, addr) = (self.net.clone(), self.addr.clone());
         Platform {
-            host: Arc::new(SimHost { hardware: self.hardware.clone(), origin, life: life.clone() }),
+            host: Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() }),
             disk: self.drive.mount(),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
             workers: Arc::new(SimWorkers { rng, delay: self.work_delay, life }),
