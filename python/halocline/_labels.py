@@ -22,7 +22,7 @@ def source_of(array: xr.DataArray) -> Source:
     variable = _unpacked(array.variable)
     coords = [_encode_coord(str(name), coord.variable) for name, coord in array.coords.items()]
     labels = {"attrs": _plain(variable.attrs), "coords": coords}
-    chunks = array.chunks and [max(lengths) for lengths in array.chunks]
+    chunks = [max(lengths) for lengths in array.chunks] if array.chunks else None
     return Source(variable, [str(dim) for dim in array.dims], chunks, labels)
 
 
@@ -34,7 +34,7 @@ def _unpacked(variable: xr.Variable) -> xr.Variable:
 
 
 def _encode_coord(name: str, variable: xr.Variable) -> Json:
-    variable = _unpacked(variable.to_base_variable())
+    variable = _unpacked(variable.to_base_variable()).compute()
     # Only these say what the numbers mean. The rest of an encoding is about some file.
     variable.encoding = {k: v for k, v in variable.encoding.items() if k in ("units", "calendar")}
     variable = CFTimedeltaCoder().encode(CFDatetimeCoder().encode(variable, name), name)

@@ -23,7 +23,7 @@ def data_array(session: Session, array: Json) -> xr.DataArray:
     labels = session.call("GET", route("arrays", array["name"], "labels", version=array["version"]))
     sizes = dict(zip(array["dims"], array["shape"], strict=True))
     coords = {coord["name"]: decode_coord(coord, sizes) for coord in labels["coords"]}
-    cells = indexing.LazilyIndexedArray(_Cells(session, array))
+    cells: Any = indexing.LazilyIndexedArray(_Cells(session, array))
     variable = xr.Variable(array["dims"], indexing.CopyOnWriteArray(cells))
     return xr.DataArray(variable, coords, name=array["name"], attrs=labels["attrs"])
 

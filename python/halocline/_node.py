@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from typing import Any
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 from .errors import Invalid
@@ -92,7 +92,7 @@ class Node:
         """Sends a request, and waits up to `seconds` for a node that is alive but slow."""
 
         def send(connection: HTTPConnection) -> tuple[HTTPConnection, HTTPResponse]:
-            sock = connection.sock
+            sock = cast("_PatientSocket", connection.sock)
             sock.deadline = time.monotonic() + seconds
             # A node may refuse a request before it has read the body. Its answer says why.
             with suppress(BrokenPipeError, ConnectionResetError):

@@ -1,6 +1,7 @@
 """Sending an array part by part, so that only a few parts are in memory at once."""
 
 import json
+import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -59,17 +60,14 @@ def upload(session: Session, name: str, source: Source) -> Json:
     job = started["job"]["id"]
 
     def send(part: Json) -> str:
-        cells = source.cells[tuple(slice(*axis) for axis in part["ranges"])]
-        if np.ma.is_masked(cells):
-            cells = cells.astype(dtype).filled(np.nan)
-        body = np.ascontiguousarray(cells, dtype).data.cast("B")
+        body = _bytes(source.cells[tuple(slice(*axis) for axis in part["ranges"])], dtype)
         target = route("uploads", job, "parts", part["id"])
         prefer = session.shuffled(part["keepers"])
         return str(session.send("PUT", target, body, json.load, prefer=prefer)["hash"])
 
     try:
-        hashes = in_parallel(send, started["parts"])
-        record: Json = session.call("POST", route("uploads", job, "finish"), {"hashes": hashes})
+        receipts = {"hashes": in_parallel(send, started["parts"])}
+        record: Json = session.call("POST", route("uploads", job, "finish"), receipts, math.inf)
     except BaseException:
         with suppress(HaloclineError):
             session.call("POST", route("jobs", job, "cancel"))
@@ -88,3 +86,12 @@ def _stored_type(cells: Any) -> np.dtype[Any]:
         # Only floats can be missing.
         dtype = np.promote_types(dtype, np.float32)
     return np.dtype(dtype.name).newbyteorder("<")
+
+
+def _bytes(cells: Any, dtype: np.dtype[Any]) -> memoryview:
+    # A lazy source may decode as it is read, as netCDF4's variables do.
+    if not np.can_cast(cells.dtype, dtype) or (np.ma.is_masked(cells) and dtype.kind != "f"):
+        raise Invalid(f"the values say that they are {dtype}, but are not; put a DataArray")
+    if np.ma.is_masked(cells):
+        cells = cells.astype(dtype).filled(np.nan)
+    return np.ascontiguousarray(cells, dtype).data.cast("B")

@@ -152,6 +152,9 @@ class Plan:
         box = tuple(slice(axis.start, axis.stop) for axis in self._box())
         return data_array(self._session, self._source)[box]
 
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        return np.asarray(self.read(), dtype)
+
     def __repr__(self) -> str:
         steps = "".join(f".{_describe(step)}" for step in self._steps)
         return f"<halocline.Plan {self._source['name']}@{self._source['version']}{steps}>"

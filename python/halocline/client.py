@@ -3,7 +3,7 @@
 import json
 import os
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -65,6 +65,9 @@ class Client:
 
     def __getitem__(self, name: str) -> Array:
         return self.open(name)
+
+    def __iter__(self) -> Iterator[str]:
+        return (array.name for array in self.list())
 
     def __contains__(self, name: str) -> bool:
         try:

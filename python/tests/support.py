@@ -1,0 +1,62 @@
+"""Data and shortcuts that several test files use."""
+
+from typing import Any
+from uuid import uuid4
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+from numpy.typing import NDArray
+
+import halocline
+
+N = np.nan
+
+
+def fresh() -> str:
+    """A name that no other test uses."""
+    return f"a{uuid4().hex[:12]}"
+
+
+def run(plan: halocline.Plan) -> halocline.Array:
+    return plan.submit(fresh()).result()
+
+
+def assert_same(actual: NDArray[Any], expected: NDArray[Any]) -> None:
+    """The same shape, type and values."""
+    np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+def sea(times: int = 90, lats: int = 40, lons: int = 60) -> xr.DataArray:
+    """Temperatures with land and gaps. They are eighths, so sums are exact in any order."""
+    random = np.random.default_rng(7)
+    values = random.integers(-40, 240, (times, lats, lons)).astype(np.float32) / 8
+    values[random.random(values.shape) < 0.3] = N
+    values[:, random.random((lats, lons)) < 0.2] = N
+    coords = {
+        "time": pd.date_range("2006-12-01", periods=times),
+        "lat": ("lat", np.linspace(78, -78, lats), {"units": "degrees_north"}),
+        "lon": np.arange(lons) * 6,
+    }
+    return xr.DataArray(values, coords, dims=tuple(coords), attrs={"units": "degC"})
+
+
+def smoothed(
+    values: NDArray[Any], periodic: tuple[bool, bool] = (False, False), center_weight: float = 1
+) -> NDArray[Any]:
+    """One pass of the 5-point mean over the last two axes, unchunked."""
+    padded = values.astype(np.float64)
+    for axis, wraps in zip((-2, -1), periodic, strict=True):
+        widths = [(0, 0)] * values.ndim
+        widths[axis] = (1, 1)
+        padded = (
+            np.pad(padded, widths, "wrap") if wraps else np.pad(padded, widths, constant_values=N)
+        )
+    rows, columns = values.shape[-2:]
+    total, weights = np.zeros(values.shape), np.zeros(values.shape)
+    for a, b, weight in [(0, 1, 1), (1, 0, 1), (1, 1, center_weight), (1, 2, 1), (2, 1, 1)]:
+        tap = padded[..., a : a + rows, b : b + columns]
+        total += np.where(np.isnan(tap), 0, weight * tap)
+        weights += np.where(np.isnan(tap), 0, weight)
+    mean = np.divide(total, weights, out=np.full(values.shape, N), where=~np.isnan(values))
+    return np.asarray(mean, values.dtype if values.dtype.kind == "f" else np.float64)

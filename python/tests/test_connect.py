@@ -1,0 +1,66 @@
+"""Finding a cluster, trusting it, and failing over between its nodes."""
+
+import os
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import halocline
+from conftest import Cluster
+from halocline import _node
+from support import assert_same, fresh, run
+
+
+def test_the_environment(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.delenv("HALOCLINE_TOKEN", raising=False)
+    monkeypatch.setenv("HALOCLINE_CLUSTER", str(cluster.dir))
+    assert len(halocline.connect().status()["nodes"]) == 5
+    monkeypatch.setenv("HALOCLINE_CLUSTER", cluster.file["url"])
+    with pytest.raises(halocline.Unauthenticated, match="HALOCLINE_TOKEN"):
+        halocline.connect()
+    monkeypatch.setenv("HALOCLINE_TOKEN", cluster.file["token"])
+    assert halocline.connect().status()["ready"]
+    with pytest.raises(halocline.Invalid, match="halocline up"):
+        halocline.connect(tmp_path)
+
+
+def test_tls_trusts_only_the_tokens_authority(cluster: Cluster) -> None:
+    url, token = cluster.file["url"].replace("http:", "https:"), cluster.file["token"]
+    client = halocline.connect(url, token=token)
+    assert client.put(fresh(), [1, 2]).read().tolist() == [1, 2]
+    assert url in repr(client)
+    stranger = f"hc1_{'0' * 64}_{token.split('_')[2]}"
+    with pytest.raises(halocline.Unauthenticated, match="certificate does not match"):
+        halocline.connect(url, token=stranger)
+
+
+def test_plain_http_is_only_for_loopback() -> None:
+    with pytest.raises(halocline.Invalid, match="https://"):
+        _node.Node("http://node.invalid:7400", "token")
+
+
+def test_a_client_leaves_a_stalled_node_and_a_dead_one(own_cluster: Cluster) -> None:
+    stalled, dead = own_cluster.file["nodes"][:2]
+    clients = [
+        halocline.connect(node["url"], token=own_cluster.file["token"]) for node in (stalled, dead)
+    ]
+    # More than one read may carry, and more than a socket's buffers hold.
+    values = np.arange(10_000_000).reshape(100, -1)
+    clients[0].put("counts", values, ["t", "x"])
+    os.kill(dead["pid"], signal.SIGKILL)
+    os.kill(stalled["pid"], signal.SIGSTOP)
+    try:
+        for client in clients:
+            assert_same(client["counts"].read(), values)
+            assert stalled["url"] not in repr(client)
+            assert dead["url"] not in repr(client)
+        again = clients[0].put("again", values[:20], ["t", "x"])
+        assert_same(run(again.cumsum("t")).read(), values[:20].cumsum(0))
+    finally:
+        os.kill(stalled["pid"], signal.SIGCONT)
+
+    own_cluster.run("down", "--dir", own_cluster.dir)
+    with pytest.raises(halocline.Unavailable, match="no node answers"):
+        halocline.connect(own_cluster.dir)
