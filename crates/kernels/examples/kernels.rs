@@ -154,47 +154,6 @@ fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
             tile::decode(dtype, &TILE, encoded, decoded.bytes()).unwrap();
         }
     });
-    rivals(name, dtype.size(), &mut tiles);
-}
-
-/// LZ4 and zstd. Shuffling is not timed, which favours them.
-fn rivals(name: &str, size: usize, tiles: &mut [Aligned]) {
-    let bytes = tiles[0].bytes().len();
-    let shuffle = |cells: &mut Aligned| -> Vec<u8> {
-        let cells = &*cells.bytes();
-        (0..size).flat_map(|byte| cells.iter().skip(byte).step_by(size)).copied().collect()
-    };
-    let shuffled: Vec<Vec<u8>> = tiles.iter_mut().map(shuffle).collect();
-    let plain: Vec<Vec<u8>> = tiles.iter_mut().map(|cells| cells.bytes().to_vec()).collect();
-    type Codec = fn(&[u8], &mut [u8]) -> usize;
-    let lz4: [Codec; 2] = [
-        |from, to| lz4_flex::block::compress_into(from, to).unwrap(),
-        |from, to| lz4_flex::block::decompress_into(from, to).unwrap(),
-    ];
-    let zstd: [Codec; 2] = [
-        |from, to| zstd::bulk::compress_to_buffer(from, to, 1).unwrap(),
-        |from, to| zstd::bulk::decompress_to_buffer(from, to).unwrap(),
-    ];
-    let rivals = [
-        ("shuffle+lz4", lz4, &shuffled),
-        ("shuffle+zstd", zstd, &shuffled),
-        ("zstd", zstd, &plain),
-    ];
-    for (rival, [encode, decode], tiles) in rivals {
-        let (mut room, all) = (vec![0; 2 * bytes], tiles.len() * bytes);
-        let keep = |cells: &Vec<u8>| {
-            let len = encode(cells, &mut room);
-            room[..len].to_vec()
-        };
-        let encoded: Vec<Vec<u8>> = tiles.iter().map(keep).collect();
-        let ratio = encoded.iter().map(Vec::len).sum::<usize>() as f64 / all as f64;
-        report(&format!("rival {rival} {name}, to {ratio:.3}"), all, || {
-            tiles.iter().for_each(|cells| _ = encode(cells, &mut room));
-        });
-        report(&format!("rival {rival} {name}, back"), all, || {
-            encoded.iter().for_each(|encoded| _ = decode(encoded, &mut room));
-        });
-    }
 }
 
 /// Bytes that start on a cache line.

@@ -1,9 +1,11 @@
 //! What the kernels need of float32 and float64.
 
+use std::ops::Add;
+
 use bytemuck::Pod;
 
 /// A cell that can be missing.
-pub(crate) trait Float: Pod + PartialOrd + Into<f64> + Send + Sync {
+pub(crate) trait Float: Pod + Add<Output = Self> + Into<f64> + Send + Sync {
     /// The bits of NumPy's `nan`, the only NaN that a kernel writes.
     const MISSING: Self;
 

@@ -11,13 +11,11 @@ use halocline_core::Region;
 use super::{
     Axis, Overflow,
     rules::Rule,
-    strip::{Cursor, Misfit, Rows, Strip},
+    strip::{Cursor, Misfit, Rows, STRIP, Strip},
     transpose::transpose,
 };
 use crate::{buffer::Buffer, simd::vectorised};
 
-/// Columns in a strip, so that the top of its stack stays in the first-level cache.
-const STRIP: usize = 256;
 /// Shorter rows cannot fill vectors, so those of several sheets are gathered side by side.
 const SHORT_ROW: usize = 16;
 /// Columns in a gathered strip, and rows gathered at a time.

@@ -23,6 +23,16 @@ pub(super) trait Rule: Copy + Send + Sync + 'static {
     /// The leading bytes of a total that go into a face. The rest are zero.
     const FACE_BYTES: usize = size_of::<Self::Total>();
 
+    /// Whether the rule has a [`Self::before`] step. That and [`Self::after`] get loops of their
+    /// own, whose vectors hold more cells than the wider totals allow.
+    const PREPARES: bool = false;
+
+    /// Turns a cell into what [`Self::lift`] is given.
+    #[inline(always)]
+    fn before(self, cell: Self::Input) -> Self::Input {
+        cell
+    }
+
     /// The total of one cell.
     fn lift(self, cell: Self::Input, step: u64) -> Self::Total;
 
@@ -30,7 +40,13 @@ pub(super) trait Rule: Copy + Send + Sync + 'static {
     fn combine(earlier: Self::Total, later: Self::Total) -> Self::Total;
 
     /// The output for a cell, from the total of all up to and including it. `None` is overflow.
-    fn output(self, prefix: Self::Total, cell: Self::Input, step: u64) -> Option<Self::Output>;
+    fn output(self, prefix: Self::Total, step: u64) -> Option<Self::Output>;
+
+    /// Finishes an output, given the cell as it was read.
+    #[inline(always)]
+    fn after(self, output: Self::Output, _: Self::Input) -> Self::Output {
+        output
+    }
 
     /// The one form of a total that goes into a face.
     fn canonical(total: Self::Total) -> Self::Total {
@@ -42,19 +58,22 @@ pub(super) trait Rule: Copy + Send + Sync + 'static {
 #[derive(Clone, Copy)]
 pub(super) struct FloatSum<I, O> {
     /// What a missing cell adds.
-    gap: f64,
+    gap: I,
     keep_gaps: bool,
-    types: PhantomData<(I, O)>,
+    output: PhantomData<O>,
 }
 
-impl<I, O> FloatSum<I, O> {
+impl<I: Float, O> FloatSum<I, O> {
+    /// Whether a sum that is not zero can round to zero.
+    const NARROWS: bool = size_of::<O>() < size_of::<I>();
+
     pub fn new(missing: Missing) -> Self {
         let gap = match missing {
             Missing::Skip | Missing::Keep => -0.0,
             Missing::Zero => 0.0,
             Missing::Propagate => f64::MISSING,
         };
-        Self { gap, keep_gaps: missing == Missing::Keep, types: PhantomData }
+        Self { gap: I::round(gap), keep_gaps: missing == Missing::Keep, output: PhantomData }
     }
 }
 
@@ -65,11 +84,17 @@ impl<I: Float, O: Float> Rule for FloatSum<I, O> {
 
     const IDENTITY: f64 = -0.0;
     const ASSOCIATIVE: bool = false;
+    const PREPARES: bool = true;
+
+    #[inline(always)]
+    fn before(self, cell: I) -> I {
+        // Adding +0.0 turns -0.0 into +0.0 and changes nothing else.
+        if cell.is_missing() { self.gap } else { cell + I::round(0.0) }
+    }
 
     #[inline(always)]
     fn lift(self, cell: I, _: u64) -> f64 {
-        // Adding +0.0 turns -0.0 into +0.0 and changes nothing else.
-        if cell.is_missing() { self.gap } else { cell.into() + 0.0 }
+        cell.into()
     }
 
     #[inline(always)]
@@ -78,16 +103,25 @@ impl<I: Float, O: Float> Rule for FloatSum<I, O> {
     }
 
     #[inline(always)]
-    fn output(self, prefix: f64, cell: I, _: u64) -> Option<O> {
-        let unseen = prefix.to_bits() == Self::IDENTITY.to_bits();
-        let missing = unseen | prefix.is_nan() | (self.keep_gaps & cell.is_missing());
-        Some(if missing { O::MISSING } else { O::round(prefix) })
+    fn output(self, prefix: f64, _: u64) -> Option<O> {
+        Some(if Self::NARROWS & is_unseen(prefix) { O::MISSING } else { O::round(prefix) })
+    }
+
+    #[inline(always)]
+    fn after(self, sum: O, cell: I) -> O {
+        let is_gap = (!Self::NARROWS & is_unseen(sum)) | (self.keep_gaps & cell.is_missing());
+        if is_gap | sum.is_missing() { O::MISSING } else { sum }
     }
 
     #[inline(always)]
     fn canonical(total: f64) -> f64 {
         total.canonical()
     }
+}
+
+#[inline(always)]
+fn is_unseen<F: Float>(sum: F) -> bool {
+    sum.bits() == F::round(-0.0).bits()
 }
 
 /// An exact sum of `I`, in a type `T` that cannot overflow, giving `O`.
@@ -116,7 +150,7 @@ impl<I: Pod, T: Pod + From<I> + Add<Output = T>, O: Pod + TryFrom<T>> Rule for I
     }
 
     #[inline(always)]
-    fn output(self, prefix: T, _: I, _: u64) -> Option<O> {
+    fn output(self, prefix: T, _: u64) -> Option<O> {
         prefix.try_into().ok()
     }
 }
@@ -150,7 +184,7 @@ macro_rules! extreme {
             }
 
             #[inline(always)]
-            fn output(self, prefix: $type, _: $type, _: u64) -> Option<$type> {
+            fn output(self, prefix: $type, _: u64) -> Option<$type> {
                 Some(prefix)
             }
         }
@@ -186,7 +220,7 @@ impl<F: Float> Rule for Fill<F> {
     }
 
     #[inline(always)]
-    fn output(self, prefix: F, _: F, _: u64) -> Option<F> {
+    fn output(self, prefix: F, _: u64) -> Option<F> {
         Some(prefix)
     }
 }
@@ -232,7 +266,7 @@ impl<F: Float> Rule for LimitedFill<F> {
     }
 
     #[inline(always)]
-    fn output(self, prefix: Reach, _: F, step: u64) -> Option<F> {
+    fn output(self, prefix: Reach, step: u64) -> Option<F> {
         Some(if step < prefix.end { F::of_bits(prefix.bits) } else { F::MISSING })
     }
 }

@@ -4,8 +4,12 @@
 //! Above them lies the local scan of the open chunk. Beside each total is its carry, which is the
 //! carry below plus the total below. That is the tree's descent, seeded with the lane's carry.
 
+use bytemuck::Zeroable;
+
 use super::rules::Rule;
 
+/// The most columns in a strip, so that the top of its stack stays in the first-level cache.
+pub(super) const STRIP: usize = 256;
 /// Below this many columns, a loop down each column beats a loop along each row.
 const NARROW: usize = 4;
 
@@ -69,6 +73,9 @@ pub(super) struct Misfit {
     pub step: u64,
 }
 
+#[repr(align(64))]
+struct Prepared<T>([T; STRIP]);
+
 /// The stacks of `width` columns. Each slot is a row of totals or carries.
 pub(super) struct Strip<'a, R: Rule> {
     pub width: usize,
@@ -80,7 +87,7 @@ impl<R: Rule> Strip<'_, R> {
     /// Scans some rows, and moves the cursor past them.
     #[inline(always)]
     pub fn scan(&mut self, rule: R, at: &mut Cursor, mut rows: Rows<R>) -> Result<(), Misfit> {
-        let mut done = 0;
+        let (mut done, prepared) = (0, &mut Prepared(Zeroable::zeroed()).0);
         while done < rows.count {
             let chunk_end = (at.chunk + 1) * at.chunk_len;
             let count = (chunk_end - at.step).min((rows.count - done) as u64) as usize;
@@ -93,7 +100,7 @@ impl<R: Rule> Strip<'_, R> {
             if self.width < NARROW {
                 down_columns(rule, locals, carries, &mut rows, steps)?;
             } else {
-                along_rows(rule, locals, carries, &mut rows, steps)?;
+                along_rows(rule, locals, carries, prepared, &mut rows, steps)?;
             }
             done += count;
             at.step += count as u64;
@@ -162,43 +169,36 @@ fn along_rows<R: Rule>(
     rule: R,
     locals: &mut [R::Total],
     carries: &[R::Total],
+    prepared: &mut [R::Input; STRIP],
     rows: &mut Rows<R>,
     steps: impl Iterator<Item = (usize, u64)>,
 ) -> Result<(), Misfit> {
     for (nth, step) in steps {
         let row = rows.start(nth)..rows.start(nth) + locals.len();
         let input = &rows.input[row.clone()];
-        match &mut rows.output {
-            Some(output) => scan_row(rule, step, locals, carries, input, &mut output[row])?,
-            None => total_row(rule, step, locals, input),
+        let Some(output) = &mut rows.output else {
+            for (local, &cell) in locals.iter_mut().zip(input) {
+                *local = R::combine(*local, rule.lift(rule.before(cell), step));
+            }
+            continue;
+        };
+        let (output, mut cells) = (&mut output[row], input);
+        if R::PREPARES {
+            prepared.iter_mut().zip(input).for_each(|(to, &cell)| *to = rule.before(cell));
+            cells = prepared;
         }
+        let columns = locals.iter_mut().zip(carries).zip(cells).zip(&mut *output);
+        for (column, (((local, &carry), &cell), output)) in columns.enumerate() {
+            *local = R::combine(*local, rule.lift(cell, step));
+            *output =
+                rule.output(R::combine(carry, *local), step).ok_or(Misfit { column, step })?;
+        }
+        output
+            .iter_mut()
+            .zip(input)
+            .for_each(|(output, &cell)| *output = rule.after(*output, cell));
     }
     Ok(())
-}
-
-#[inline(always)]
-fn scan_row<R: Rule>(
-    rule: R,
-    step: u64,
-    locals: &mut [R::Total],
-    carries: &[R::Total],
-    input: &[R::Input],
-    output: &mut [R::Output],
-) -> Result<(), Misfit> {
-    let columns = locals.iter_mut().zip(carries).zip(input).zip(output);
-    for (column, (((local, &carry), &cell), output)) in columns.enumerate() {
-        *local = R::combine(*local, rule.lift(cell, step));
-        let prefix = R::combine(carry, *local);
-        *output = rule.output(prefix, cell, step).ok_or(Misfit { column, step })?;
-    }
-    Ok(())
-}
-
-#[inline(always)]
-fn total_row<R: Rule>(rule: R, step: u64, locals: &mut [R::Total], input: &[R::Input]) {
-    for (local, &cell) in locals.iter_mut().zip(input) {
-        *local = R::combine(*local, rule.lift(cell, step));
-    }
 }
 
 /// The same as [`along_rows`], one column at a time with its local scan in a register.
@@ -215,10 +215,10 @@ fn down_columns<R: Rule>(
         for (nth, step) in steps.clone() {
             let place = rows.start(nth) + column;
             let cell = rows.input[place];
-            local = R::combine(local, rule.lift(cell, step));
+            local = R::combine(local, rule.lift(rule.before(cell), step));
             if let Some(output) = &mut rows.output {
-                let prefix = R::combine(carry, local);
-                output[place] = rule.output(prefix, cell, step).ok_or(Misfit { column, step })?;
+                let made = rule.output(R::combine(carry, local), step);
+                output[place] = rule.after(made.ok_or(Misfit { column, step })?, cell);
             }
         }
         *kept = local;

@@ -12,6 +12,7 @@
 //! aligned bytes.
 
 mod blocks;
+mod hash;
 mod masks;
 mod packed;
 mod vectors;
@@ -19,16 +20,13 @@ mod word;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use halocline_core::{DType, Digest, Result, error};
+use halocline_core::{DType, Result, error};
+
+pub use self::hash::hash;
 
 const RAW: u8 = 0;
 const CONSTANT: u8 = 1;
 const PACKED: u8 = 2;
-
-/// The XXH3-128 hash of a tile's decoded cells.
-pub fn hash(cells: &[u8]) -> Digest {
-    Digest(twox_hash::XxHash3_128::oneshot(cells).to_be_bytes())
-}
 
 /// The room that [`encode`] needs for this many bytes of cells.
 pub fn bound(bytes: usize) -> usize {

@@ -133,4 +133,11 @@ fn encodings_are_frozen() {
 #[test]
 fn the_hash_is_xxh3_128() {
     assert_eq!(tile::hash(b"").to_string(), "99aa06d3014798d86001c324468d497f");
+    let mut bytes = vec![0; 70_000];
+    Rng::with_seed(1).fill(&mut bytes);
+    for len in (0..3200).chain([65_535, 65_536, 65_537]) {
+        let bytes = &bytes[len % 7..][..len];
+        let expected = twox_hash::XxHash3_128::oneshot(bytes).to_be_bytes();
+        Width::each(|width| assert_eq!(tile::hash(bytes).0, expected, "{len} bytes, {width:?}"));
+    }
 }
