@@ -3,14 +3,17 @@
 //! A layout is chosen when an array is created, and every output made from it inherits it. An
 //! output's brick is therefore its source's brick, clipped, and is made where that one is kept.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{BrickId, Region, Schema};
 
 /// Cells in a tile. A tile, its output and their encodings fit in a core's second-level cache.
-const TILE_CELLS: u64 = 1 << 16;
+pub const TILE_CELLS: u64 = 1 << 16;
 
 /// How one axis is cut.
 ///
@@ -161,22 +164,72 @@ impl Layout {
         (brick.0 % u64::from(self.shards)) as u32
     }
 
-    /// The positions of the tiles that `part`, which lies in one brick, touches.
-    pub fn tiles(&self, part: &Region) -> Region {
-        let tiles = |(cut, cells): (&Cut, &Range<u64>)| {
-            let origin = cut.tile_origin(cells.start);
-            (cells.start - origin) / cut.tile..(cells.end - origin).div_ceil(cut.tile)
-        };
-        self.cuts.iter().zip(&part.0).map(tiles).collect()
+    /// A count that differs between a shard's bricks, and between neighbouring shards' first ones.
+    pub fn turn_of(&self, brick: BrickId) -> u64 {
+        brick.0 / u64::from(self.shards) + u64::from(self.shard_of(brick))
     }
 
-    /// The cells of `part`, which lies in one brick, that are in the tile at this position.
-    pub fn tile(&self, part: &Region, position: &[u64]) -> Region {
-        let cells = |((cut, cells), i): ((&Cut, &Range<u64>), &u64)| {
-            let start = cut.tile_origin(cells.start) + i * cut.tile;
-            start.max(cells.start)..(start + cut.tile).min(cells.end)
-        };
-        self.cuts.iter().zip(&part.0).zip(position).map(cells).collect()
+    /// The shards that a region touches.
+    pub fn shards(&self, region: &Region) -> BTreeSet<u32> {
+        let mut shards = BTreeSet::new();
+        for brick in self.bricks(region) {
+            if shards.insert(self.shard_of(brick)) && shards.len() == self.shards as usize {
+                break;
+            }
+        }
+        shards
+    }
+
+    /// The bricks that a region touches, by shard.
+    pub fn deal(&self, region: &Region) -> BTreeMap<u32, Vec<BrickId>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        self.bricks(region)
+            .for_each(|brick| shards.entry(self.shard_of(brick)).or_default().push(brick));
+        shards
+    }
+
+    /// The tiles of `part`, which lies in one brick.
+    pub fn tiling(&self, part: &Region) -> Tiling {
+        let grid = self
+            .cuts
+            .iter()
+            .zip(&part.0)
+            .map(|(cut, cells)| (cut.tile_origin(cells.start), cut.tile));
+        Tiling { region: part.clone(), grid: grid.collect() }
+    }
+}
+
+/// Part of a brick, cut into tiles. A tile has the same position in every part of that brick.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tiling {
+    /// The cells.
+    pub region: Region,
+    /// On each axis, where tile 0 starts and a tile's length.
+    grid: Vec<(u64, u64)>,
+}
+
+impl Tiling {
+    /// The positions of all its tiles. Their C order numbers them.
+    pub fn positions(&self) -> Region {
+        self.touching(&self.region)
+    }
+
+    /// The positions of the tiles that some of its cells touch.
+    pub fn touching(&self, cells: &Region) -> Region {
+        let axes = self.grid.iter().zip(&cells.0);
+        axes.map(|(&(origin, len), cells)| {
+            (cells.start - origin) / len..(cells.end - origin).div_ceil(len)
+        })
+        .collect()
+    }
+
+    /// The cells of the tile at this position.
+    pub fn tile(&self, position: &[u64]) -> Region {
+        let axes = self.grid.iter().zip(&self.region.0).zip(position);
+        axes.map(|((&(origin, len), cells), i)| {
+            (origin + i * len).max(cells.start)..(origin + (i + 1) * len).min(cells.end)
+        })
+        .collect()
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod dtype;
 mod error;
+mod halo;
 mod ids;
 mod labels;
 mod layout;
@@ -19,15 +20,18 @@ mod program;
 mod region;
 mod schema;
 mod step;
+mod tree;
 
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result};
+pub use halo::Window;
 pub use ids::{BrickId, Digest, JobId, NodeId, Peer, ShardId, StageId};
 pub use labels::{Attrs, Coord, CoordValues, Labels};
-pub use layout::{Cut, Layout};
+pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
 pub use placement::Placement;
 pub use planner::{Locate, plan};
 pub use program::{Op, Program, Scan, ScanKind, Smooth, Stage};
 pub use region::{Region, copy_cells};
 pub use schema::{Schema, check_name};
 pub use step::{IndexRange, Label, LabelRange, Missing, Step};
+pub use tree::{Column, Subtree};

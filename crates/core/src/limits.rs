@@ -18,3 +18,5 @@ pub const PASSES: u32 = 1024;
 pub const READ_BYTES: u64 = 64 << 20;
 /// Bytes of a brick of a new array.
 pub const BRICK_BYTES: u64 = 64 << 20;
+/// Bricks of an array.
+pub const BRICKS: u64 = 1 << 24;

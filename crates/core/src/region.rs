@@ -75,6 +75,25 @@ impl Region {
         self.0.iter().zip(offset).map(|(r, by)| r.start - by..r.end - by).collect()
     }
 
+    /// The same cells in fewer boxes, given boxes of one grid, which may repeat.
+    pub fn coalesce(mut boxes: Vec<Self>) -> Vec<Self> {
+        for axis in (0..boxes.first().map_or(0, Self::rank)).rev() {
+            let across = |region: &Self| {
+                region.with(axis, 0..0).0.iter().map(|r| (r.start, r.end)).collect::<Vec<_>>()
+            };
+            boxes.sort_by_cached_key(|region| (across(region), region.0[axis].start));
+            boxes.dedup_by(|next, last| {
+                let joins = across(next) == across(last) && next.0[axis].start <= last.0[axis].end;
+                if joins {
+                    last.0[axis].end = next.0[axis].end;
+                }
+                joins
+            });
+        }
+        boxes.sort_by_cached_key(Self::start);
+        boxes
+    }
+
     /// The cell at this place in C order.
     pub fn point(&self, mut place: u64) -> Vec<u64> {
         let mut point = self.start();

@@ -41,7 +41,7 @@ proptest! {
             prop_assert!(is_partition(region, &parts));
             for part in &parts {
                 let tiles: Vec<_> =
-                    layout.tiles(part).points().map(|at| layout.tile(part, &at)).collect();
+                    layout.tiling(part).positions().points().map(|at| layout.tiling(part).tile(&at)).collect();
                 prop_assert!(is_partition(part, &tiles));
             }
         }
@@ -55,9 +55,9 @@ proptest! {
         let layout = Layout::choose(&schema, brick_bytes, 7);
         for brick in layout.bricks(&selection) {
             let [whole, part] = [&schema.region, &selection].map(|r| layout.clip(brick, r).unwrap());
-            for at in layout.tiles(&part).points() {
-                let clipped = layout.tile(&whole, &at).intersect(&selection);
-                prop_assert_eq!(Some(layout.tile(&part, &at)), clipped);
+            for at in layout.tiling(&part).positions().points() {
+                let clipped = layout.tiling(&whole).tile(&at).intersect(&selection);
+                prop_assert_eq!(Some(layout.tiling(&part).tile(&at)), clipped);
             }
         }
     }

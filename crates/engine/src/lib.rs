@@ -1,1 +1,56 @@
-//! Job execution, reads and repair.
+//! Job execution, reads and repair: all that a node does with cells.
+//!
+//! A job goes one way. The [`coordinator`] records it in the catalog and sends each node one order
+//! a stage. Each [`keeper`] makes its own copy of its own bricks, pulling the carries or halos that
+//! they need from other keepers, and answers with receipts. The coordinator compares the receipts,
+//! and commits with one write. [`upkeep`] then keeps every copy there until the catalog lets it go.
+//!
+//! All that a node asks of another is a pure function of immutable bricks. Any request may
+//! therefore be repeated, or put to another keeper, and a timeout can cost only time.
+
+mod budget;
+mod coordinator;
+mod floor;
+mod keeper;
+mod memo;
+mod node;
+mod peers;
+mod read;
+mod serve;
+mod transfer;
+mod upkeep;
+mod upload;
+mod wire;
+
+use std::time::Duration;
+
+pub use budget::Reservation;
+pub use coordinator::{Progress, Request, Work};
+pub use floor::FloorRun;
+pub use node::Engine;
+pub use upkeep::Verification;
+pub use upload::Part;
+
+/// How one node runs. None of these changes a result.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The memory for cells, carries and halos.
+    pub memory_bytes: u64,
+    /// The size of a new array's bricks. By default it follows from the array and the cluster.
+    pub brick_bytes: Option<u64>,
+    /// Whether tiles are compressed.
+    pub compress: bool,
+    /// How long the scrub takes to read everything once.
+    pub scrub_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 512 << 20,
+            brick_bytes: None,
+            compress: true,
+            scrub_interval: Duration::from_secs(7 * 24 * 3600),
+        }
+    }
+}

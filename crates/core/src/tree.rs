@@ -1,0 +1,129 @@
+//! The tree of totals above the bricks.
+//!
+//! It is aligned at chunk 0, so its bracketing depends on nothing but chunk indices. Its leaves are
+//! bricks, or whole chunks where chunks are cut into pieces. "Earlier" is in the scan's direction.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BrickId, Layout, Region, Scan};
+
+/// An aligned run of `2^level` leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Subtree {
+    /// 0 for a leaf.
+    pub level: u32,
+    /// Its place among the runs of its size.
+    pub index: u64,
+}
+
+impl Subtree {
+    /// The subtree at `level` that holds this one.
+    pub fn ancestor(self, level: u32) -> Self {
+        Self { level, index: self.index >> (level - self.level) }
+    }
+
+    fn leaves(self) -> Range<u64> {
+        self.index << self.level..(self.index + 1) << self.level
+    }
+}
+
+/// The bricks that one scan passes through, in a line along its axis.
+#[derive(Clone, Debug)]
+pub struct Column<'a> {
+    layout: &'a Layout,
+    scan: Scan,
+    position: Vec<u64>,
+    /// Positions on the axis of the bricks that the scan reads.
+    bricks: Range<u64>,
+    /// Bricks to a leaf.
+    pieces: u64,
+}
+
+impl<'a> Column<'a> {
+    /// The column through a brick, of a scan that reads `reads`.
+    pub fn new(layout: &'a Layout, scan: Scan, reads: &Region, through: BrickId) -> Self {
+        let cut = &layout.cuts[scan.axis];
+        let bricks = cut.bricks(&reads.0[scan.axis]);
+        Self { layout, scan, position: layout.position(through), bricks, pieces: cut.pieces() }
+    }
+
+    fn brick(&self, place: u64) -> BrickId {
+        let mut position = self.position.clone();
+        position[self.scan.axis] = place;
+        self.layout.brick_at(&position)
+    }
+
+    fn place(&self) -> u64 {
+        self.position[self.scan.axis]
+    }
+
+    /// The positions of the subtree's bricks that the scan reads.
+    fn span(&self, subtree: Subtree) -> Range<u64> {
+        let leaves = subtree.leaves();
+        (leaves.start * self.pieces).max(self.bricks.start)
+            ..(leaves.end * self.pieces).min(self.bricks.end)
+    }
+
+    /// How many bricks the scan reads before a span of them, and after it.
+    fn around(&self, span: &Range<u64>) -> (u64, u64) {
+        let (left, right) = (span.start - self.bricks.start, self.bricks.end - span.end);
+        if self.scan.reverse { (right, left) } else { (left, right) }
+    }
+
+    /// A name for the column, the same from each of its bricks.
+    pub fn id(&self) -> BrickId {
+        self.brick(self.bricks.start)
+    }
+
+    /// The leaf that holds the brick which this column was made through.
+    pub fn leaf(&self) -> Subtree {
+        Subtree { level: 0, index: self.place() / self.pieces }
+    }
+
+    /// The piece before that brick in the same chunk, whose running local scan it continues.
+    pub fn seed(&self) -> Option<BrickId> {
+        let before = self.place().checked_add_signed(if self.scan.reverse { 1 } else { -1 })?;
+        self.span(self.leaf()).contains(&before).then(|| self.brick(before))
+    }
+
+    /// The brick whose total is a leaf's: its last piece.
+    pub fn last_brick(&self, leaf: Subtree) -> BrickId {
+        let span = self.span(leaf);
+        self.brick(if self.scan.reverse { span.start } else { span.end - 1 })
+    }
+
+    /// The number of bricks whose carry or seed is made from that brick's total.
+    pub fn dependants(&self) -> u64 {
+        let is_last = self.last_brick(self.leaf()) == self.brick(self.place());
+        if is_last { self.around(&self.span(self.leaf())).1 } else { 1 }
+    }
+
+    /// One of the subtree's bricks, picked by any number.
+    pub fn pick(&self, subtree: Subtree, number: u64) -> BrickId {
+        let span = self.span(subtree);
+        self.brick(span.start + number % (span.end - span.start))
+    }
+
+    /// The earlier and the later child, each if the scan reads any of it.
+    pub fn children(&self, parent: Subtree) -> [Option<Subtree>; 2] {
+        let order = if self.scan.reverse { [1, 0] } else { [0, 1] };
+        order.map(|side| {
+            let child = Subtree { level: parent.level - 1, index: 2 * parent.index + side };
+            (!self.span(child).is_empty()).then_some(child)
+        })
+    }
+
+    /// Whether the scan reads anything before the subtree.
+    pub fn has_carry(&self, subtree: Subtree) -> bool {
+        self.around(&self.span(subtree)).0 > 0
+    }
+
+    /// A subtree's carry is the first one's carry, combined with the second one's total.
+    pub fn carry_terms(&self, subtree: Subtree) -> [Option<Subtree>; 2] {
+        let parent = subtree.ancestor(subtree.level + 1);
+        let [earlier, _] = self.children(parent);
+        [self.has_carry(parent).then_some(parent), earlier.filter(|&earlier| earlier != subtree)]
+    }
+}

@@ -1,0 +1,64 @@
+//! A node's memory, divided by use.
+//!
+//! The parts are separate so that no wait can close a circle: a holder of `inputs` may wait for
+//! another node's `buffers`, and a holder of `buffers` for its `replies`, but never the other way.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const UNIT_BYTES: u64 = 4096;
+
+/// Memory that is set aside until this is dropped.
+pub struct Reservation(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
+
+/// Bytes that are handed out first come, first served.
+pub struct Budget {
+    units: u32,
+    free: Arc<Semaphore>,
+}
+
+impl Budget {
+    pub fn new(bytes: u64) -> Self {
+        let units = (bytes / UNIT_BYTES).clamp(1, 1 << 28) as u32;
+        Self { units, free: Arc::new(Semaphore::new(units as usize)) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.units) * UNIT_BYTES
+    }
+
+    /// Waits for room. A request for more than there is gets all of it.
+    pub async fn reserve(&self, bytes: u64) -> Reservation {
+        let units = bytes.div_ceil(UNIT_BYTES).min(self.units.into()) as u32;
+        Reservation(
+            self.free.clone().acquire_many_owned(units).await.expect("a budget is never closed"),
+        )
+    }
+}
+
+pub struct Memory {
+    /// Bodies of uploads and reads.
+    pub clients: Budget,
+    /// Carries and halos that wait for their brick's turn.
+    pub inputs: Budget,
+    /// Bricks being read and written.
+    pub buffers: Budget,
+    /// Cells being packed for other nodes.
+    pub replies: Budget,
+    /// Totals, carries and rims that others may ask for again.
+    pub memo_bytes: u64,
+}
+
+impl Memory {
+    pub fn divide(bytes: u64) -> Self {
+        let sixteenths = |count: u64| Budget::new(bytes / 16 * count);
+        Self {
+            clients: sixteenths(4),
+            inputs: sixteenths(3),
+            buffers: sixteenths(5),
+            replies: sixteenths(1),
+            memo_bytes: bytes / 16 * 3,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Seeing a job from its submission to its end. The coordinator never handles a cell.
+//!
+//! It keeps nothing that matters: the job is in the catalog, and the work is on the keepers. A
+//! node that takes over sends the same orders, and the keepers answer with what they have done.
+
+mod drive;
+mod job;
+mod submit;
+mod tally;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use halocline_catalog::{Job, JobState};
+use halocline_core::{JobId, Op, Result, error};
+use halocline_store::Page;
+use serde::{Deserialize, Serialize};
+pub use submit::{Request, Work};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{Engine, wire::Watch};
+
+/// How often a coordinator, or a client's node, looks whether a job has been cancelled or moved.
+const RECHECK: Duration = Duration::from_millis(500);
+
+/// How far a running job has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The stage that it is in, from 0.
+    pub stage: u32,
+    /// The number of stages.
+    pub stages: u32,
+    /// The bricks of this stage that are made.
+    pub bricks_done: u64,
+    /// The bricks of this stage.
+    pub bricks_total: u64,
+}
+
+/// A job's progress, and its record once it has ended.
+type News = (Progress, Option<Box<Job>>);
+
+/// This node's post as one job's coordinator.
+pub struct Post {
+    fence: u64,
+    news: watch::Receiver<News>,
+}
+
+impl Engine {
+    /// Coordinates a job, unless this node already does. An upload comes with its `pages`.
+    pub(crate) fn coordinate(
+        &self,
+        job: Job,
+        pages: Arc<BTreeMap<u32, Page>>,
+    ) -> watch::Receiver<News> {
+        let (id, fence) = (job.id, job.fence);
+        let mut posts = self.posts.lock();
+        if let Some(post) = posts.get(&id).filter(|post| post.fence >= fence) {
+            return post.news.clone();
+        }
+        let (sender, news) = watch::channel(News::default());
+        posts.insert(id, Post { fence, news: news.clone() });
+        let engine = self.clone();
+        tokio::spawn(async move {
+            let mut conductor = job::Conductor::new(engine.clone(), job, pages, sender.clone());
+            let ended = tokio::select! {
+                biased;
+                ended = conductor.run() => ended,
+                ended = engine.dismissal(id, fence) => ended,
+            };
+            if let Some(job) = ended {
+                sender.send_modify(|(_, ended)| *ended = Some(job));
+                conductor.release();
+            }
+            engine.posts.lock().retain(|&job, post| (job, post.fence) != (id, fence));
+        });
+        news
+    }
+
+    /// Ends when a job is no longer this node's to run, with its record if it has ended.
+    async fn dismissal(&self, id: JobId, fence: u64) -> Option<Box<Job>> {
+        loop {
+            sleep(RECHECK).await;
+            if self
+                .catalog
+                .duties()
+                .borrow()
+                .as_ref()
+                .is_some_and(|duties| duties.jobs.get(&id) == Some(&fence))
+            {
+                continue;
+            }
+            match self.catalog.job(id).await {
+                Ok(job) if job.state != JobState::Running => return Some(Box::new(job)),
+                Ok(job) if job.fence != fence => return None,
+                _ => {}
+            }
+        }
+    }
+
+    /// Coordinates each job that the catalog hands to this node.
+    pub(crate) async fn take_over_jobs(self) {
+        let mut duties = self.catalog.duties();
+        loop {
+            let mut jobs = duties
+                .borrow_and_update()
+                .as_ref()
+                .map(|duties| duties.jobs.clone())
+                .unwrap_or_default();
+            jobs.retain(|id, fence| {
+                self.posts.lock().get(id).is_none_or(|post| post.fence < *fence)
+            });
+            let mut is_settled = true;
+            for id in jobs.into_keys() {
+                match self.catalog.job(id).await {
+                    Ok(job) => self.take_up(job),
+                    Err(_) => is_settled = false,
+                }
+            }
+            if !is_settled {
+                sleep(RECHECK).await;
+            } else if duties.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Starts on a job if it is running here. An upload waits for its client.
+    fn take_up(&self, job: Job) {
+        let is_here = job.coordinator.as_ref().is_some_and(|peer| peer.id == self.me().id);
+        if is_here
+            && job.state == JobState::Running
+            && job.submission.program.stages[0].op != Op::Upload
+        {
+            self.coordinate(job, Arc::default());
+        }
+    }
+
+    /// A job's record and progress, once it has ended or `wait` has passed.
+    pub async fn watch(&self, id: JobId, wait: Duration) -> Result<(Job, Progress)> {
+        let deadline = Instant::now() + wait;
+        let call = || Watch { job: id, hold: deadline.saturating_duration_since(Instant::now()) };
+        let mut progress = Progress::default();
+        if let Ok(news) = self.watch_here(call()).await {
+            match news {
+                (progress, Some(job)) => return Ok((*job, progress)),
+                (latest, None) => progress = latest,
+            }
+        }
+        loop {
+            let job = self.catalog.job(id).await?;
+            if job.state != JobState::Running {
+                return Ok((job, progress));
+            }
+            let (turn, call) = (Instant::now(), Watch { hold: call().hold.min(RECHECK), ..call() });
+            let asking = job
+                .coordinator
+                .as_ref()
+                .map(|peer| timeout(2 * RECHECK, self.peers.send(peer, call, None)));
+            match futures::future::OptionFuture::from(asking).await {
+                Some(Ok(Ok((progress, Some(job))))) => return Ok((*job, progress)),
+                Some(Ok(Ok((latest, None)))) => progress = latest,
+                _ => tokio::time::sleep_until(deadline.min(turn + RECHECK / 10)).await,
+            }
+            if Instant::now() >= deadline {
+                return Ok((job, progress));
+            }
+        }
+    }
+
+    pub(crate) async fn watch_here(&self, Watch { job, hold }: Watch) -> Result<News> {
+        let not_here = || error!(Unavailable, "this node does not coordinate job {job}");
+        let mut news =
+            self.posts.lock().get(&job).map(|post| post.news.clone()).ok_or_else(not_here)?;
+        let is_fenced = timeout(hold, news.wait_for(|(_, ended)| ended.is_some()))
+            .await
+            .is_ok_and(|ended| ended.is_err());
+        if is_fenced { Err(not_here()) } else { Ok(news.borrow().clone()) }
+    }
+}

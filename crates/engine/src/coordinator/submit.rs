@@ -1,0 +1,199 @@
+//! Recording a job, and choosing where a new array goes.
+
+use std::collections::BTreeMap;
+
+use halocline_catalog::{Input, Job, LabelsRef, Submission, Version};
+use halocline_core::{
+    Labels, Layout, Op, Peer, Placement, Program, Result, Schema, check_name, ensure, limits,
+};
+
+use crate::{
+    Engine,
+    node::{errand, user_number},
+};
+
+/// A job, as a user asks for it.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// Makes a retry harmless.
+    pub request_id: String,
+    /// Who asks.
+    pub user: String,
+    /// The name to commit to.
+    pub output: String,
+    /// The request as JSON.
+    pub description: String,
+    /// Whether earlier work may be used.
+    pub reuse: bool,
+    /// What to make.
+    pub work: Work,
+}
+
+/// What a job makes.
+#[derive(Clone, Debug)]
+pub enum Work {
+    /// An array computed from another.
+    Derive {
+        /// What it reads.
+        source: Version,
+        /// Planned from the source's schema.
+        program: Program,
+    },
+    /// A new array.
+    Create {
+        /// [`Op::Upload`] or [`Op::Generate`].
+        op: Op,
+        /// What it is.
+        schema: Schema,
+        /// Its coordinates and attributes.
+        labels: Labels,
+    },
+}
+
+impl Engine {
+    /// Records a job, and starts to coordinate it.
+    pub async fn submit(&self, request: Request) -> Result<Job> {
+        let Request { request_id, user, output, description, reuse, work } = request;
+        check_name(&output)?;
+        let (input, program, layout, labels) = match work {
+            Work::Derive {
+                source: Version { name, number, cells, layout, labels, .. },
+                program,
+            } => (Input::Version { name, number, cells }, program, layout, labels),
+            Work::Create { op, schema, labels } => {
+                let (layout, placement) = self.place(&user, schema.clone()).await?;
+                let pieces = self.catalog.put_labels(&labels.encode(&schema)?).await?;
+                let labels = LabelsRef { pieces, region: schema.region.clone() };
+                (Input::Fresh(placement), Program::create(op, schema), layout, labels)
+            }
+        };
+        let submission = Submission {
+            request_id,
+            user,
+            output,
+            description,
+            input,
+            program,
+            layout,
+            labels,
+            reuse,
+        };
+        let job = self.catalog.submit(submission).await?;
+        self.platform.host.reached("job.submitted");
+        self.take_up(job.clone());
+        Ok(job)
+    }
+
+    async fn place(&self, user: &str, schema: Schema) -> Result<(Layout, Placement)> {
+        let members = self.catalog.fresh_members().await?;
+        let nodes: Vec<Peer> = members
+            .iter()
+            .filter(|member| member.alive)
+            .map(|member| member.peer.clone())
+            .collect();
+        let (alive, copies) = (nodes.len(), self.catalog.copies() as usize);
+        ensure!(
+            alive >= copies,
+            Unavailable,
+            "{copies} copies need {copies} live nodes, and there are {alive}"
+        );
+        let brick_bytes =
+            self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), alive));
+        let layout = Layout::choose(
+            &schema,
+            brick_bytes.min(limits::BRICK_BYTES),
+            (alive * SPACINGS.len()) as u32,
+        );
+        let (bricks, most) = (layout.positions(&schema.region).cells(), limits::BRICKS);
+        ensure!(
+            bricks <= most,
+            Invalid,
+            "the array would have {bricks} bricks, past the limit of {most}"
+        );
+        let first = self.platform.host.random() as usize;
+        let dealing = self.workers().compute(errand(user_number(user)).share, move || {
+            let mut cells = BTreeMap::<u32, u64>::new();
+            for brick in layout.bricks(&schema.region) {
+                *cells.entry(layout.shard_of(brick)).or_default() +=
+                    layout.clip(brick, &schema.region).map_or(0, |part| part.cells());
+            }
+            let groups = deal(cells, alive, copies, first);
+            let placement = groups
+                .into_iter()
+                .map(|(shard, group)| (shard, group.into_iter().map(|node| nodes[node].clone())));
+            (layout, placement.collect())
+        });
+        Ok(dealing.await)
+    }
+}
+
+/// Large bricks have little surface, but every node and core should get several.
+fn brick_bytes(array_bytes: u64, nodes: usize) -> u64 {
+    (array_bytes / (6 * nodes as u64).max(48)).max(4 << 20)
+}
+
+/// A group is a node and those that stand these distances further round the ring of nodes. No two
+/// distances or differences are alike, so a node is in 12 groups, with 24 different partners: enough
+/// to share the load of standing in for it, and few enough that a third loss seldom loses data.
+const SPACINGS: [[usize; 3]; 4] = [[0, 1, 3], [0, 4, 9], [0, 6, 13], [0, 8, 18]];
+
+/// Gives each shard, largest first, to the group whose nodes have the least so far.
+fn deal(
+    cells: BTreeMap<u32, u64>,
+    nodes: usize,
+    copies: usize,
+    first: usize,
+) -> BTreeMap<u32, Vec<usize>> {
+    let mut groups: Vec<Vec<usize>> = Vec::new();
+    for spacing in SPACINGS {
+        for node in 0..nodes {
+            let mut group = Vec::new();
+            for distance in &spacing[..copies] {
+                // On a small ring two distances may meet.
+                let mut ring =
+                    (0..nodes).map(|further| (first % nodes + node + distance + further) % nodes);
+                group.extend(ring.find(|node| !group.contains(node)));
+            }
+            groups.push(group);
+        }
+    }
+    let mut shards: Vec<_> = cells.into_iter().collect();
+    shards.sort_by_key(|&(_, cells)| std::cmp::Reverse(cells));
+    let (mut loads, mut uses) = (vec![0; nodes], vec![0u32; groups.len()]);
+    let place = |(shard, cells): (u32, u64)| {
+        let cost = |&group: &usize| {
+            (
+                uses[group],
+                groups[group].iter().map(|&node| u128::from(loads[node]).pow(2)).sum::<u128>(),
+            )
+        };
+        let group = (0..groups.len()).min_by_key(cost).expect("there are groups");
+        groups[group].iter().for_each(|&node| loads[node] += cells);
+        uses[group] += 1;
+        (shard, groups[group].clone())
+    };
+    shards.into_iter().map(place).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dealing_keeps_copies_apart_and_balances_nodes() {
+        for (nodes, shards) in
+            [(3, 12), (5, 20), (6, 24), (7, 9), (12, 48), (13, 30), (30, 120), (100, 400)]
+        {
+            let groups = deal((0..shards).map(|shard| (shard, 1000)).collect(), nodes, 3, 17);
+            let mut loads = vec![0; nodes];
+            for group in groups.values() {
+                assert!(
+                    group[0] != group[1] && group[1] != group[2] && group[0] != group[2],
+                    "{group:?}"
+                );
+                group.iter().for_each(|&node| loads[node] += 1);
+            }
+            assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 2, "{loads:?}");
+        }
+    }
+}

@@ -1,0 +1,413 @@
+//! Who has which shard, and whom to ask next. It makes decisions, and does no I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use halocline_catalog::{Member, Receipt};
+use halocline_core::{BrickId, Digest, Error, ErrorKind, NodeId, Peer, error};
+use tokio::time::Instant;
+
+use crate::wire::{Duty, DutyState, Report, Sealed, Ticket};
+
+/// A duty that failed is tried again after this long.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A job fails once nothing but retries has happened for this long.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+/// A live node gets this long, and four times what the quickest took, before another is asked too.
+const SLOW_AFTER: Duration = Duration::from_secs(3);
+/// Nodes tried for one shard, besides its keepers.
+const STAND_INS: usize = 8;
+
+/// A shard with all its receipts.
+pub struct Finished {
+    pub sealed: Sealed,
+    pub holders: Vec<(Peer, Receipt)>,
+}
+
+/// Why a run must stop.
+pub enum Halt {
+    Disagreement(String),
+    /// These shards cannot be finished. Each comes with its unfinished bricks, if not all are.
+    Stuck(Error, Vec<(u32, Option<Vec<BrickId>>)>),
+}
+
+/// One node's work on one shard.
+struct Attempt {
+    ticket: Ticket,
+    duty: Duty,
+    state: DutyState,
+    since: Instant,
+    /// How it last failed at this kind of duty.
+    failure: Option<(Error, Vec<BrickId>)>,
+}
+
+struct Shard {
+    keepers: Vec<Peer>,
+    first_duty: Duty,
+    attempts: BTreeMap<NodeId, Attempt>,
+    /// How long the quickest keeper took.
+    quickest: Option<Duration>,
+}
+
+struct Node {
+    peer: Peer,
+    is_down: bool,
+    incarnation: u64,
+    shards: BTreeSet<u32>,
+    copies_asked: u32,
+    bricks_done: u64,
+    bytes_written: u64,
+}
+
+pub struct Tally {
+    copies: usize,
+    ticket: Ticket,
+    shards: BTreeMap<u32, Shard>,
+    /// The shards that are short of receipts from live nodes.
+    open: BTreeSet<u32>,
+    nodes: BTreeMap<NodeId, Node>,
+    started: Instant,
+    last_progress: Instant,
+}
+
+impl Tally {
+    /// Gives each shard's duty to its first keepers.
+    pub fn new(
+        copies: usize,
+        ticket: Ticket,
+        shards: impl Iterator<Item = (u32, Vec<Peer>, Duty)>,
+        now: Instant,
+    ) -> Self {
+        let (open, nodes) = Default::default();
+        let mut tally = Self {
+            copies,
+            ticket,
+            shards: BTreeMap::new(),
+            open,
+            nodes,
+            started: now,
+            last_progress: now,
+        };
+        for (index, keepers, duty) in shards {
+            let shard = Shard {
+                keepers: keepers.clone(),
+                first_duty: duty.clone(),
+                attempts: BTreeMap::new(),
+                quickest: None,
+            };
+            tally.shards.insert(index, shard);
+            tally.open.insert(index);
+            keepers
+                .iter()
+                .take(copies)
+                .for_each(|keeper| tally.assign(index, keeper, duty.clone(), now));
+        }
+        tally
+    }
+
+    /// Notes a node, and what is already known of it.
+    pub fn meet(&mut self, peer: &Peer, is_down: bool) {
+        self.node(peer).is_down = is_down;
+    }
+
+    fn node(&mut self, peer: &Peer) -> &mut Node {
+        self.nodes.entry(peer.id).or_insert_with(|| Node {
+            peer: peer.clone(),
+            is_down: false,
+            incarnation: 0,
+            shards: BTreeSet::new(),
+            copies_asked: 0,
+            bricks_done: 0,
+            bytes_written: 0,
+        })
+    }
+
+    fn shard(&mut self, index: u32) -> &mut Shard {
+        self.shards.get_mut(&index).expect("the shard is the stage's")
+    }
+
+    fn assign(&mut self, index: u32, peer: &Peer, duty: Duty, now: Instant) {
+        self.ticket.1 += 1;
+        let (ticket, node) = (self.ticket, self.node(peer));
+        node.shards.insert(index);
+        node.copies_asked += u32::from(is_copy(&duty));
+        let attempts = &mut self.shard(index).attempts;
+        let earlier =
+            attempts.remove(&peer.id).filter(|earlier| is_copy(&earlier.duty) == is_copy(&duty));
+        let failure = earlier.and_then(|earlier| earlier.failure);
+        attempts.insert(
+            peer.id,
+            Attempt { ticket, duty, state: DutyState::Working, since: now, failure },
+        );
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.is_down)
+    }
+
+    pub fn duties(&self, node: NodeId) -> BTreeMap<u32, (Ticket, Duty)> {
+        let attempts = self.nodes[&node]
+            .shards
+            .iter()
+            .map(|index| (*index, &self.shards[index].attempts[&node]));
+        attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.duty.clone()))).collect()
+    }
+
+    pub fn last_ticket(&self) -> u64 {
+        self.ticket.1
+    }
+
+    pub fn bricks_done(&self) -> u64 {
+        self.nodes.values().map(|node| node.bricks_done).sum::<u64>() / self.copies as u64
+    }
+
+    /// The copies that were asked for in place of a keeper's own.
+    pub fn stand_ins(&self) -> u64 {
+        self.nodes.values().map(|node| u64::from(node.copies_asked)).sum()
+    }
+
+    /// A report replaces all that the node said before, so receipts always cite its present incarnation.
+    pub fn report(&mut self, id: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
+        let node = self.nodes.get_mut(&id).expect("the node had an order");
+        let bytes_written = report.counts.get("bytes_written").copied().unwrap_or(0);
+        if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
+            self.last_progress = now;
+        }
+        (node.is_down, node.incarnation) = (false, report.incarnation);
+        (node.bricks_done, node.bytes_written) = (report.bricks_done, bytes_written);
+        let (elapsed, mut refusal) = (now - self.started, None);
+        for index in node.shards.clone() {
+            let shard = self.shard(index);
+            let attempt =
+                shard.attempts.get_mut(&id).expect("the node has an attempt at its shard");
+            let state = report.duties.get(&index).filter(|(ticket, _)| *ticket >= attempt.ticket);
+            let state = state.map_or(DutyState::Working, |(_, state)| state.clone());
+            match &state {
+                DutyState::Sealed(_) => drop(shard.quickest.get_or_insert(elapsed)),
+                DutyState::Failed { error, .. } if error.kind == ErrorKind::Invalid => {
+                    refusal = Some(error.clone())
+                }
+                DutyState::Failed { error, unfinished } if attempt.state != state => {
+                    tracing::warn!(node = %id, shard = index, "a duty failed: {error}");
+                    (attempt.failure, attempt.since) =
+                        (Some((error.clone(), unfinished.clone())), now);
+                }
+                _ => {}
+            }
+            attempt.state = state;
+            self.compare(index)?;
+            self.recount(index);
+        }
+        refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
+    }
+
+    /// The node has lost its memory of the run, and with it its receipts.
+    pub fn forget(&mut self, id: NodeId) {
+        for index in self.nodes[&id].shards.clone() {
+            self.shard(index)
+                .attempts
+                .entry(id)
+                .and_modify(|attempt| attempt.state = DutyState::Working);
+            self.recount(index);
+        }
+    }
+
+    /// The node is not answering, so its receipts do not count until it does.
+    pub fn lose(&mut self, id: NodeId) {
+        self.nodes.entry(id).and_modify(|node| node.is_down = true);
+        self.nodes[&id].shards.clone().into_iter().for_each(|index| self.recount(index));
+    }
+
+    fn live(&self, index: u32) -> impl Iterator<Item = (&Node, &Attempt)> {
+        self.shards[&index]
+            .attempts
+            .iter()
+            .map(|(id, attempt)| (&self.nodes[id], attempt))
+            .filter(|(node, _)| !node.is_down)
+    }
+
+    fn holders(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
+        self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)))
+    }
+
+    fn recount(&mut self, index: u32) {
+        if self.holders(index).count() < self.copies {
+            self.open.insert(index)
+        } else {
+            self.open.remove(&index)
+        };
+    }
+
+    fn compare(&self, index: u32) -> Result<(), Halt> {
+        let attempts = self.shards[&index].attempts.iter();
+        let sealed: Vec<_> = attempts
+            .filter_map(|(id, attempt)| Some((&self.nodes[id].peer.addr, attempt.sealed()?)))
+            .collect();
+        match sealed
+            .windows(2)
+            .find(|pair| (pair[0].1.page, pair[0].1.balance) != (pair[1].1.page, pair[1].1.balance))
+        {
+            Some(pair) => Err(Halt::Disagreement(format!(
+                "nodes {} and {} made different bricks",
+                pair[0].0, pair[1].0
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Every shard with its receipts, once all have enough.
+    pub fn finished(&self) -> Result<Option<BTreeMap<u32, Finished>>, Halt> {
+        if !self.open.is_empty() {
+            return Ok(None);
+        }
+        let finish = |(&index, shard): (&u32, &Shard)| {
+            let mut holders: Vec<_> = self.holders(index).collect();
+            // A keeper that caught up keeps its place, so that no new group is needed.
+            holders.sort_by_key(|(node, _)| {
+                shard.keepers.iter().position(|keeper| *keeper == node.peer).unwrap_or(usize::MAX)
+            });
+            let sealed =
+                holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.chunks_reused);
+            let receipt = |(node, _): &(&Node, _)| {
+                (node.peer.clone(), Receipt { node: node.peer.id, incarnation: node.incarnation })
+            };
+            let finished = Finished {
+                sealed: sealed.expect("it has holders").clone(),
+                holders: holders[..self.copies].iter().map(receipt).collect(),
+            };
+            (index, finished)
+        };
+        let shards: BTreeMap<_, _> = self.shards.iter().map(finish).collect();
+        match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
+            0 => Ok(Some(shards)),
+            _ => Err(Halt::Disagreement(
+                "a total in the tree was not the one that its brick's keepers found".into(),
+            )),
+        }
+    }
+
+    /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
+    pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
+        let mut changed = BTreeSet::new();
+        for index in self.open.clone() {
+            while let Some((peer, duty)) = self.next_duty(index, members, now) {
+                self.assign(index, &peer, duty, now);
+                changed.insert(peer);
+            }
+        }
+        let is_first_try = |(_, attempt): (_, &Attempt)| {
+            attempt.state == DutyState::Working && attempt.failure.is_none()
+        };
+        if self.open.iter().any(|&index| self.live(index).any(is_first_try)) {
+            self.last_progress = now;
+        }
+        match self.open.first() {
+            Some(_) if now - self.last_progress > GIVE_UP_AFTER => Err(self.stuck(self.cause())),
+            _ => Ok(changed),
+        }
+    }
+
+    fn next_duty(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, Duty)> {
+        let shard = &self.shards[&index];
+        let is_slow = |attempt: &Attempt| {
+            let allowance = if is_copy(&attempt.duty) { 4 * SLOW_AFTER } else { SLOW_AFTER };
+            shard.quickest.is_some_and(|quickest| now - attempt.since > allowance + 4 * quickest)
+        };
+        let hopeful = self
+            .live(index)
+            .filter(|(_, attempt)| attempt.state == DutyState::Working && !is_slow(attempt))
+            .count();
+        let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
+        let duty = match self.holders(index).next() {
+            Some((_, sealed)) if from.len() + hopeful < self.copies => {
+                Duty::Copy { sealed: sealed.clone(), from }
+            }
+            // Only a keeper can make the first copy.
+            None if hopeful == 0 => shard.first_duty.clone(),
+            _ => return None,
+        };
+        let has_room = is_copy(&duty) && shard.attempts.len() < shard.keepers.len() + STAND_INS;
+        let outsiders = members.iter().filter(|member| {
+            member.alive && (has_room || shard.attempts.contains_key(&member.peer.id))
+        });
+        let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
+        let keepers = shard.keepers.iter().filter(|peer| !is_copy(&duty) || is_member(peer));
+        let candidates =
+            keepers.chain(outsiders.map(|member| &member.peer).filter(|_| is_copy(&duty)));
+        let ranked = candidates.filter(|peer| !self.is_down(peer.id)).filter_map(|peer| {
+            let has_failed = match shard.attempts.get(&peer.id) {
+                None => false,
+                Some(Attempt {
+                    state: DutyState::Failed { error, .. },
+                    duty: tried,
+                    since,
+                    ..
+                }) => {
+                    let is_repeat =
+                        is_copy(tried) == is_copy(&duty) || error.kind == ErrorKind::Full;
+                    (!is_repeat || now - *since >= RETRY_AFTER).then_some(is_repeat)?
+                }
+                Some(_) => return None,
+            };
+            let load = self.nodes.get(&peer.id).map_or(0, |node| node.copies_asked);
+            // The same keepers get the same stand-in from job to job, which keeps groups few.
+            let draw = Digest::of_value(&(shard.keepers.first().map(|first| first.id), peer.id));
+            Some(((has_failed, !shard.keepers.contains(peer), load, draw), peer))
+        });
+        ranked.min().map(|(_, peer)| (peer.clone(), duty.clone()))
+    }
+
+    /// The most telling reason why the open shards are open.
+    fn cause(&self) -> Error {
+        let open = || self.open.iter().map(|index| (*index, &self.shards[index]));
+        if let Some((_, shard)) = open().find(|(index, _)| self.live(*index).next().is_none()) {
+            let keepers: Vec<_> = shard.keepers.iter().map(|keeper| keeper.addr.as_str()).collect();
+            let keepers = keepers.join(", ");
+            return error!(
+                Unavailable,
+                "no keeper of some bricks is answering ({keepers}); start one, and resubmit"
+            );
+        }
+        let failures = open()
+            .flat_map(|(_, shard)| shard.attempts.values())
+            .filter_map(|attempt| attempt.failure.as_ref());
+        let error =
+            failures.map(|(error, _)| error).min_by_key(|error| error.kind != ErrorKind::Full);
+        error.cloned().unwrap_or_else(|| {
+            error!(Unavailable, "too few nodes are answering to keep {} copies", self.copies)
+        })
+    }
+
+    fn stuck(&self, error: Error) -> Halt {
+        let unfinished = |index: &u32| {
+            let attempts =
+                self.shards[index].attempts.values().filter(|attempt| !is_copy(&attempt.duty));
+            let lists =
+                attempts.filter_map(|attempt| attempt.failure.as_ref()).map(|(_, bricks)| bricks);
+            let has_holder = self.holders(*index).next().is_some();
+            (
+                *index,
+                lists
+                    .filter(|bricks| !bricks.is_empty() && !has_holder)
+                    .min_by_key(|bricks| bricks.len())
+                    .cloned(),
+            )
+        };
+        Halt::Stuck(error, self.open.iter().map(unfinished).collect())
+    }
+}
+
+impl Attempt {
+    fn sealed(&self) -> Option<&Sealed> {
+        match &self.state {
+            DutyState::Sealed(sealed) => Some(sealed),
+            DutyState::Working | DutyState::Failed { .. } => None,
+        }
+    }
+}
+
+fn is_copy(duty: &Duty) -> bool {
+    matches!(duty, Duty::Copy { .. })
+}

@@ -1,0 +1,125 @@
+//! Streaming one brick through the cores and onto the disk, a few tiles at a time.
+
+use halocline_core::{DType, Digest, Region, Result, ShardId, Tiling};
+use halocline_store::{Account, Brick, Buffer, Draft, Entry, Packer};
+use tokio::sync::SemaphorePermit;
+
+use crate::Engine;
+
+/// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
+pub const STEP_TILES: usize = 12;
+/// The tiles and the state that one producer holds.
+pub const PRODUCER_BYTES: u64 = 2 << 20;
+
+/// Makes a brick's tiles, in whatever order suits it.
+pub trait Producer: Send + 'static {
+    /// Does about one tile's work, and adds at most one tile. False once nothing is left.
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool>;
+
+    /// See [`halocline_store::Contents::witness`].
+    fn witness(&self) -> Digest {
+        Digest::default()
+    }
+}
+
+type Fill = Box<dyn FnMut(&[u64], &Region, &mut Buffer) -> Result<()> + Send>;
+
+/// A producer whose tiles do not depend on each other.
+pub struct TileByTile {
+    tiling: Tiling,
+    done: u64,
+    cells: Buffer,
+    fill: Fill,
+}
+
+impl TileByTile {
+    /// `fill` writes the cells of a tile's region, `size` bytes each.
+    pub fn new(
+        tiling: Tiling,
+        size: usize,
+        mut fill: impl FnMut(&Region, &mut [u8]) -> Result<()> + Send + 'static,
+    ) -> Self {
+        Self::with(
+            tiling,
+            Box::new(move |_, tile, cells| fill(tile, cells.reset(tile.cells() as usize * size))),
+        )
+    }
+
+    /// Part of a stored brick, unchanged.
+    pub fn copy(tiling: Tiling, mut source: Brick) -> Self {
+        source.read_ahead(tiling.positions().points());
+        Self::with(
+            tiling,
+            Box::new(move |position, tile, cells| source.read_part(position, tile, cells)),
+        )
+    }
+
+    pub fn with(tiling: Tiling, fill: Fill) -> Self {
+        Self { tiling, done: 0, cells: Buffer::default(), fill }
+    }
+}
+
+impl Producer for TileByTile {
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        let positions = self.tiling.positions();
+        let position = positions.point(self.done);
+        (self.fill)(&position, &self.tiling.tile(&position), &mut self.cells)?;
+        packer.add(&position, &self.cells);
+        self.done += 1;
+        Ok(self.done < positions.cells())
+    }
+}
+
+impl Engine {
+    /// Makes and syncs a brick. Gives its entry, its size and its witness.
+    /// The `turn` is given up before the sync, which needs no core.
+    pub(crate) async fn write_brick(
+        &self,
+        shard: ShardId,
+        key: Digest,
+        (dtype, tiling): (DType, Tiling),
+        mut producer: Box<dyn Producer>,
+        account: &Account,
+        turn: Option<SemaphorePermit<'_>>,
+    ) -> Result<(Entry, u64, Digest)> {
+        let _memory = self.memory.buffers.reserve(Draft::memory_bytes() + PRODUCER_BYTES).await;
+        let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
+        let mut more = true;
+        while more {
+            let step = draft.pack(move |packer| {
+                let mut tiles = 0..STEP_TILES;
+                while more && packer.has_room() && tiles.next().is_some() {
+                    more = producer.advance(packer)?;
+                }
+                Ok((producer, more))
+            });
+            (producer, more) = step.await?;
+        }
+        let witness = producer.witness();
+        drop((producer, turn));
+        let (entry, size) = draft.finish(key, witness).await?;
+        Ok((entry, size, witness))
+    }
+
+    /// Advances some work that writes nothing to its end, a turn on a core at a time.
+    pub(crate) async fn in_steps<S: Send + 'static>(
+        &self,
+        account: &Account,
+        mut state: S,
+        advance: fn(&mut S) -> Result<bool>,
+    ) -> Result<S> {
+        let _memory = self.memory.buffers.reserve(PRODUCER_BYTES).await;
+        let mut more = true;
+        while more {
+            let step = self.workers().compute(account.share, move || -> Result<_> {
+                let mut tiles = 0..2 * STEP_TILES;
+                while more && tiles.next().is_some() {
+                    more = advance(&mut state)?;
+                }
+                Ok((state, more))
+            });
+            (state, more) = step.await?;
+        }
+        Ok(state)
+    }
+}

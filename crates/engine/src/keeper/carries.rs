@@ -1,0 +1,272 @@
+//! A scan's exchange: totals up the tree, and carries down.
+//!
+//! The tree is cut into blocks of a few levels, and one keeper of the bricks below a block
+//! evaluates it. No node then sees more than a few totals of a column, however long that is.
+//! A term is named by its subtree and is the same wherever it is evaluated, so if a block's
+//! owner is silent the next is asked, and in the end the asker evaluates it itself.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture, join},
+};
+use halocline_core::{BrickId, Column, Digest, Op, Region, Result, Scan, Subtree, error};
+use halocline_kernels::Scanner;
+use halocline_store::{Account, Counts};
+use tokio::time::Instant;
+
+use super::{
+    run::Run,
+    runs::{Answer, Question},
+    scan::{ScanPass, hash},
+    shard::Recipe,
+};
+use crate::{
+    Engine,
+    wire::{Face, GetFace, Term},
+};
+
+/// Levels of the tree in one block.
+const BLOCK_LEVELS: u32 = 3;
+/// How long a live keeper may take over a summary before another is asked too.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// A larger total costs more to store than to make again.
+const STORED_TOTAL_BYTES: usize = 4 << 20;
+
+/// What a brick's total adds to the proof of each carry that it goes into.
+pub fn proof(brick: BrickId, total: Digest) -> u128 {
+    u128::from_le_bytes(Digest::of_value(&(brick, total)).0)
+}
+
+/// The top of the block in which a term is evaluated. A brick's total is in none.
+fn block(term: Term) -> Option<Subtree> {
+    let node = match term {
+        Term::Brick(_) => return None,
+        Term::Total(subtree) => subtree,
+        Term::Carry(subtree) => subtree.ancestor(subtree.level + 1),
+    };
+    Some(node.ancestor(node.level.next_multiple_of(BLOCK_LEVELS)))
+}
+
+impl Engine {
+    pub(crate) async fn serve_face(
+        &self,
+        GetFace { run, column, term }: GetFace,
+    ) -> Result<(Face, Counts)> {
+        let run = self.runs.find(run).await?;
+        let face = run.evaluate(column, term).await?;
+        self.platform.host.reached(if matches!(term, Term::Carry(_)) {
+            "carry.before_send"
+        } else {
+            "total.before_send"
+        });
+        Ok((face, run.exchange.take()))
+    }
+}
+
+impl Run {
+    pub fn scanner(&self, scan: Scan) -> Scanner {
+        Scanner::new(scan, self.stage.input, self.layout.cuts[scan.axis].chunk)
+    }
+
+    fn column(&self, scan: Scan, through: BrickId) -> Column<'_> {
+        Column::new(&self.layout, scan, &self.reads, through)
+    }
+
+    pub async fn scan_recipe(
+        self: &Arc<Self>,
+        scan: Scan,
+        brick: BrickId,
+        cells: &Region,
+        source: Option<Digest>,
+    ) -> Result<Recipe> {
+        let column = self.column(scan, brick);
+        let carry = column.has_carry(column.leaf()).then(|| Term::Carry(column.leaf()));
+        let [carry, seed] = self
+            .ask_both(&column, [carry, column.seed().map(Term::Brick)], None, &self.account)
+            .await?;
+        if carry.is_some() {
+            self.engine.platform.host.reached("carry.received");
+        }
+        let scanned = self.cells_read(brick)?;
+        let hashes = [&carry, &seed].map(|face| face.as_ref().map(|face| hash(&face.lanes)));
+        let incoming =
+            carry.iter().chain(&seed).fold(0u128, |sum, face| sum.wrapping_add(face.proof));
+        let run = self.clone();
+        Ok(Recipe {
+            key: self.key("scan", cells, &(source, &scanned, hashes)),
+            proofs: (incoming, column.dependants()),
+            start: Box::new(move |source| {
+                Box::new(ScanPass::new(
+                    &run,
+                    scan,
+                    source.expect("a scan has a source"),
+                    &scanned,
+                    carry,
+                    seed,
+                ))
+            }),
+        })
+    }
+
+    /// Gets two terms at once. Those of the block `here` are evaluated on this node.
+    async fn ask_both(
+        self: &Arc<Self>,
+        column: &Column<'_>,
+        terms: [Option<Term>; 2],
+        here: Option<Subtree>,
+        account: &Account,
+    ) -> Result<[Option<Face>; 2]> {
+        let [first, second] = terms
+            .map(|term| OptionFuture::from(term.map(|term| self.ask(column, term, here, account))));
+        let (first, second) = join(first, second).await;
+        Ok([first.transpose()?, second.transpose()?])
+    }
+
+    async fn ask(
+        self: &Arc<Self>,
+        column: &Column<'_>,
+        term: Term,
+        here: Option<Subtree>,
+        account: &Account,
+    ) -> Result<Face> {
+        let (owners, patience) = match (term, block(term)) {
+            (Term::Brick(brick), _) => (self.keepers(brick), PATIENCE),
+            (_, Some(top)) if Some(top) != here => {
+                let draw = u128::from_le_bytes(Digest::of_value(&(column.id(), top)).0) as u64;
+                let mut owners = self.keepers(column.pick(top, draw));
+                if !owners.contains(self.engine.me()) {
+                    owners.push(self.engine.me().clone());
+                }
+                // An owner may be waiting out a slow keeper itself.
+                (owners, 2 * PATIENCE)
+            }
+            _ => return self.evaluate(column.id(), term).await,
+        };
+        let call = GetFace { run: self.id, column: column.id(), term };
+        let (face, counts) = self.engine.peers.any(owners, &call, patience, account).await?;
+        account.merge(&counts);
+        Ok(face)
+    }
+
+    /// Evaluates a term on this node, once.
+    fn evaluate(self: &Arc<Self>, column: BrickId, term: Term) -> BoxFuture<'static, Result<Face>> {
+        let run = self.clone();
+        let make = async move {
+            let Op::Scan(scan) = run.stage.op else {
+                return Err(error!(Invalid, "this stage is not a scan"));
+            };
+            let column = run.column(scan, column);
+            let total = |subtree: Subtree| match subtree.level {
+                0 => Term::Brick(column.last_brick(subtree)),
+                _ => Term::Total(subtree),
+            };
+            let terms = match term {
+                Term::Brick(brick) => return run.summarise(scan, brick).await.map(Answer::Face),
+                Term::Total(subtree) => column.children(subtree).map(|child| child.map(total)),
+                Term::Carry(subtree) => {
+                    let [parent, sibling] = column.carry_terms(subtree);
+                    [parent.map(Term::Carry), sibling.map(total)]
+                }
+            };
+            match run.ask_both(&column, terms, block(term), &run.exchange).await? {
+                [Some(earlier), Some(later)] => {
+                    Ok(Answer::Face(run.combine(scan, earlier, later).await))
+                }
+                [Some(only), None] | [None, Some(only)] => Ok(Answer::Face(only)),
+                [None, None] => Err(error!(Invalid, "the job reads nothing of {term:?}")),
+            }
+        };
+        let answer = self.engine.runs.memo.get(
+            (self.id, Question::Face { column, term }),
+            &self.stop,
+            make.boxed(),
+        );
+        answer
+            .map(|answer| match answer? {
+                Answer::Face(face) => Ok(face),
+                Answer::Rim(_) => unreachable!("a face's key holds a face"),
+            })
+            .boxed()
+    }
+
+    async fn combine(&self, scan: Scan, earlier: Face, later: Face) -> Face {
+        let scanner = self.scanner(scan);
+        let combining = self.engine.workers().compute(self.exchange.share, move || Face {
+            lanes: earlier
+                .lanes
+                .iter()
+                .zip(&later.lanes)
+                .map(|(a, b)| scanner.combine(a, b).into())
+                .collect(),
+            proof: earlier.proof.wrapping_add(later.proof),
+        });
+        combining.await
+    }
+
+    /// A brick's total: from this node's stored totals, or else by reading the brick.
+    async fn summarise(self: &Arc<Self>, scan: Scan, brick: BrickId) -> Result<Face> {
+        let (source, cells, column) =
+            (self.source(brick).await?, self.cells_read(brick)?, self.column(scan, brick));
+        let [seed, _] = self
+            .ask_both(&column, [column.seed().map(Term::Brick), None], None, &self.exchange)
+            .await?;
+        let key = self.key(
+            "total",
+            &cells,
+            &(source.entry.hash, seed.as_ref().map(|seed| hash(&seed.lanes))),
+        );
+        let lanes = match self.stored_total(key).await {
+            Some(lanes) => lanes,
+            None => {
+                let _turn = self.summary_turns.acquire().await;
+                let start = Instant::now();
+                let pass = ScanPass::new(
+                    self,
+                    scan,
+                    self.open(source, &self.exchange).await?,
+                    &cells,
+                    None,
+                    seed,
+                );
+                let lanes = self
+                    .engine
+                    .in_steps(&self.exchange, pass, |pass| pass.step(None))
+                    .await?
+                    .totals;
+                self.exchange.add("totals_computed", 1);
+                self.exchange.add("summarise_us", start.elapsed().as_micros() as u64);
+                lanes
+            }
+        };
+        self.store_total(key, lanes.clone());
+        // Only a brick that is part of the output has keepers who will confirm its total.
+        let is_output = cells.intersect(&self.stage.output).is_some();
+        Ok(Face { proof: if is_output { proof(brick, hash(&lanes)) } else { 0 }, lanes })
+    }
+
+    async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {
+        let engine = self.reuse.then(|| self.engine.clone())?;
+        let lanes = self
+            .engine
+            .workers()
+            .io(move || postcard::from_bytes(&engine.totals.get(key)?).ok())
+            .await?;
+        self.exchange.add("totals_reused", 1);
+        Some(lanes)
+    }
+
+    /// Stores a total in the background. One that was reused is stored again, to outlive its first job.
+    fn store_total(&self, key: Digest, lanes: Vec<Bytes>) {
+        if lanes.iter().map(Bytes::len).sum::<usize>() <= STORED_TOTAL_BYTES {
+            let (engine, job, account) =
+                (self.engine.clone(), self.id.stage.job, self.exchange.clone());
+            self.engine.workers().spawn_io(Box::new(move || {
+                let bytes = postcard::to_stdvec(&lanes).expect("plain data always serialises");
+                drop(engine.totals.put(job, key, &bytes, &account));
+            }));
+        }
+    }
+}

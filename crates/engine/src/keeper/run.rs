@@ -1,0 +1,209 @@
+//! One stage of one job, on one node.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use halocline_core::{
+    BrickId, Digest, Layout, Peer, Placement, Region, Result, ShardId, Stage, StageId, error,
+};
+use halocline_platform::Share;
+use halocline_store::{Account, Brick, Entry, Page};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, OnceCell, Semaphore, watch},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::shard::Made;
+use crate::{
+    Engine,
+    budget::Budget,
+    wire::{Duty, DutyState, Report, RunId, Setup, Spec, Ticket},
+};
+
+pub struct Run {
+    pub engine: Engine,
+    pub id: RunId,
+    pub stage: Stage,
+    /// The input that the stage's output depends on.
+    pub reads: Region,
+    pub layout: Layout,
+    pub reuse: bool,
+    source: Option<StageId>,
+    routes: Mutex<Routes>,
+    /// The output's bricks in the shards that this node keeps, in the order to make them.
+    pub bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
+    /// Work on this node's own bricks.
+    pub account: Account,
+    /// Work that other nodes wait for. Its counts go back with the replies.
+    pub exchange: Account,
+    /// Turns at making bricks, and at summarising them. With a few each, cores and disk stay busy,
+    /// and a large job cannot queue ahead of a small one for the node's memory.
+    pub apply_turns: Semaphore,
+    pub summary_turns: Semaphore,
+    /// This run's part of the node's memory for carries and halos.
+    pub inputs: Budget,
+    pub generator: std::sync::OnceLock<Arc<halocline_kernels::Generator>>,
+    pub made: Mutex<BTreeMap<BrickId, Made>>,
+    pub news: watch::Sender<Report>,
+    pub asked: Notify,
+    pub stop: CancellationToken,
+}
+
+struct Routes {
+    placement: Placement,
+    /// The source's pages that this node keeps, each read when first needed.
+    pages: BTreeMap<u32, (Digest, Arc<OnceCell<Page>>)>,
+}
+
+/// A brick of the source, on this node's disk.
+#[derive(Clone, Copy)]
+pub struct Source {
+    shard: ShardId,
+    pub entry: Entry,
+}
+
+impl Run {
+    pub fn new(engine: Engine, id: RunId, setup: Setup) -> Result<Self> {
+        let Spec { user, reuse, stage, layout, source, placement } =
+            postcard::from_bytes(&setup.spec)?;
+        let pages =
+            setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
+        let account = |urgent| Account::new(Share { user, job: id.stage.job.0, urgent });
+        let cores = engine.workers().cores();
+        Ok(Self {
+            reads: stage.reads(),
+            routes: Mutex::new(Routes { placement, pages }),
+            bricks: OnceCell::new(),
+            account: account(false),
+            exchange: account(true),
+            apply_turns: Semaphore::new(cores + 2),
+            summary_turns: Semaphore::new(cores + 1),
+            inputs: Budget::new(engine.memory.inputs.bytes() / 2),
+            generator: Default::default(),
+            made: Mutex::default(),
+            news: watch::Sender::default(),
+            asked: Notify::new(),
+            stop: CancellationToken::new(),
+            engine,
+            id,
+            stage,
+            layout,
+            reuse,
+            source,
+        })
+    }
+
+    pub fn reroute(&self, newer: &Self) {
+        let (mut routes, mut newer) = (self.routes.lock(), newer.routes.lock());
+        routes.placement = std::mem::take(&mut newer.placement);
+        routes.pages.append(&mut newer.pages);
+    }
+
+    /// Starts each duty that is new, or that failed under an older ticket.
+    pub fn assign(self: &Arc<Self>, duties: BTreeMap<u32, (Ticket, Duty)>) {
+        self.asked.notify_one();
+        self.news.send_if_modified(|news| {
+            for (shard, (ticket, duty)) in duties {
+                match news.duties.get_mut(&shard) {
+                    Some((held, _)) if *held >= ticket => {}
+                    Some((held, DutyState::Working | DutyState::Sealed(_))) => {
+                        (*held, news.revision) = (ticket, news.revision + 1);
+                    }
+                    _ => {
+                        news.duties.insert(shard, (ticket, DutyState::Working));
+                        tokio::spawn(
+                            self.stop
+                                .clone()
+                                .run_until_cancelled_owned(self.clone().perform(shard, duty)),
+                        );
+                    }
+                }
+            }
+            false
+        });
+    }
+
+    async fn perform(self: Arc<Self>, shard: u32, duty: Duty) {
+        let state = self.make_shard(shard, duty).await;
+        self.news.send_modify(|news| {
+            news.duties.entry(shard).and_modify(|(_, held)| *held = state);
+            news.revision += 1;
+        });
+    }
+
+    pub fn is_busy(&self) -> bool {
+        is_busy(&self.news.borrow())
+    }
+
+    /// Waits until there is news and nothing left to do, so that receipts travel together.
+    pub async fn report(&self, seen: Option<u64>, hold: Duration) -> Report {
+        let mut news = self.news.subscribe();
+        drop(
+            timeout(hold, news.wait_for(|news| Some(news.revision) != seen && !is_busy(news)))
+                .await,
+        );
+        self.account.merge(&self.exchange.take());
+        let report = self.news.borrow().clone();
+        Report {
+            counts: self.account.counts(),
+            bricks_done: self.made.lock().len() as u64,
+            ..report
+        }
+    }
+
+    pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {
+        self.routes.lock().placement.keepers(shard)
+    }
+
+    /// A brick's keepers, starting with the one that summarises it. They take turns at that.
+    pub fn keepers(&self, brick: BrickId) -> Vec<Peer> {
+        let mut keepers = self.keepers_of(self.layout.shard_of(brick));
+        let members = keepers.len().min(self.engine.catalog.copies() as usize);
+        keepers[..members]
+            .rotate_left((self.layout.turn_of(brick) % members.max(1) as u64) as usize);
+        keepers
+    }
+
+    pub async fn source(&self, brick: BrickId) -> Result<Source> {
+        let index = self.layout.shard_of(brick);
+        let kept = self.source.zip(self.routes.lock().pages.get(&index).cloned());
+        let (stage, (hash, page)) =
+            kept.ok_or_else(|| error!(Unavailable, "this node does not keep brick {brick}"))?;
+        let shard = stage.shard(index);
+        let page = page
+            .get_or_try_init(|| self.engine.store.blocking(move |store| store.page(shard, hash)))
+            .await?;
+        Ok(Source { shard, entry: page.entry(brick)? })
+    }
+
+    pub async fn open(&self, Source { shard, entry }: Source, account: &Account) -> Result<Brick> {
+        let account = account.clone();
+        self.engine.store.blocking(move |store| store.brick(shard, entry, &account)).await
+    }
+
+    /// The cells of a brick that the stage reads.
+    pub fn cells_read(&self, brick: BrickId) -> Result<Region> {
+        self.layout
+            .clip(brick, &self.reads)
+            .ok_or_else(|| error!(Invalid, "the job does not read brick {brick}"))
+    }
+
+    /// The key of a result: the hash of all that it depends on.
+    pub fn key(&self, what: &str, cells: &Region, inputs: &impl serde::Serialize) -> Digest {
+        let Stage { op, input, .. } = &self.stage;
+        Digest::of_value(&(
+            halocline_kernels::VERSION,
+            what,
+            op,
+            input,
+            &self.layout.cuts,
+            cells,
+            inputs,
+        ))
+    }
+}
+
+fn is_busy(news: &Report) -> bool {
+    news.duties.values().any(|(_, state)| *state == DutyState::Working)
+}

@@ -1,0 +1,121 @@
+//! The runs that a node is working on, and the coordinator's calls about them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use halocline_core::{BrickId, JobId, Result, error};
+use tokio::{sync::watch, time::timeout};
+
+use super::{halos::Rim, run::Run};
+use crate::{
+    Engine,
+    memo::{Memo, Weigh},
+    wire::{Face, Order, Release, Report, RunId, Setup, Term},
+};
+
+/// How long another keeper's request waits for this node's own order to arrive.
+const ORDER_WAIT: Duration = Duration::from_secs(3);
+/// A run that no coordinator has asked about for this long is dropped.
+const LEASE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Question {
+    Face { column: BrickId, term: Term },
+    Rim(BrickId),
+}
+
+#[derive(Clone)]
+pub enum Answer {
+    Face(Face),
+    Rim(Arc<Rim>),
+}
+
+impl Weigh for Answer {
+    fn bytes(&self) -> u64 {
+        let cells: usize = match self {
+            Self::Face(face) => face.lanes.iter().map(|lane| lane.len()).sum(),
+            Self::Rim(rim) => rim.iter().map(|(_, cells)| cells.len()).sum(),
+        };
+        cells as u64 + 1024
+    }
+}
+
+pub struct Runs {
+    table: watch::Sender<BTreeMap<RunId, Arc<Run>>>,
+    pub(super) memo: Memo<(RunId, Question), Answer>,
+}
+
+impl Runs {
+    pub fn new(memo_bytes: u64) -> Self {
+        Self { table: watch::Sender::default(), memo: Memo::new(memo_bytes) }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.table.borrow().is_empty()
+    }
+
+    pub(super) async fn find(&self, id: RunId) -> Result<Arc<Run>> {
+        let mut table = self.table.subscribe();
+        match timeout(ORDER_WAIT, table.wait_for(|table| table.contains_key(&id))).await {
+            Ok(Ok(table)) => Ok(table[&id].clone()),
+            _ => Err(error!(Unavailable, "a keeper has had no order for job {}", id.stage.job)),
+        }
+    }
+
+    fn stop_job(&self, job: JobId) {
+        self.stop(|id| id.stage.job == job);
+    }
+
+    fn stop(&self, which: impl Fn(&RunId) -> bool) {
+        let mut stopped = Vec::new();
+        self.table.send_modify(|table| stopped.extend(table.extract_if(.., |id, _| which(id))));
+        stopped.iter().for_each(|(_, run)| run.stop.cancel());
+        self.memo.retain(|(id, _)| !which(id));
+    }
+}
+
+impl Engine {
+    pub(crate) async fn obey(&self, order: Order) -> Result<Option<Report>> {
+        self.incarnation()?;
+        let Order { run: id, setup, duties, seen, hold } = order;
+        let known = self.runs.table.borrow().get(&id).cloned();
+        let run = match (known, setup) {
+            (Some(run), None) => run,
+            (_, Some(setup)) => self.start_run(id, setup)?,
+            (None, None) => return Ok(None),
+        };
+        run.assign(duties);
+        let mut report = run.report(seen, hold).await;
+        report.incarnation = self.incarnation()?;
+        self.platform.host.reached("keeper.before_report");
+        Ok(Some(report))
+    }
+
+    fn start_run(&self, id: RunId, setup: Setup) -> Result<Arc<Run>> {
+        let new = Arc::new(Run::new(self.clone(), id, setup)?);
+        let mut run = new.clone();
+        self.runs
+            .table
+            .send_modify(|table| run = table.entry(id).or_insert_with(|| new.clone()).clone());
+        if Arc::ptr_eq(&run, &new) {
+            tokio::spawn(new.stop.clone().run_until_cancelled_owned(async move {
+                while timeout(LEASE, new.asked.notified()).await.is_ok() {}
+                new.engine.runs.stop(|other| *other == id);
+                new.engine.alarms.leftovers();
+            }));
+        } else {
+            // A new coordinator may know of newer keepers.
+            run.reroute(&new);
+        }
+        Ok(run)
+    }
+
+    pub(crate) async fn release(&self, Release { job }: Release) -> Result<()> {
+        let was_busy =
+            self.runs.table.borrow().iter().any(|(id, run)| id.stage.job == job && run.is_busy());
+        self.runs.stop_job(job);
+        if was_busy {
+            self.alarms.leftovers();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Scanning one brick: for its total alone, or for its output as well.
+
+use bytes::Bytes;
+use halocline_core::{Digest, Region, Result, Scan, Tiling, copy_cells, error};
+use halocline_kernels::{Lane, Scanner, tile};
+use halocline_store::{Brick, Buffer, Packer};
+
+use super::{brick::Producer, run::Run};
+use crate::wire::Face;
+
+/// A pass over a brick, lane by lane. A lane is a line of tiles along the scan's axis.
+pub struct ScanPass {
+    scan: Scan,
+    scanner: Scanner,
+    source: Brick,
+    /// The cells to scan.
+    tiling: Tiling,
+    /// The cells whose results are wanted, and the size of each.
+    wanted: (Region, usize),
+    /// The array's origin, for naming a cell.
+    origin: Vec<u64>,
+    carry: Option<Face>,
+    seed: Option<Face>,
+    done: u64,
+    lane: Option<Lane>,
+    /// The totals of the finished lanes.
+    pub totals: Vec<Bytes>,
+    input: Buffer,
+    output: Buffer,
+}
+
+impl ScanPass {
+    pub fn new(
+        run: &Run,
+        scan: Scan,
+        mut source: Brick,
+        cells: &Region,
+        carry: Option<Face>,
+        seed: Option<Face>,
+    ) -> Self {
+        let tiling = run.layout.tiling(cells);
+        let positions = tiling.positions();
+        source.read_ahead((0..positions.cells()).map(move |step| position(scan, &positions, step)));
+        Self {
+            scanner: run.scanner(scan),
+            wanted: (run.stage.output.clone(), run.stage.output_dtype().size()),
+            origin: run.stage.domain.start(),
+            done: 0,
+            lane: None,
+            totals: Vec::new(),
+            input: Buffer::default(),
+            output: Buffer::default(),
+            scan,
+            source,
+            tiling,
+            carry,
+            seed,
+        }
+    }
+
+    /// Scans one tile, and gives its wanted results to the packer if there is one.
+    pub fn step(&mut self, packer: Option<&mut Packer>) -> Result<bool> {
+        let (positions, axis) = (self.tiling.positions(), self.scan.axis);
+        let position = position(self.scan, &positions, self.done);
+        let tile = self.tiling.tile(&position);
+        self.source.read_part(&position, &tile, &mut self.input)?;
+        let lane = self.lane.get_or_insert_with(|| {
+            let [carry, seed] = [&self.carry, &self.seed]
+                .map(|face| Some(&face.as_ref()?.lanes[self.totals.len()][..]));
+            self.scanner.lane(&tile.with(axis, self.tiling.region.0[axis].clone()), carry, seed)
+        });
+        let (wanted, size) = (tile.intersect(&self.wanted.0), self.wanted.1);
+        let output = packer.zip(wanted);
+        let results = output.is_some().then(|| self.output.reset(tile.cells() as usize * size));
+        lane.feed(&tile, &self.input, results).map_err(|overflow| {
+            let cell: Vec<u64> =
+                overflow.cell.iter().zip(&self.origin).map(|(x, origin)| x - origin).collect();
+            error!(Invalid, "the running total overflows 64 bits at cell {cell:?}")
+        })?;
+        match output {
+            Some((packer, part)) if part == tile => packer.add(&position, &self.output),
+            Some((packer, part)) => {
+                copy_cells(
+                    (&tile, &self.output),
+                    (&part, self.input.reset(part.cells() as usize * size)),
+                    size,
+                );
+                packer.add(&position, &self.input);
+            }
+            None => {}
+        }
+        self.done += 1;
+        if self.done.is_multiple_of(positions.len(axis)) {
+            self.totals.extend(self.lane.take().map(|lane| Bytes::from(lane.finish())));
+        }
+        Ok(self.done < positions.cells())
+    }
+}
+
+impl Producer for ScanPass {
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        self.step(Some(packer))
+    }
+
+    fn witness(&self) -> Digest {
+        hash(&self.totals)
+    }
+}
+
+/// The hash of a total or a carry.
+pub fn hash(lanes: &[Bytes]) -> Digest {
+    Digest::of_value(&lanes.iter().map(|lane| tile::hash(lane)).collect::<Vec<_>>())
+}
+
+/// The position of the tile that a pass takes at this step.
+fn position(scan: Scan, positions: &Region, step: u64) -> Vec<u64> {
+    let (along, len) = (&positions.0[scan.axis], positions.len(scan.axis));
+    let mut position = positions.with(scan.axis, 0..1).point(step / len);
+    position[scan.axis] =
+        if scan.reverse { along.end - 1 - step % len } else { along.start + step % len };
+    position
+}

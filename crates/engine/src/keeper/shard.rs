@@ -1,0 +1,257 @@
+//! Making one shard: each of its bricks by reuse or by computing, and then its page.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, future::BoxFuture, stream};
+use halocline_core::{
+    BrickId, Digest, Error, ErrorKind, Op, Peer, Region, Result, Scan, ShardId, error,
+};
+use halocline_kernels::Generator;
+use halocline_store::{Brick, Entry, Page};
+use tokio::time::Instant;
+
+use super::{
+    brick::{Producer, TileByTile},
+    carries::proof,
+    run::{Run, Source},
+};
+use crate::wire::{Duty, DutyState, Sealed};
+
+/// A brick that this node has finished.
+#[derive(Clone, Copy)]
+pub struct Made {
+    entry: Entry,
+    stored_bytes: u64,
+    /// Its term of [`Sealed::balance`].
+    balance: u128,
+    reused: bool,
+}
+
+/// A brick whose carry or halo has come.
+pub struct Recipe {
+    pub key: Digest,
+    /// The sum of the proofs that came with the carry, and how many bricks this one's total reaches.
+    pub proofs: (u128, u64),
+    /// Makes the producer, given the source's brick if the operation has a source.
+    pub start: Box<dyn FnOnce(Option<Brick>) -> Box<dyn Producer> + Send>,
+}
+
+/// The bricks that could not be had, and the most telling reason.
+struct Shortfall(Error, Vec<BrickId>);
+
+impl From<Error> for Shortfall {
+    fn from(error: Error) -> Self {
+        Self(error, Vec::new())
+    }
+}
+
+impl Run {
+    pub async fn make_shard(self: &Arc<Self>, index: u32, duty: Duty) -> DutyState {
+        let shard = self.id.stage.shard(index);
+        let sealed = match duty {
+            Duty::Compute => self.compute_shard(shard).await,
+            Duty::Gather(page) => self.gather_shard(shard, &page, &self.keepers_of(index)).await,
+            Duty::Copy { sealed, from } => {
+                match self.engine.fetch_page(shard, sealed.page, &from, &self.account).await {
+                    Ok(page) => self.gather_shard(shard, &page, &from).await.map(|_| sealed),
+                    Err(error) => Err(error.into()),
+                }
+            }
+        };
+        self.engine.platform.host.reached("shard.before_receipt");
+        sealed.map_or_else(
+            |Shortfall(error, unfinished)| DutyState::Failed { error, unfinished },
+            DutyState::Sealed,
+        )
+    }
+
+    async fn compute_shard(self: &Arc<Self>, shard: ShardId) -> Result<Sealed, Shortfall> {
+        let bricks =
+            self.bricks.get_or_init(|| self.list_bricks()).await.get(&shard.index).cloned();
+        let bricks = bricks
+            .ok_or_else(|| error!(Unavailable, "this node does not keep shard {}", shard.index))?;
+        let window = self.engine.workers().cores() + 3;
+        self.seal(shard, bricks, window, |brick| Box::pin(self.make_brick(shard, brick))).await
+    }
+
+    async fn gather_shard(
+        &self,
+        shard: ShardId,
+        page: &Page,
+        from: &[Peer],
+    ) -> Result<Sealed, Shortfall> {
+        let gather = |brick| -> BoxFuture<Result<Made>> {
+            Box::pin(async move {
+                let entry = page.entry(brick)?;
+                self.engine.fetch_brick(shard, entry, from, &self.account).await?;
+                let account = self.account.clone();
+                let size = self
+                    .engine
+                    .store
+                    .blocking(move |store| Ok(store.brick(shard, entry, &account)?.stored_bytes()));
+                Ok(Made { entry, stored_bytes: size.await?, balance: 0, reused: false })
+            })
+        };
+        self.seal(shard, page.0.keys().copied().collect(), 2, gather).await
+    }
+
+    /// Gets every brick that can be had, `window` at a time, and seals the shard if that is all.
+    async fn seal<'a>(
+        &self,
+        shard: ShardId,
+        bricks: Vec<BrickId>,
+        window: usize,
+        get: impl Fn(BrickId) -> BoxFuture<'a, Result<Made>>,
+    ) -> Result<Sealed, Shortfall> {
+        let (mut page, mut sealed, mut shortfall) = (Page::default(), Sealed::default(), None);
+        let mut results = stream::iter(bricks)
+            .map(|brick| futures::FutureExt::map(get(brick), move |made| (brick, made)))
+            .buffer_unordered(window);
+        while let Some((brick, made)) = results.next().await {
+            match made {
+                Ok(made) => {
+                    page.0.insert(brick, made.entry);
+                    sealed.balance = sealed.balance.wrapping_add(made.balance);
+                    sealed.stored_bytes += made.stored_bytes;
+                    sealed.bricks_reused += u64::from(made.reused);
+                    sealed.chunks_reused +=
+                        if made.reused { self.chunks_starting_in(brick) } else { 0 };
+                }
+                Err(error) if error.kind == ErrorKind::Invalid => return Err(error.into()),
+                Err(error) => shortfall.get_or_insert_with(|| Shortfall::from(error)).1.push(brick),
+            }
+        }
+        if let Some(shortfall) = shortfall {
+            return Err(shortfall);
+        }
+        self.engine.store.seal(shard, &page, &self.account).await?;
+        Ok(Sealed { page: page.hash(), ..sealed })
+    }
+
+    async fn list_bricks(self: &Arc<Self>) -> BTreeMap<u32, Vec<BrickId>> {
+        let run = self.clone();
+        let listing = self.engine.workers().compute(self.exchange.share, move || {
+            let mut shards = run.layout.deal(&run.stage.output);
+            shards.retain(|&shard, _| run.keepers_of(shard).contains(run.engine.me()));
+            if matches!(run.stage.op, Op::Scan(Scan { reverse: true, .. })) {
+                shards.values_mut().for_each(|bricks| bricks.reverse());
+            }
+            shards
+        });
+        listing.await
+    }
+
+    async fn make_brick(self: &Arc<Self>, shard: ShardId, brick: BrickId) -> Result<Made> {
+        if let Some(&made) = self.made.lock().get(&brick) {
+            return Ok(made);
+        }
+        let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
+        let source = match self.stage.op {
+            Op::Upload | Op::Generate { .. } => None,
+            Op::Copy | Op::Scan(_) | Op::Smooth(_) => Some(self.source(brick).await?),
+        };
+        let bytes = self.input_bytes(&cells);
+        let _memory =
+            (self.inputs.reserve(bytes).await, self.engine.memory.inputs.reserve(bytes).await);
+        let asked = Instant::now();
+        let Recipe { key, proofs: (incoming, dependants), start } =
+            self.recipe(brick, &cells, source).await?;
+        self.news.send_if_modified(|news| {
+            news.longest_wait = news.longest_wait.max(asked.elapsed());
+            false
+        });
+
+        let found = self.reuse_brick(shard, key).await;
+        let (entry, stored_bytes, witness) = match found {
+            Some(found) => found,
+            None => {
+                let turn = self.apply_turns.acquire().await.expect("turns are never closed");
+                let opened = futures::future::OptionFuture::from(
+                    source.map(|source| self.open(source, &self.account)),
+                );
+                let producer = start(opened.await.transpose()?);
+                let form = (self.stage.output_dtype(), self.layout.tiling(&cells));
+                self.engine
+                    .write_brick(shard, key, form, producer, &self.account, Some(turn))
+                    .await?
+            }
+        };
+        let balance = incoming.wrapping_sub(proof(brick, witness).wrapping_mul(dependants.into()));
+        let made = Made { entry, stored_bytes, balance, reused: found.is_some() };
+        self.made.lock().insert(brick, made);
+        Ok(made)
+    }
+
+    /// About how much memory a brick's carry or halo takes.
+    fn input_bytes(&self, cells: &Region) -> u64 {
+        match &self.stage.op {
+            Op::Upload | Op::Generate { .. } | Op::Copy => 0,
+            Op::Scan(scan) => cells.cells() / cells.len(scan.axis) * 16,
+            Op::Smooth(smooth) => {
+                (smooth.window(&self.stage.domain, cells).outer.cells() - cells.cells())
+                    * self.stage.input.size() as u64
+            }
+        }
+    }
+
+    /// Waits for whatever the brick needs from other nodes.
+    async fn recipe(
+        self: &Arc<Self>,
+        brick: BrickId,
+        cells: &Region,
+        source: Option<Source>,
+    ) -> Result<Recipe> {
+        let (hash, size) = (source.map(|source| source.entry.hash), self.stage.input.size());
+        let tiling = self.layout.tiling(cells);
+        let start: Box<dyn FnOnce(Option<Brick>) -> Box<dyn Producer> + Send> = match self.stage.op
+        {
+            Op::Scan(scan) => return self.scan_recipe(scan, brick, cells, hash).await,
+            Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, hash).await,
+            Op::Upload => return Err(error!(Invalid, "an upload's cells must be sent")),
+            Op::Copy => Box::new(move |source| {
+                Box::new(TileByTile::copy(tiling, source.expect("a copy has a source")))
+            }),
+            Op::Generate { seed, time_axis } => {
+                let shape = self.stage.domain.shape();
+                let key = self.key("generate", cells, &shape);
+                let generator = self
+                    .generator
+                    .get_or_init(|| Arc::new(Generator::new(seed, &shape, time_axis)))
+                    .clone();
+                let tiles = TileByTile::new(tiling, size, move |tile, into| {
+                    generator.fill(tile, into);
+                    Ok(())
+                });
+                return Ok(Recipe { key, proofs: (0, 0), start: Box::new(|_| Box::new(tiles)) });
+            }
+        };
+        Ok(Recipe { key: self.key("copy", cells, &hash), proofs: (0, 0), start })
+    }
+
+    /// Links in an earlier brick with this key. Gives its entry, size and witness.
+    async fn reuse_brick(&self, shard: ShardId, key: Digest) -> Option<(Entry, u64, Digest)> {
+        let (entry, from) = self.engine.store.find(key).filter(|_| self.reuse)?;
+        let account = self.account.clone();
+        let linking = self.engine.store.blocking(move |store| {
+            let brick = store.brick(from, entry, &account)?;
+            store.link(from, shard, entry)?;
+            Ok((entry, brick.stored_bytes(), brick.contents().witness))
+        });
+        linking.await.ok()
+    }
+
+    /// A chunk that is cut into pieces counts with its first.
+    fn chunks_starting_in(&self, brick: BrickId) -> u64 {
+        let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
+        let axes = cells.0.iter().zip(&self.stage.output.0).zip(&self.layout.cuts);
+        axes.map(|((cells, whole), cut)| {
+            let first = if cells.start == whole.start {
+                cells.start / cut.chunk
+            } else {
+                cells.start.div_ceil(cut.chunk)
+            };
+            cells.end.div_ceil(cut.chunk) - first
+        })
+        .product()
+    }
+}

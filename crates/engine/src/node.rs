@@ -1,0 +1,109 @@
+//! One node's state, and starting it.
+
+use std::{collections::BTreeMap, ops::Deref, sync::Arc};
+
+use halocline_catalog::{Catalog, Config};
+use halocline_core::{Digest, JobId, Peer, Result, error};
+use halocline_platform::{Platform, Share, Workers};
+use halocline_store::{Account, Store, Totals};
+use parking_lot::Mutex;
+
+use crate::{
+    Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs, peers::Peers,
+    upkeep::Alarms,
+};
+
+/// A handle to a running node.
+#[derive(Clone)]
+pub struct Engine(Arc<Node>);
+
+pub struct Node {
+    pub(crate) platform: Platform,
+    pub(crate) settings: Settings,
+    pub(crate) catalog: Catalog,
+    pub(crate) store: Store,
+    pub(crate) totals: Totals,
+    pub(crate) peers: Peers,
+    pub(crate) memory: Memory,
+    pub(crate) alarms: Arc<Alarms>,
+    /// The stages that it works on as a keeper.
+    pub(crate) runs: Runs,
+    /// The jobs that it coordinates.
+    pub(crate) posts: Mutex<BTreeMap<JobId, Post>>,
+}
+
+impl Deref for Engine {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.0
+    }
+}
+
+impl Engine {
+    /// Opens the node's folder. It joins the cluster in the background.
+    pub async fn start(platform: Platform, catalog: Config, settings: Settings) -> Result<Self> {
+        let catalog = Catalog::start(platform.clone(), catalog).await?;
+        let alarms = Arc::new(Alarms::default());
+        let (machine, compress, listener) = (platform.clone(), settings.compress, alarms.clone());
+        let opening = platform.workers.io(move || -> Result<_> {
+            let totals = Totals::open(machine.disk.clone())?;
+            crate::floor::clear(&*machine.disk);
+            Ok((Store::open(machine, compress, move |shard| listener.damage(shard))?, totals))
+        });
+        let (store, totals) = opening.await?;
+        let memory = Memory::divide(settings.memory_bytes);
+        let engine = Self(Arc::new(Node {
+            peers: Peers::new(platform.network.clone(), catalog.clone()),
+            runs: Runs::new(memory.memo_bytes),
+            posts: Mutex::default(),
+            platform,
+            settings,
+            catalog,
+            store,
+            totals,
+            memory,
+            alarms,
+        }));
+        tokio::spawn(engine.clone().take_over_jobs());
+        tokio::spawn(engine.clone().keep_up());
+        tokio::spawn(engine.clone().scrub());
+        Ok(engine)
+    }
+
+    /// The catalog, as this node reaches it.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Waits for room for a client's upload or read.
+    pub async fn reserve(&self, bytes: u64) -> Reservation {
+        self.memory.clients.reserve(bytes).await
+    }
+
+    pub(crate) fn me(&self) -> &Peer {
+        self.catalog.me()
+    }
+
+    pub(crate) fn workers(&self) -> &dyn Workers {
+        &*self.platform.workers
+    }
+
+    /// What this node's receipts cite. It gives none until the catalog knows of its restart.
+    pub(crate) fn incarnation(&self) -> Result<u64> {
+        let incarnation = self.catalog.duties().borrow().as_ref().map(|duties| duties.incarnation);
+        incarnation.ok_or_else(|| {
+            error!(Unavailable, "node {} has not yet joined the cluster", self.me().addr)
+        })
+    }
+}
+
+/// The number under which a user's work shares each node's time.
+pub fn user_number(user: &str) -> u64 {
+    u128::from_le_bytes(Digest::of(user.as_bytes()).0) as u64
+}
+
+/// An account for a user's work that is no job's, such as a read.
+pub fn errand(user: u64) -> Account {
+    Account::new(Share { user, job: u64::MAX, urgent: false })
+}

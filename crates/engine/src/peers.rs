@@ -1,0 +1,182 @@
+//! Calling other nodes: noticing which are silent, and hedging around them.
+//!
+//! A busy node may take long over an answer, so slowness and silence are told apart. While a call
+//! waits, the peer is pinged, and it is silent from the first ping that goes unanswered.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use halocline_catalog::Catalog;
+use halocline_core::{NodeId, Peer, Result, error};
+use halocline_platform::Network;
+use halocline_store::Account;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::wire::{Call, Message, Ping};
+
+/// A peer that has not been heard from for this long is pinged.
+const PING_AFTER: Duration = Duration::from_millis(200);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Silence after which another keeper is asked as well. Asking twice is cheap.
+const HEDGE_AFTER: Duration = Duration::from_millis(300);
+/// Silence after which a call fails.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// A call that a live peer leaves unanswered is sent again, at doubling intervals.
+const RESEND_AFTER: Duration = Duration::from_secs(4);
+const SENDS: usize = 7;
+
+#[derive(Default)]
+struct Contact {
+    heard: Option<Instant>,
+    silent_since: Option<Instant>,
+    pinging: bool,
+}
+
+#[derive(Clone)]
+pub struct Peers {
+    network: Arc<dyn Network>,
+    catalog: Catalog,
+    contacts: Arc<Mutex<BTreeMap<NodeId, Contact>>>,
+}
+
+impl Peers {
+    pub fn new(network: Arc<dyn Network>, catalog: Catalog) -> Self {
+        Self { network, catalog, contacts: Arc::default() }
+    }
+
+    /// Sends a call once. It may never be answered.
+    pub async fn send<C: Call>(
+        &self,
+        peer: &Peer,
+        call: C,
+        account: Option<&Account>,
+    ) -> Result<C::Reply> {
+        let request = Bytes::from(postcard::to_stdvec(&(peer.id, Into::<Message>::into(call)))?);
+        let sent = request.len();
+        let bytes = self.network.call(&peer.addr, C::CHANNEL, request).await?;
+        if let Some(account) = account.filter(|_| peer.id != self.catalog.me().id) {
+            account.add("messages", 1);
+            account.add("bytes_sent", (sent + bytes.len()) as u64);
+            C::TRAFFIC.inspect(|name| account.add(name, bytes.len() as u64));
+        }
+        let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)??;
+        let mut contacts = self.contacts.lock();
+        let contact = contacts.entry(peer.id).or_default();
+        (contact.heard, contact.silent_since) = (Some(Instant::now()), None);
+        Ok(reply)
+    }
+
+    /// Waits for a future for as long as the peer answers pings.
+    pub async fn while_alive<T>(
+        &self,
+        peer: &Peer,
+        reply: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            reply = reply => reply,
+            () = self.silence(peer, GIVE_UP_AFTER) => Err(error!(Unavailable, "node {} is not answering", peer.addr)),
+        }
+    }
+
+    /// Calls one peer, until it answers or falls silent.
+    pub async fn call<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &C,
+        account: Option<&Account>,
+    ) -> Result<C::Reply> {
+        let resending = async {
+            let mut sent = FuturesUnordered::new();
+            for round in 0..SENDS {
+                sent.push(self.send(peer, call.clone(), account));
+                if let Ok(Some(reply)) = timeout(RESEND_AFTER * (1 << round), sent.next()).await {
+                    return reply;
+                }
+            }
+            Err(error!(
+                Unavailable,
+                "node {} is alive, and has not answered for minutes", peer.addr
+            ))
+        };
+        self.while_alive(peer, resending).await
+    }
+
+    /// The first good answer from peers that would all give the same one. The next is asked when
+    /// the last has failed, fallen silent, or taken longer than `patience`.
+    pub async fn any<C: Call>(
+        &self,
+        mut peers: Vec<Peer>,
+        call: &C,
+        patience: Duration,
+        account: &Account,
+    ) -> Result<C::Reply> {
+        peers.sort_by_cached_key(|peer| self.is_silent(peer, HEDGE_AFTER));
+        let mut waiting = peers.iter();
+        let mut asked = FuturesUnordered::new();
+        let mut failure = None;
+        loop {
+            let latest =
+                waiting.next().inspect(|&peer| asked.push(self.call(peer, call, Some(account))));
+            let overdue = async {
+                match latest.filter(|_| waiting.len() > 0) {
+                    Some(peer) => drop(timeout(patience, self.silence(peer, HEDGE_AFTER)).await),
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                answer = asked.next() => match answer {
+                    Some(Ok(reply)) => return Ok(reply),
+                    Some(Err(error)) => drop(failure.get_or_insert(error)),
+                    None => return Err(failure.unwrap_or_else(|| error!(Unavailable, "no other node has it"))),
+                },
+                () = overdue => account.add("hedges", 1),
+            }
+        }
+    }
+
+    /// Whether the peer has been silent this long. The catalog's word counts until it is heard from.
+    pub fn is_silent(&self, peer: &Peer, long: Duration) -> bool {
+        let members = self.catalog.members();
+        let member = members.binary_search_by_key(&peer.id, |member| member.peer.id);
+        let is_doubted = member.is_ok_and(|at| !members[at].alive);
+        let (heard, silent_since) =
+            self.contacts.lock().get(&peer.id).map_or((None, None), |c| (c.heard, c.silent_since));
+        let is_silent = silent_since.is_some_and(|since| since.elapsed() >= long)
+            || (is_doubted && heard.is_none_or(|heard| heard.elapsed() > GIVE_UP_AFTER));
+        if is_silent {
+            // Otherwise a peer that nobody asks could never clear its name.
+            self.ping(peer);
+        }
+        is_silent
+    }
+
+    /// Ends once the peer has been silent this long, and has had one more chance.
+    pub async fn silence(&self, peer: &Peer, long: Duration) {
+        loop {
+            sleep(PING_AFTER).await;
+            if self.ping(peer).is_some_and(|since| since.elapsed() >= long) {
+                return;
+            }
+        }
+    }
+
+    /// Pings the peer if that is due, and says since when it has been silent.
+    fn ping(&self, peer: &Peer) -> Option<Instant> {
+        let mut contacts = self.contacts.lock();
+        let contact = contacts.entry(peer.id).or_default();
+        if !contact.pinging && contact.heard.is_none_or(|heard| heard.elapsed() >= PING_AFTER) {
+            contact.pinging = true;
+            contact.silent_since.get_or_insert_with(Instant::now);
+            let (peers, peer) = (self.clone(), peer.clone());
+            tokio::spawn(async move {
+                drop(timeout(PING_TIMEOUT, peers.send(&peer, Ping {}, None)).await);
+                peers.contacts.lock().entry(peer.id).or_default().pinging = false;
+            });
+        }
+        contact.silent_since
+    }
+}

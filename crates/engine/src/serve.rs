@@ -1,0 +1,60 @@
+//! Answering other nodes.
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use halocline_core::{NodeId, Result, ensure};
+use halocline_platform::{Channel, Handler};
+
+use crate::{
+    Engine,
+    wire::{Call, Message},
+};
+
+impl Handler for Engine {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        if channel == Channel::Catalog {
+            return self.catalog.handle(channel, request);
+        }
+        let engine = self.clone();
+        async move { engine.answer(request).await.unwrap_or_else(|error| encode(&Err::<(), _>(error))) }.boxed()
+    }
+}
+
+impl Engine {
+    async fn answer(&self, request: Bytes) -> Result<Bytes> {
+        let (addressee, message): (NodeId, Message) = postcard::from_bytes(&request)?;
+        ensure!(
+            addressee == self.me().id,
+            Unavailable,
+            "node {addressee} at {} has been replaced",
+            self.me().addr
+        );
+        match message {
+            Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
+            Message::Order(call) => reply(call, |call| self.obey(call)).await,
+            Message::Release(call) => reply(call, |call| self.release(call)).await,
+            Message::Watch(call) => reply(call, |call| self.watch_here(call)).await,
+            Message::GetFace(call) => reply(call, |call| self.serve_face(call)).await,
+            Message::GetHalo(call) => reply(call, |call| self.serve_halo(call)).await,
+            Message::GetTiles(call) => reply(call, |call| self.serve_tiles(call)).await,
+            Message::GetContents(call) => reply(call, |call| self.serve_contents(call)).await,
+            Message::GetPage(call) => reply(call, |call| self.serve_page(call)).await,
+            Message::Take(call) => reply(call, |call| self.take_upload(call)).await,
+            Message::Check(call) => reply(call, |call| self.check(call)).await,
+            Message::Floor(call) => reply(call, |call| self.run_floor(call)).await,
+            Message::ClearFloor(call) => reply(call, |_| self.clear_floor()).await,
+        }
+    }
+}
+
+/// Ties a call's handler to its reply's type.
+fn reply<'a, C: Call, F>(call: C, handler: impl FnOnce(C) -> F) -> BoxFuture<'a, Result<Bytes>>
+where
+    F: Future<Output = Result<C::Reply>> + Send + 'a,
+{
+    handler(call).map(|reply| Ok(encode(&reply))).boxed()
+}
+
+fn encode<T: serde::Serialize>(reply: &Result<T>) -> Bytes {
+    postcard::to_stdvec(reply).expect("plain data always serialises").into()
+}

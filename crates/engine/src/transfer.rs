@@ -1,0 +1,166 @@
+//! Handing stored bricks to other nodes, and copying them from there.
+//!
+//! Stand-ins, uploads and repair all copy this way. Each run of tiles may come from a different
+//! keeper and is checked on arrival, so two damaged copies can still make a whole one.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use halocline_core::{Digest, Peer, Region, Result, ShardId, Tiling, ensure};
+use halocline_store::{Account, Buffer, Contents, Draft, Entry, Page};
+
+use crate::{
+    Engine,
+    node::errand,
+    wire::{GetContents, GetPage, GetTiles, Named, Parcel},
+};
+
+/// How long a live keeper may take over stored bytes before another is asked too.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// Tiles in one request: a millisecond or two of work, and at most 8 MiB.
+const BATCH_TILES: u64 = 16;
+const BATCH_BYTES: u64 = BATCH_TILES * halocline_core::TILE_CELLS * 4;
+
+/// The tiles that `cells` touches, in runs that one request can carry.
+pub fn batches(tiling: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u64>> + use<> {
+    let count = tiling.touching(cells).cells();
+    (0..count).step_by(BATCH_TILES as usize).map(move |first| first..count.min(first + BATCH_TILES))
+}
+
+impl Engine {
+    pub(crate) async fn serve_page(&self, GetPage { shard, hash }: GetPage) -> Result<Page> {
+        self.store.blocking(move |store| store.page(shard, hash)).await
+    }
+
+    pub(crate) async fn serve_contents(
+        &self,
+        GetContents { shard, entry }: GetContents,
+    ) -> Result<Contents> {
+        self.store
+            .blocking(move |store| Ok(store.brick(shard, entry, &errand(0))?.contents().clone()))
+            .await
+    }
+
+    pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<Parcel>> {
+        let GetTiles { user, shard, brick, cells, tiles } = call;
+        let _memory = self.memory.replies.reserve(BATCH_BYTES).await;
+        let (store, account, compress) = (self.store.clone(), errand(user), self.settings.compress);
+        let packing = self.workers().compute(account.share, move || {
+            let entry = match brick {
+                Named::Entry(entry) => entry,
+                Named::InPage { page, brick } => store.page(shard, page)?.entry(brick)?,
+            };
+            let mut brick = store.brick(shard, entry, &account)?;
+            let Contents { dtype, tiling, .. } = brick.contents().clone();
+            ensure!(
+                tiling.region.contains(&cells),
+                Invalid,
+                "the cells asked for are not in this brick"
+            );
+            let positions: Vec<_> = tiles.map(|tile| tiling.touching(&cells).point(tile)).collect();
+            brick.read_ahead(positions.iter().cloned());
+            let mut buffer = Buffer::default();
+            let pack = |position: &Vec<u64>| {
+                let whole = tiling.tile(position);
+                let part = whole.intersect(&cells).expect("the tile touches the cells");
+                if part != whole {
+                    brick.read_part(position, &part, &mut buffer)?;
+                    return Ok(Parcel::pack(dtype, &part, &buffer, compress));
+                }
+                let hash = brick.contents().tiles[brick.contents().number(position)];
+                Ok(Parcel {
+                    hash,
+                    encoded: Bytes::copy_from_slice(brick.read_tile(position, &mut buffer)?.1),
+                })
+            };
+            positions.iter().map(pack).collect()
+        });
+        packing.await
+    }
+
+    /// A shard's page, from this node's disk or else from the others.
+    pub(crate) async fn fetch_page(
+        &self,
+        shard: ShardId,
+        hash: Digest,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<Page> {
+        let call = GetPage { shard, hash };
+        if let Ok(page) = self.store.blocking(move |store| store.find_page(shard, hash)).await {
+            return Ok(page);
+        }
+        let page = self.peers.any(from.to_vec(), &call, PATIENCE, account).await?;
+        ensure!(page.hash() == hash, Corrupt, "a page from another node failed its checksum");
+        Ok(page)
+    }
+
+    /// Makes sure that this node has a brick, copying it if need be.
+    pub(crate) async fn fetch_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<()> {
+        if self.store.has(shard, entry) {
+            return Ok(());
+        }
+        // Start with a keeper that depends on the brick, to spread the sending.
+        let mut from = from.to_vec();
+        from.retain(|peer| peer != self.me());
+        let first = usize::from(entry.hash.0[0]) % from.len().max(1);
+        from.rotate_left(first);
+        let contents =
+            self.peers.any(from.clone(), &GetContents { shard, entry }, PATIENCE, account).await?;
+        ensure!(
+            contents.hash() == entry.hash,
+            Corrupt,
+            "a brick from another node failed its checksum"
+        );
+        // A copy waits on the network, so it takes its memory from the part that is allowed to.
+        let _memory = self.memory.inputs.reserve(Draft::memory_bytes() + 2 * BATCH_BYTES).await;
+        let (tiling, witness) = (contents.tiling.clone(), contents.witness);
+        let mut draft =
+            Draft::new(&self.store, shard, contents.dtype, tiling.clone(), account).await?;
+        let fetch = |tiles: Range<u64>| {
+            let (cells, from) = (tiling.region.clone(), from.clone());
+            let call = GetTiles {
+                user: account.share.user,
+                shard,
+                brick: Named::Entry(entry),
+                cells,
+                tiles,
+            };
+            async move {
+                Ok::<_, halocline_core::Error>(
+                    call.tiles.clone().zip(self.peers.any(from, &call, PATIENCE, account).await?),
+                )
+            }
+        };
+        let mut arriving = stream::iter(batches(&tiling, &tiling.region)).map(fetch).buffered(2);
+        let mut checker = (contents, Buffer::default());
+        while let Some(mut parcels) = arriving.try_next().await? {
+            while parcels.size_hint().0 > 0 {
+                let step = draft.pack(move |packer| {
+                    let (contents, cells) = &mut checker;
+                    while packer.has_room()
+                        && let Some((number, parcel)) = parcels.next()
+                    {
+                        let position = contents.tiling.positions().point(number);
+                        contents.decode(&position, &parcel.encoded, cells)?;
+                        packer.add_encoded(
+                            &position,
+                            &parcel.encoded,
+                            contents.tiles[number as usize],
+                        );
+                    }
+                    Ok((checker, parcels))
+                });
+                (checker, parcels) = step.await?;
+            }
+        }
+        draft.finish(entry.key, witness).await.map(drop)
+    }
+}

@@ -1,0 +1,113 @@
+//! Reading stored bricks only to check them: when a user asks, and slowly in the background.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, future::join_all, stream};
+use halocline_catalog::Version;
+use halocline_core::{BrickId, Result, ShardId};
+use halocline_store::{Buffer, Entry};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::REPAIR_USER;
+use crate::{Engine, node::errand, wire::Check};
+
+/// What reading every copy of a version found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// The version's bricks.
+    pub bricks: u64,
+    /// Copies of bricks that are sound.
+    pub copies_good: u64,
+    /// Copies that are missing or wrong. Their keepers are repairing them.
+    pub copies_damaged: u64,
+    /// Copies whose keepers did not answer.
+    pub copies_unreachable: u64,
+    /// Bricks with no sound copy.
+    pub bricks_lost: u64,
+}
+
+impl Engine {
+    /// Has every keeper read its copies of a version.
+    pub async fn verify(&self, version: &Version) -> Result<Verification> {
+        let located = self.catalog.locate(version.cells, None).await?;
+        let (copies, window) = (self.catalog.copies() as usize, located.placement.nodes().len());
+        let check = |(index, bricks): (u32, Vec<BrickId>)| {
+            let call = Check {
+                shard: version.cells.shard(index),
+                page: located.pages.get(&index).copied().unwrap_or_default(),
+            };
+            let keepers = located.placement.keepers(index);
+            async move {
+                let ask = |keeper| {
+                    self.peers.while_alive(keeper, self.peers.send(keeper, call.clone(), None))
+                };
+                (bricks.len() as u64, join_all(keepers.iter().map(ask)).await)
+            }
+        };
+        let mut shards = stream::iter(version.layout.deal(&version.schema.region))
+            .map(check)
+            .buffer_unordered(window.max(1));
+        let mut found = Verification::default();
+        while let Some((bricks, answers)) = shards.next().await {
+            // A former keeper's copy keeps a brick from being lost, but is not one of its copies.
+            let sound: Vec<u64> =
+                answers.iter().take(copies).flatten().map(|sound| sound.len() as u64).collect();
+            found.bricks += bricks;
+            found.copies_good += sound.iter().sum::<u64>();
+            found.copies_damaged += sound.iter().map(|sound| bricks - sound).sum::<u64>();
+            found.copies_unreachable += bricks * (copies - sound.len()) as u64;
+            found.bricks_lost +=
+                bricks - answers.iter().flatten().flatten().collect::<BTreeSet<_>>().len() as u64;
+        }
+        Ok(found)
+    }
+
+    /// The shard's bricks that are sound here. The store raises the alarm about the others.
+    pub(crate) async fn check(&self, Check { shard, page }: Check) -> Result<Vec<BrickId>> {
+        let page =
+            self.store.blocking(move |store| store.page(shard, page)).await.unwrap_or_default();
+        let mut sound = Vec::new();
+        for (brick, entry) in page.0 {
+            sound.extend(self.check_brick(shard, entry).await.map(|()| brick));
+        }
+        Ok(sound)
+    }
+
+    async fn check_brick(&self, shard: ShardId, entry: Entry) -> Result<()> {
+        let account = errand(REPAIR_USER);
+        let reader = account.clone();
+        let mut brick =
+            self.store.blocking(move |store| store.brick(shard, entry, &reader)).await?;
+        let positions = brick.contents().tiling.positions();
+        brick.read_ahead(positions.points());
+        let state = (brick, positions.points(), Buffer::default());
+        let reading = self.in_steps(&account, state, |(brick, positions, cells)| {
+            Ok(positions
+                .next()
+                .map(|position| brick.read_tile(&position, cells).map(drop))
+                .transpose()?
+                .is_some())
+        });
+        reading.await.map(drop)
+    }
+
+    /// Checks every shard once in each scrub interval, evenly paced.
+    pub(crate) async fn scrub(self) {
+        let interval = self.settings.scrub_interval;
+        loop {
+            // The list is made afresh each round, and the pause spreads the nodes' requests for it.
+            sleep(interval.mul_f64((1 + self.platform.host.random() % 1000) as f64 / 20_000.0))
+                .await;
+            let groups = self.catalog.holdings().await.unwrap_or_default().groups;
+            let mut shards: Vec<_> = groups.into_iter().flat_map(|group| group.shards).collect();
+            // Starting anywhere covers everything, even if the node restarts often.
+            let count = shards.len().max(1);
+            shards.rotate_left(self.platform.host.random() as usize % count);
+            for (shard, page) in shards {
+                drop(self.check(Check { shard, page }).await);
+                sleep(interval.mul_f64(0.9 / count as f64)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Cells that a client sends, one brick at a time.
+//!
+//! The node that receives a brick stores it, and has the brick's keepers copy it. Once all are in,
+//! the upload is coordinated and committed like any other job.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use halocline_catalog::{Input, Job, JobState};
+use halocline_core::{
+    BrickId, Digest, JobId, Op, Peer, Placement, Region, Result, StageId, copy_cells, ensure, error,
+};
+use halocline_store::{Entry, Page};
+
+use crate::{
+    Engine,
+    keeper::TileByTile,
+    node::{errand, user_number},
+    wire::Take,
+};
+
+/// An uploaded brick is made from nothing that a key could name.
+const KEY: Digest = Digest([0; 16]);
+
+/// One brick of an upload.
+#[derive(Clone, Debug)]
+pub struct Part {
+    /// Its number.
+    pub brick: BrickId,
+    /// Its cells.
+    pub region: Region,
+    /// The nodes that will keep it. Sending it to one of them saves a hop.
+    pub keepers: Vec<Peer>,
+}
+
+impl Engine {
+    /// The parts that a client must send.
+    pub async fn upload_parts(&self, job: JobId) -> Result<Vec<Part>> {
+        let job = self.catalog.job(job).await?;
+        let (placement, layout, whole) =
+            (placement(&job)?, &job.submission.layout, &job.submission.program.output.region);
+        let part = |brick| Part {
+            brick,
+            region: layout.clip(brick, whole).expect("the brick is the array's"),
+            keepers: placement.keepers(layout.shard_of(brick)),
+        };
+        Ok(layout.bricks(whole).map(part).collect())
+    }
+
+    /// Stores one part, and gives the hash to cite when finishing.
+    pub async fn upload(&self, job: JobId, part: BrickId, cells: Bytes) -> Result<Digest> {
+        let job = self.catalog.job(job).await?;
+        let (layout, schema) = (&job.submission.layout, &job.submission.program.output);
+        let shard = StageId { job: job.id, index: 0 }.shard(layout.shard_of(part));
+        let keepers = placement(&job)?.keepers(shard.index);
+        let region = Some(part).filter(|part| part.0 < layout.positions(&schema.region).cells());
+        let region = region.and_then(|part| layout.clip(part, &schema.region));
+        let region =
+            region.ok_or_else(|| error!(NotFound, "upload {} has no part {part}", job.id))?;
+        let (size, sent) = (schema.dtype.size(), cells.len());
+        let wanted = region.cells() as usize * size;
+        ensure!(sent == wanted, Invalid, "part {part} must have {wanted} bytes, not {sent}");
+
+        let (account, tiling) = (errand(user_number(&job.submission.user)), layout.tiling(&region));
+        let tiles = TileByTile::new(tiling.clone(), size, move |tile, into| {
+            copy_cells((&region, &cells), (tile, into), size);
+            Ok(())
+        });
+        let (entry, _, _) = self
+            .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)
+            .await?;
+
+        let take = Take { user: account.share.user, shard, entry, from: self.me().clone() };
+        let copies =
+            join_all(keepers.iter().map(|keeper| self.peers.call(keeper, &take, None))).await;
+        // One keeper is enough for now. The rest, or stand-ins, copy it before the commit.
+        copies.into_iter().reduce(Result::or).expect("a shard has keepers").map(|()| entry.hash)
+    }
+
+    pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
+        self.fetch_brick(shard, entry, &[from], &errand(user)).await
+    }
+
+    /// Runs an upload to its end, given its parts' hashes in order.
+    pub async fn finish_upload(&self, job: JobId, hashes: Vec<Digest>) -> Result<()> {
+        let record = self.catalog.job(job).await?;
+        if record.state != JobState::Running {
+            return Ok(());
+        }
+        placement(&record)?;
+        let (layout, whole) = (&record.submission.layout, &record.submission.program.output.region);
+        let (parts, given) = (layout.positions(whole).cells(), hashes.len());
+        ensure!(
+            given as u64 == parts,
+            Invalid,
+            "the upload has {parts} parts, and {given} hashes were given"
+        );
+        let mut pages = BTreeMap::<u32, Page>::new();
+        for (brick, hash) in layout.bricks(whole).zip(hashes) {
+            pages
+                .entry(layout.shard_of(brick))
+                .or_default()
+                .0
+                .insert(brick, Entry { key: KEY, hash });
+        }
+        // No other node could take over without the hashes, so the client waits here for the end.
+        let mut news = self.coordinate(self.catalog.claim(job).await?, Arc::new(pages));
+        let ended = news.wait_for(|(_, ended)| ended.is_some()).await;
+        ended.map(drop).map_err(|_| error!(Unavailable, "another node has taken over upload {job}"))
+    }
+}
+
+/// Where an upload that is still open is going.
+fn placement(job: &Job) -> Result<&Placement> {
+    let is_upload = job.submission.program.stages[0].op == Op::Upload;
+    ensure!(is_upload, Invalid, "job {} is not an upload", job.id);
+    match (&job.state, &job.submission.input) {
+        (JobState::Running, Input::Fresh(placement)) => Ok(placement),
+        _ => Err(error!(Conflict, "upload {} has ended", job.id)),
+    }
+}

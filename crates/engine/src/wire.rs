@@ -1,0 +1,219 @@
+//! Every call that one engine makes to another. Each is harmless when repeated.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use halocline_catalog::Job;
+use halocline_core::{
+    BrickId, DType, Digest, Error, JobId, Layout, Peer, Placement, Region, Result, ShardId, Stage,
+    StageId, Subtree, ensure,
+};
+use halocline_kernels::tile;
+use halocline_platform::Channel;
+use halocline_store::{Buffer, Contents, Counts, Entry, Page};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Progress;
+
+pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    const CHANNEL: Channel;
+    /// The count that its replies' bytes go to, besides `bytes_sent`.
+    const TRAFFIC: Option<&'static str>;
+}
+
+macro_rules! calls {
+    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:literal)?;)*) => {
+        #[derive(Serialize, Deserialize)]
+        pub enum Message { $($name($name)),* }
+        $(
+            $(#[$doc])*
+            #[derive(Clone, Serialize, Deserialize)]
+            pub struct $name { $($(#[$field_doc])* pub $field: $type),* }
+
+            impl From<$name> for Message {
+                fn from(call: $name) -> Self {
+                    Self::$name(call)
+                }
+            }
+
+            impl Call for $name {
+                type Reply = $reply;
+                const CHANNEL: Channel = Channel::$channel;
+                const TRAFFIC: Option<&'static str> = [$(Some($traffic),)? None][0];
+            }
+        )*
+    };
+}
+
+calls! {
+    Control Ping {} -> ();
+
+    /// Gives a keeper its duties in a run, and waits up to `hold` for news of them.
+    /// The reply is None if the keeper needs the `setup`.
+    Control Order {
+        run: RunId,
+        setup: Option<Setup>,
+        duties: BTreeMap<u32, (Ticket, Duty)>,
+        /// The last [`Report::revision`] heard.
+        seen: Option<u64>,
+        hold: Duration,
+    } -> Option<Report>;
+
+    /// Tells a keeper that a job has ended.
+    Control Release { job: JobId } -> ();
+
+    /// Waits up to `hold` for a job to end, at its coordinator.
+    Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
+
+    /// Asks for one of a scan's totals or carries.
+    Bulk GetFace { run: RunId, column: BrickId, term: Term } -> (Face, Counts), "carry_bytes_sent";
+
+    /// Asks for cells at the edge of a brick of a stencil's source.
+    Bulk GetHalo { run: RunId, brick: BrickId, cells: Region } -> (Parcel, Counts), "halo_bytes_sent";
+
+    /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
+    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
+
+    Bulk GetContents { shard: ShardId, entry: Entry } -> Contents;
+
+    Bulk GetPage { shard: ShardId, hash: Digest } -> Page;
+
+    /// Has a keeper copy an uploaded brick.
+    Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
+
+    /// Has a keeper read its whole copy of a shard. The reply lists the bricks that are sound.
+    Control Check { shard: ShardId, page: Digest } -> Vec<BrickId>;
+
+    /// Has a keeper read these shards and write as many plain bytes. The reply is the time taken.
+    Control Floor { shards: Vec<(ShardId, Digest)>, direct: bool, writers: u32 } -> Duration;
+
+    /// Deletes what [`Floor`] wrote.
+    Control ClearFloor {} -> ();
+}
+
+/// One try at one stage. A stage is tried again only if its keepers disagree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    pub stage: StageId,
+    pub attempt: u32,
+}
+
+/// What every node needs to know about a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spec {
+    pub user: u64,
+    pub reuse: bool,
+    pub stage: Stage,
+    pub layout: Layout,
+    /// The stage whose output this one reads.
+    pub source: Option<StageId>,
+    /// The keepers of every shard that it reads or makes.
+    pub placement: Placement,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    /// The [`Spec`], serialised once for all nodes.
+    pub spec: Bytes,
+    /// The source's pages, for the shards that this node keeps.
+    pub pages: BTreeMap<u32, Digest>,
+}
+
+/// The coordinator's fence, then a count. A higher ticket starts a failed duty again.
+pub type Ticket = (u64, u64);
+
+/// How a node is to come by a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Duty {
+    /// By making it from its own copy of the source.
+    Compute,
+    /// By collecting these uploaded bricks from the shard's keepers.
+    Gather(Page),
+    /// By copying it from nodes that have finished it.
+    Copy { sealed: Sealed, from: Vec<Peer> },
+}
+
+/// A shard that is whole and synced on some node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub page: Digest,
+    /// The proofs in its bricks' carries, less its own totals' proofs once for each brick that they
+    /// reach. Over a stage this sums to zero, unless a total in the tree differs from its brick's.
+    pub balance: u128,
+    pub stored_bytes: u64,
+    pub bricks_reused: u64,
+    pub chunks_reused: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DutyState {
+    Working,
+    Sealed(Sealed),
+    Failed { error: Error, unfinished: Vec<BrickId> },
+}
+
+/// All of a node's news of a run. Each sealed shard in it is a receipt.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub revision: u64,
+    pub incarnation: u64,
+    pub duties: BTreeMap<u32, (Ticket, DutyState)>,
+    pub bricks_done: u64,
+    pub counts: Counts,
+    pub longest_wait: Duration,
+}
+
+/// A value in one column's tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Term {
+    /// A brick's total.
+    Brick(BrickId),
+    /// The total of two or more leaves.
+    Total(Subtree),
+    /// All that comes before a subtree.
+    Carry(Subtree),
+}
+
+/// A total or a carry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Face {
+    /// One part for each column of tiles.
+    pub lanes: Vec<Bytes>,
+    /// The sum of a hash of each brick's total in it. See [`Sealed::balance`].
+    pub proof: u128,
+}
+
+/// A way to name a stored brick.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Named {
+    Entry(Entry),
+    InPage { page: Digest, brick: BrickId },
+}
+
+/// A box of cells, compressed for the network.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parcel {
+    pub hash: Digest,
+    pub encoded: Bytes,
+}
+
+impl Parcel {
+    pub fn pack(dtype: DType, region: &Region, cells: &[u8], compress: bool) -> Self {
+        let mut encoded = vec![0; tile::bound(cells.len())];
+        let len = tile::encode(dtype, &region.shape(), cells, compress, &mut encoded);
+        encoded.truncate(len);
+        Self { hash: tile::hash(cells), encoded: encoded.into() }
+    }
+
+    pub fn unpack(&self, dtype: DType, region: &Region, cells: &mut Buffer) -> Result<()> {
+        let cells = cells.reset(region.cells() as usize * dtype.size());
+        tile::decode(dtype, &region.shape(), &self.encoded, cells)?;
+        ensure!(
+            tile::hash(cells) == self.hash,
+            Corrupt,
+            "cells from another node failed their checksum"
+        );
+        Ok(())
+    }
+}

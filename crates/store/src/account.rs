@@ -1,0 +1,48 @@
+//! Whom work is done for, and what it has cost.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halocline_platform::Share;
+use parking_lot::Mutex;
+
+/// Named counts, such as `bytes_read`.
+pub type Counts = BTreeMap<String, u64>;
+
+/// A share of the node's time, and the counts charged to it. Clones count together.
+#[derive(Clone, Debug)]
+pub struct Account {
+    /// Whose turn the work takes.
+    pub share: Share,
+    counts: Arc<Mutex<Counts>>,
+}
+
+impl Account {
+    /// An account with nothing counted.
+    pub fn new(share: Share) -> Self {
+        Self { share, counts: Arc::default() }
+    }
+
+    /// Raises one count.
+    pub fn add(&self, name: &str, amount: u64) {
+        let mut counts = self.counts.lock();
+        match counts.get_mut(name) {
+            Some(count) => *count += amount,
+            None => drop(counts.insert(name.to_owned(), amount)),
+        }
+    }
+
+    /// Adds counts made elsewhere.
+    pub fn merge(&self, counts: &Counts) {
+        counts.iter().for_each(|(name, &amount)| self.add(name, amount));
+    }
+
+    /// The counts so far.
+    pub fn counts(&self) -> Counts {
+        self.counts.lock().clone()
+    }
+
+    /// Hands over the counts so far, and starts again.
+    pub fn take(&self) -> Counts {
+        std::mem::take(&mut self.counts.lock())
+    }
+}

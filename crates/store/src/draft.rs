@@ -1,0 +1,214 @@
+//! Writing a brick: one buffer fills on a computing thread while the other goes to the disk.
+
+use std::{io, sync::Arc};
+
+use futures::{FutureExt, future::BoxFuture};
+use halocline_core::{DType, Digest, Result, ShardId, TILE_CELLS, Tiling, ensure};
+use halocline_kernels::tile;
+use halocline_platform::{Access, DIRECT_ALIGN, File};
+
+use crate::{Account, Buffer, Contents, Entry, Store, brick::Index};
+
+/// A buffer goes to the disk once it holds this much.
+const WRITE_BYTES: usize = 2 << 20;
+
+fn buffer_bytes() -> usize {
+    WRITE_BYTES + tile::bound(TILE_CELLS as usize * size_of::<f64>())
+}
+
+/// Collects a brick's tiles, in any order. It does no I/O.
+pub struct Packer {
+    index: Index,
+    compress: bool,
+    buffer: Buffer,
+    /// The place in the file of the buffer's first byte.
+    offset: u64,
+    len: usize,
+}
+
+impl Packer {
+    /// Whether another tile may be added before the next write.
+    pub fn has_room(&self) -> bool {
+        self.len < WRITE_BYTES
+    }
+
+    /// Adds the tile at this position.
+    pub fn add(&mut self, position: &[u64], cells: &[u8]) {
+        let Contents { dtype, tiling, .. } = &self.index.contents;
+        let shape = tiling.tile(position).shape();
+        let len = tile::encode(*dtype, &shape, cells, self.compress, &mut self.buffer[self.len..]);
+        self.record(position, len, tile::hash(cells));
+    }
+
+    /// Adds a tile in its stored form, which the caller has checked against `hash`.
+    pub fn add_encoded(&mut self, position: &[u64], encoded: &[u8], hash: Digest) {
+        self.buffer[self.len..][..encoded.len()].copy_from_slice(encoded);
+        self.record(position, encoded.len(), hash);
+    }
+
+    fn record(&mut self, position: &[u64], len: usize, hash: Digest) {
+        let (number, start) = (self.index.contents.number(position), self.offset + self.len as u64);
+        self.index.contents.tiles[number] = hash;
+        self.index.extents[number] = start..start + len as u64;
+        self.len += len;
+    }
+
+    /// Swaps in an empty buffer. Gives the old one's whole blocks, and their place in the file.
+    fn swap(&mut self, mut spare: Buffer) -> (Buffer, u64) {
+        let (whole, rest) = (self.len - self.len % DIRECT_ALIGN, self.len % DIRECT_ALIGN);
+        spare.reset(buffer_bytes())[..rest].copy_from_slice(&self.buffer[whole..self.len]);
+        let (mut full, offset) = (std::mem::replace(&mut self.buffer, spare), self.offset);
+        full.reset(whole);
+        (self.offset, self.len) = (offset + whole as u64, rest);
+        (full, offset)
+    }
+
+    /// The rest of the file, and its place.
+    fn end(mut self) -> (Buffer, u64) {
+        assert!(
+            self.index.extents.iter().all(|extent| !extent.is_empty()),
+            "a tile was never added"
+        );
+        let index = self.index.encode();
+        let len = (self.len + index.len()).next_multiple_of(DIRECT_ALIGN);
+        if len > self.buffer.len() {
+            let tiles = std::mem::replace(&mut self.buffer, Buffer::new(len));
+            self.buffer[..self.len].copy_from_slice(&tiles[..self.len]);
+        }
+        let (padding, tail) =
+            self.buffer.reset(len)[self.len..].split_at_mut(len - self.len - index.len());
+        padding.fill(0);
+        tail.copy_from_slice(&index);
+        (self.buffer, self.offset)
+    }
+}
+
+/// A brick that has no name yet. Dropping it leaves nothing behind.
+pub struct Draft {
+    file: Arc<DraftFile>,
+    account: Account,
+    packer: Option<Packer>,
+    /// The write in flight, which gives its buffer back.
+    writing: Option<BoxFuture<'static, io::Result<Buffer>>>,
+}
+
+struct DraftFile {
+    store: Store,
+    shard: ShardId,
+    /// None once it has its name.
+    path: parking_lot::Mutex<Option<String>>,
+    file: Arc<dyn File>,
+}
+
+impl Drop for DraftFile {
+    fn drop(&mut self) {
+        if let Some(path) = self.path.get_mut().take() {
+            let disk = self.store.platform.disk.clone();
+            self.store.platform.workers.spawn_io(Box::new(move || drop(disk.remove_file(&path))));
+        }
+    }
+}
+
+impl Draft {
+    /// The memory that a draft holds.
+    pub fn memory_bytes() -> u64 {
+        2 * buffer_bytes() as u64
+    }
+
+    /// Starts a brick of a shard.
+    pub async fn new(
+        store: &Store,
+        shard: ShardId,
+        dtype: DType,
+        tiling: Tiling,
+        account: &Account,
+    ) -> Result<Self> {
+        let file = store.blocking(move |store| {
+            let space = store.platform.disk.space()?;
+            // The catalog, and the deletions that free space, need a little of it.
+            let slack = (space.total / 64).min(1 << 30);
+            ensure!(
+                space.free > slack,
+                Full,
+                "a disk is full; free space with `halocline rm --purge`"
+            );
+            let path =
+                format!("{}/draft.{:x}", store.create_shard(shard)?, store.platform.host.random());
+            let file = store.platform.disk.open(&path, Access::Direct)?;
+            Ok(DraftFile { store: store.clone(), shard, path: Some(path).into(), file })
+        });
+        let file = Arc::new(file.await?);
+        account.add("files_created", 1);
+        let count = tiling.positions().cells() as usize;
+        let contents = Contents {
+            dtype,
+            tiling,
+            tiles: vec![Digest::default(); count],
+            witness: Digest::default(),
+        };
+        let packer = Packer {
+            index: Index { contents, extents: vec![0..0; count] },
+            compress: store.compress,
+            buffer: store.buffers.take(buffer_bytes()),
+            offset: 0,
+            len: 0,
+        };
+        Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
+    }
+
+    /// Runs `work`, which adds tiles while there is room, on a computing thread.
+    pub async fn pack<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Packer) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut packer = self.packer.take().expect("a draft is dropped after an error");
+        let store = self.file.store.clone();
+        let step =
+            store.platform.workers.compute(self.account.share, move || (work(&mut packer), packer));
+        let (result, mut packer) = step.await;
+        if !packer.has_room() {
+            let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));
+            let ((full, offset), draft) = (packer.swap(spare), self.file.clone());
+            let write = store
+                .platform
+                .workers
+                .io(move || draft.file.write_at(&full, offset).map(|()| full));
+            self.writing = Some(write.boxed());
+        }
+        self.packer = Some(packer);
+        result
+    }
+
+    async fn written(&mut self) -> io::Result<Option<Buffer>> {
+        futures::future::OptionFuture::from(self.writing.take()).await.transpose()
+    }
+
+    /// Writes the rest, syncs it and names it. Gives its entry and its size.
+    pub async fn finish(mut self, key: Digest, witness: Digest) -> Result<(Entry, u64)> {
+        let store = self.file.store.clone();
+        if let Some(spare) = self.written().await? {
+            store.buffers.give(spare);
+        }
+        let mut packer = self.packer.take().expect("a draft is dropped after an error");
+        packer.index.contents.witness = witness;
+        let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
+        let size = store.blocking(move |store| {
+            store.platform.host.reached("brick.half_written");
+            let (tail, offset) = packer.end();
+            draft.file.write_at(&tail, offset)?;
+            let size = offset + tail.len() as u64;
+            store.buffers.give(tail);
+            store.platform.host.reached("brick.before_sync");
+            draft.file.sync()?;
+            store.platform.host.reached("brick.after_sync");
+            let mut path = draft.path.lock();
+            store.adopt(path.as_deref().expect("a draft is named once"), draft.shard, entry)?;
+            *path = None;
+            Ok(size)
+        });
+        let size = size.await?;
+        self.account.add("fsyncs", 1);
+        self.account.add("bytes_written", size);
+        Ok((entry, size))
+    }
+}

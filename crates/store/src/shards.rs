@@ -1,0 +1,217 @@
+//! The folders of shards, and what the node remembers about them.
+
+use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
+
+use futures::future::try_join3;
+use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId};
+use halocline_platform::{Access, Platform};
+use parking_lot::Mutex;
+
+use crate::{Account, Brick, Entry, Page, buffer::Pool};
+
+const ROOT: &str = "shards";
+
+/// A handle to a node's shards. Methods that are not `async` may block.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+pub struct Shared {
+    pub(crate) platform: Platform,
+    pub(crate) compress: bool,
+    pub(crate) buffers: Pool,
+    /// Every brick that is not known to be damaged, by key.
+    bricks: Mutex<BTreeSet<(Entry, ShardId)>>,
+    on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
+}
+
+impl Deref for Store {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Store {
+    /// Opens the store, and clears away drafts that a crash left.
+    /// `on_damage` hears of each shard in which a read finds something missing or wrong.
+    pub fn open(
+        platform: Platform,
+        compress: bool,
+        on_damage: impl Fn(ShardId) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        platform.disk.create_dir(ROOT)?;
+        platform.disk.sync_dir("")?;
+        let (buffers, bricks, on_damage) = (Pool::default(), Mutex::default(), Box::new(on_damage));
+        let store = Self(Arc::new(Shared { platform, compress, buffers, bricks, on_damage }));
+        for shard in store.shards()? {
+            for name in store.platform.disk.list(&folder(shard))? {
+                if let Some(entry) = Entry::from_file_name(&name) {
+                    store.bricks.lock().insert((entry, shard));
+                } else if name.starts_with("draft.") {
+                    store.platform.disk.remove_file(&format!("{}/{name}", folder(shard)))?;
+                }
+            }
+        }
+        Ok(store)
+    }
+
+    /// Runs blocking work on an I/O thread.
+    pub fn blocking<T, F>(&self, work: F) -> impl Future<Output = Result<T>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> Result<T> + Send + 'static,
+    {
+        let store = self.clone();
+        self.platform.workers.io(move || work(&store))
+    }
+
+    /// The shards that have a folder.
+    pub fn shards(&self) -> Result<BTreeSet<ShardId>> {
+        Ok(self.platform.disk.list(ROOT)?.iter().filter_map(|name| parse_folder(name)).collect())
+    }
+
+    /// Whether the shard has this brick, with no known damage. It does not block.
+    pub fn has(&self, shard: ShardId, entry: Entry) -> bool {
+        self.bricks.lock().contains(&(entry, shard))
+    }
+
+    /// The newest brick with this key, in any shard. It does not block.
+    pub fn find(&self, key: Digest) -> Option<(Entry, ShardId)> {
+        let first = (
+            Entry { key, hash: Digest::default() },
+            ShardId { stage: StageId { job: JobId(0), index: 0 }, index: 0 },
+        );
+        let bricks = self.bricks.lock();
+        bricks
+            .range(first..)
+            .take_while(|(entry, _)| entry.key == key)
+            .max_by_key(|(_, shard)| *shard)
+            .copied()
+    }
+
+    /// Gives a shard a brick that another has.
+    pub fn link(&self, from: ShardId, to: ShardId, entry: Entry) -> Result<()> {
+        if !self.has(to, entry) {
+            self.create_shard(to)?;
+            self.platform.disk.link(&path(from, entry), &path(to, entry))?;
+            self.bricks.lock().insert((entry, to));
+        }
+        Ok(())
+    }
+
+    /// Opens a brick.
+    pub fn brick(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
+        let store = self.clone();
+        let on_damage = move || {
+            // The file stays, since its other tiles may be the last good ones.
+            store.bricks.lock().remove(&(entry, shard));
+            (store.on_damage)(shard);
+        };
+        let file = self.platform.disk.open(&path(shard, entry), Access::Read).map_err(missing);
+        file.and_then(|file| {
+            Brick::open(file, entry.hash, account.clone(), Box::new(on_damage.clone()))
+        })
+        .inspect_err(|_| on_damage())
+    }
+
+    /// Reads a shard's page.
+    pub fn page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
+        self.find_page(shard, hash).inspect_err(|_| (self.on_damage)(shard))
+    }
+
+    /// Reads a page that this node need not have.
+    pub fn find_page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
+        let file =
+            self.platform.disk.open(&page_path(shard, hash), Access::Read).map_err(missing)?;
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        Page::decode(&bytes, hash)
+    }
+
+    /// Writes the page of a shard that has all its bricks, and makes every name in it durable.
+    pub async fn seal(&self, shard: ShardId, page: &Page, account: &Account) -> Result<()> {
+        let (bytes, hash) = (page.encode(), page.hash());
+        let len = bytes.len() as u64;
+        // The page is checked by its hash, so it needs no draft, and the three syncs can share a wait.
+        let file = self.blocking(move |store| {
+            let is_whole = store.find_page(shard, hash).is_ok();
+            let file = store.platform.disk.open(&page_path(shard, hash), Access::Write)?;
+            if !is_whole {
+                file.write_at(&bytes, 0)?;
+                file.resize(len)?;
+            }
+            Ok(file)
+        });
+        let file = file.await?;
+        let contents = self.blocking(move |store| {
+            // After a failed sync the cache may show bytes that the disk lacks.
+            Ok(file
+                .sync()
+                .inspect_err(|_| drop(store.platform.disk.remove_file(&page_path(shard, hash))))?)
+        });
+        let sync_dir =
+            |path: String| self.blocking(move |store| Ok(store.platform.disk.sync_dir(&path)?));
+        try_join3(contents, sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await?;
+        account.add("files_created", 1);
+        account.add("fsyncs", 3);
+        account.add("bytes_written", len);
+        Ok(())
+    }
+
+    /// Deletes a shard.
+    pub fn remove(&self, shard: ShardId) -> Result<()> {
+        for entry in self
+            .platform
+            .disk
+            .list(&folder(shard))?
+            .iter()
+            .filter_map(|name| Entry::from_file_name(name))
+        {
+            self.bricks.lock().remove(&(entry, shard));
+        }
+        Ok(self.platform.disk.remove_dir(&folder(shard))?)
+    }
+
+    /// Gives the memory of unused buffers back.
+    pub fn shrink(&self) {
+        self.buffers.clear();
+    }
+
+    pub(crate) fn create_shard(&self, shard: ShardId) -> Result<String> {
+        let folder = folder(shard);
+        self.platform.disk.create_dir(&folder)?;
+        Ok(folder)
+    }
+
+    /// Names a draft that has been synced.
+    pub(crate) fn adopt(&self, draft: &str, shard: ShardId, entry: Entry) -> Result<()> {
+        self.platform.disk.rename(draft, &path(shard, entry))?;
+        self.bricks.lock().insert((entry, shard));
+        Ok(())
+    }
+}
+
+fn missing(cause: io::Error) -> Error {
+    halocline_core::error!(Unavailable, "this keeper cannot open its copy: {cause}")
+}
+
+fn folder(shard: ShardId) -> String {
+    format!("{ROOT}/{}.{}.{}", shard.stage.job, shard.stage.index, shard.index)
+}
+
+fn parse_folder(name: &str) -> Option<ShardId> {
+    let [job, stage, shard] = name.split('.').collect::<Vec<_>>()[..] else { return None };
+    Some(
+        StageId { job: JobId(job.parse().ok()?), index: stage.parse().ok()? }
+            .shard(shard.parse().ok()?),
+    )
+}
+
+fn path(shard: ShardId, entry: Entry) -> String {
+    format!("{}/{}", folder(shard), entry.file_name())
+}
+
+fn page_path(shard: ShardId, hash: Digest) -> String {
+    format!("{}/page-{hash}", folder(shard))
+}
