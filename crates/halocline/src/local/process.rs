@@ -76,13 +76,16 @@ impl Process {
     pub fn last_words(&self) -> String {
         let tail = || -> io::Result<Vec<u8>> {
             let (mut log, mut tail) = (File::open(self.log())?, Vec::new());
-            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(4096)))?;
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(64 << 10)))?;
             log.read_to_end(&mut tail).map(|_| tail)
         };
         let tail = tail().unwrap_or_default();
         let tail = String::from_utf8_lossy(&tail);
-        // Panics and aborts end with advice on backtraces, after the cause.
-        let mut lines = tail.lines().rev().filter(|l| !l.is_empty() && !l.starts_with("note: "));
+        // After a panic's cause comes a backtrace, or advice on getting one.
+        let is_trace = |line: &str| {
+            [" ", "note: ", "stack backtrace:"].iter().any(|start| line.starts_with(start))
+        };
+        let mut lines = tail.lines().rev().filter(|line| !line.is_empty() && !is_trace(line));
         lines.next().unwrap_or("its log is empty").trim_start_matches("error: ").to_owned()
     }
 }

@@ -25,6 +25,7 @@ const SEEDS: usize = 8;
 
 /// What [`up`] is asked for.
 #[derive(Clone, Debug, Default, clap::Args)]
+#[group(skip)]
 pub struct Up {
     /// The number of nodes. Needed the first time; later, a larger number grows the cluster
     #[arg(long, value_name = "N")]

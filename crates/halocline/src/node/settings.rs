@@ -35,7 +35,7 @@ pub struct Settings {
     /// How long a node may be silent before its bricks are copied elsewhere [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub dead_after: Option<Duration>,
-    /// How often each node reads and checks all that it keeps
+    /// How often each node reads and checks all that it keeps [default: 7days]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub scrub_interval: Option<Duration>,
 }
