@@ -1,3 +1,42 @@
 //! The HTTP API and Zarr URLs.
+//!
+//! Any node answers any request, and keeps nothing between requests but caches, so a client may
+//! repeat a call on another node at any time. `docs/http.md` is the reference, and [`model`] has
+//! the JSON types.
 
+mod body;
+mod extract;
+mod failure;
+mod grant;
 pub mod model;
+mod present;
+mod routes;
+mod server;
+mod synthetic;
+
+use std::sync::Arc;
+
+use halocline_catalog::Catalog;
+use halocline_engine::Engine;
+use halocline_transport::Secrets;
+pub use present::node_url;
+pub use server::serve;
+
+/// What every handler is given.
+#[derive(Clone)]
+struct Api {
+    engine: Engine,
+    secrets: Arc<Secrets>,
+    views: Arc<routes::zarr::Views>,
+}
+
+impl Api {
+    fn catalog(&self) -> &Catalog {
+        self.engine.catalog()
+    }
+}
+
+/// Runs work that grows with a body or with labels, off the async threads.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("a blocking task panicked")
+}

@@ -19,10 +19,20 @@ pub struct Status {
     pub ready: bool,
     /// The copies that it keeps of every brick.
     pub copies: u32,
-    /// How many more nodes it can lose without losing anything.
+    /// How many more nodes it can lose and still read every array: the lesser of the next two.
     pub losses_tolerable: u32,
-    /// Groups of keepers that are being repaired.
+    /// How many more it can lose before some cells have no copy.
+    pub data_losses_tolerable: u32,
+    /// How many more it can lose before the catalog stops answering.
+    pub catalog_losses_tolerable: u32,
+    /// Groups of keepers that are being checked or repaired.
     pub groups_filling: u64,
+    /// Groups with no live keeper that is known to have everything.
+    pub groups_unavailable: u64,
+    /// The names that have a current version.
+    pub arrays: u64,
+    /// The jobs that may still commit.
+    pub jobs_running: u64,
     /// Its nodes.
     pub nodes: Vec<Node>,
 }
@@ -42,6 +52,8 @@ pub struct Node {
     pub leader: bool,
     /// Free space on its disk.
     pub free_bytes: u64,
+    /// The size of its disk.
+    pub total_bytes: u64,
 }
 
 /// Asks for a user's token.

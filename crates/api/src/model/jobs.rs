@@ -62,7 +62,7 @@ pub struct Generate {
     pub shape: Vec<u64>,
     /// The chunk length on each axis, or else a default.
     pub chunks: Option<Vec<u64>>,
-    /// `float32` unless given.
+    /// Only `float32` is made.
     #[schema(value_type = Option<String>)]
     pub dtype: Option<DType>,
     /// The same seed and shape give the same cells. 0 unless given.

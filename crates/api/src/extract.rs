@@ -1,0 +1,88 @@
+//! Extractors whose refusals have the API's one error shape.
+
+use axum::{
+    extract::{FromRequest, FromRequestParts, Request, State},
+    http::request::Parts,
+    middleware::Next,
+    response::Response,
+};
+use halocline_catalog::User;
+use halocline_core::{ensure, error, limits};
+use halocline_engine::Reservation;
+use headers::{Authorization, HeaderMapExt, authorization::Bearer};
+use serde::de::DeserializeOwned;
+
+use crate::{Api, blocking, body, failure::Reply, model::Failure};
+
+/// Room for the largest labels, in base64.
+pub const LARGE_JSON: u64 = limits::LABEL_BYTES as u64 * 3 / 2;
+
+/// Refuses a request without a good token, and gives handlers its [`User`] as an extension.
+pub async fn authenticate(
+    State(api): State<Api>,
+    mut request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let bearer = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
+        error!(Unauthenticated, "no token; send the header `Authorization: Bearer TOKEN`")
+    })?;
+    let user = api.catalog().authenticate(bearer.token()).await?;
+    request.extensions_mut().insert(user);
+    Ok(next.run(request).await)
+}
+
+/// Proves that the caller is the administrator.
+pub struct Admin;
+
+impl FromRequestParts<Api> for Admin {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Reply<Self> {
+        let admin = parts.extensions.get::<User>().is_some_and(|user| user.admin);
+        ensure!(admin, Denied, "this needs the administrator's token");
+        Ok(Self)
+    }
+}
+
+/// The parameters in a route's path.
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Api> for Path<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Reply<Self> {
+        let path = axum::extract::Path::from_request_parts(parts, api).await;
+        Ok(Self(path.map_err(|cause| error!(Invalid, "{}", cause.body_text()))?.0))
+    }
+}
+
+/// The query string.
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Reply<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        Ok(Self(query.map_err(|cause| error!(Invalid, "{}", cause.body_text()))?.0))
+    }
+}
+
+/// A JSON body of at most `LIMIT` bytes, with its room in the budget. No body reads as `{}`.
+pub struct Payload<T, const LIMIT: u64 = { 1 << 20 }>(pub T, pub Option<Reservation>);
+
+impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
+    for Payload<T, LIMIT>
+{
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, api: &Api) -> Reply<Self> {
+        let (bytes, room) = body::receive(&api.engine, request.into_body(), LIMIT).await?;
+        let parse = move || {
+            let json = if bytes.is_empty() { b"{}" } else { bytes.as_slice() };
+            axum::Json::<T>::from_bytes(json)
+        };
+        let parsed = if room.is_some() { blocking(parse).await } else { parse() };
+        Ok(Self(parsed.map_err(|cause| error!(Invalid, "{}", cause.body_text()))?.0, room))
+    }
+}

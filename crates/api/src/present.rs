@@ -1,0 +1,142 @@
+//! The catalog's records, as users see them.
+
+use std::net::SocketAddr;
+
+use halocline_catalog::{self as catalog, Version};
+use halocline_core::{Attrs, CoordValues, Labels, Result, error};
+
+use crate::model::{ArrayInfo, Job, JobState, Origin, Progress, Ranges, Stats};
+
+/// Attributes that state the range of the values that they were written for.
+const RANGE_ATTRS: [&str; 10] = [
+    "actual_range",
+    "actual_min",
+    "actual_max",
+    "data_min",
+    "data_max",
+    "valid_range",
+    "valid_min",
+    "valid_max",
+    "unpacked_valid_range",
+    "least_significant_digit",
+];
+
+/// The URL at which clients reach the node at `host:port`: plain on loopback, else TLS.
+pub fn node_url(addr: &str) -> String {
+    let loopback = match addr.parse::<SocketAddr>() {
+        Ok(socket) => socket.ip().to_canonical().is_loopback(),
+        Err(_) => addr.rsplit_once(':').is_some_and(|(host, _)| host == "localhost"),
+    };
+    format!("{}://{addr}", if loopback { "http" } else { "https" })
+}
+
+/// The form in which the catalog keeps an [`Origin`].
+pub fn description(origin: &Origin) -> String {
+    serde_json::to_string(origin).expect("plain data always serialises")
+}
+
+/// Reads a [`description`].
+pub fn origin(description: &str) -> Result<Origin> {
+    serde_json::from_str(description)
+        .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
+}
+
+/// A version, without its attributes.
+pub fn array(version: &Version) -> Result<ArrayInfo> {
+    Ok(ArrayInfo {
+        name: version.name.clone(),
+        version: version.number,
+        schema: (&version.schema).into(),
+        bytes: version.schema.bytes(),
+        stored_bytes: version.stored_bytes,
+        user: version.user.clone(),
+        created_ms: version.created_ms,
+        made_by: origin(&version.description)?,
+        attrs: None,
+    })
+}
+
+/// A version's attributes. An output shares its source's stored labels, so what a job made false
+/// is left out here.
+pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
+    let mut attrs = stored.attrs.clone();
+    if matches!(origin(&version.description)?, Origin::Derive { .. }) {
+        drop_ranges(&mut attrs);
+    }
+    Ok(attrs)
+}
+
+/// A version's own labels. The cost grows with their size.
+pub fn labels(version: &Version, stored: &Labels) -> Result<Labels> {
+    let (schema, whole) = (&version.schema, &version.labels.region);
+    let mut labels = stored.select(whole, schema)?;
+    labels.attrs = attrs(version, stored)?;
+    for coord in &mut labels.coords {
+        if coord.project(schema, whole)? != coord.project(schema, &schema.region)? {
+            drop_ranges(&mut coord.attrs);
+        }
+    }
+    Ok(labels)
+}
+
+fn drop_ranges(attrs: &mut Attrs) {
+    attrs.retain(|name, _| !RANGE_ATTRS.contains(&name.as_str()));
+}
+
+/// About how much memory the values of these labels take.
+pub fn label_bytes(labels: &Labels) -> u64 {
+    let sizes = labels.coords.iter().map(|coord| match &coord.values {
+        CoordValues::Numbers(_, bytes) => bytes.len(),
+        CoordValues::Text(names) => names.iter().map(|name| name.len() + size_of::<String>()).sum(),
+    });
+    sizes.sum::<usize>() as u64
+}
+
+/// A job, and how far it has come.
+pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Job> {
+    let halocline_engine::Progress { stage, stages, bricks_done, bricks_total } = progress;
+    let mut shown = Job {
+        id: job.id.0,
+        state: JobState::Running,
+        request: origin(&job.submission.description)?,
+        user: job.submission.user,
+        output: job.submission.output,
+        submitted_ms: job.submitted_ms,
+        ended_ms: job.ended_ms,
+        coordinator: job.coordinator.map(|peer| node_url(&peer.addr)),
+        progress: Progress { stage, stages, bricks_done, bricks_total },
+        stats: Stats { seconds: job.stats.seconds, counts: job.stats.counts },
+        result: None,
+        error: None,
+        unfinished: Vec::new(),
+    };
+    match job.state {
+        catalog::JobState::Running => {}
+        catalog::JobState::Cancelled => shown.state = JobState::Cancelled,
+        catalog::JobState::Committed(version) => {
+            shown.state = JobState::Committed;
+            shown.result = Some(array(&version)?);
+        }
+        catalog::JobState::Failed { error, unfinished } => {
+            shown.state = JobState::Failed;
+            shown.error = Some(error.into());
+            shown.unfinished = unfinished.iter().map(Ranges::from).collect();
+        }
+    }
+    Ok(shown)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::node_url;
+
+    #[test]
+    fn only_loopback_is_plain() {
+        for addr in ["127.0.0.1:7400", "127.8.0.1:1", "[::1]:7400", "localhost:7400"] {
+            assert_eq!(node_url(addr), format!("http://{addr}"));
+        }
+        for addr in ["192.0.2.1:7400", "node3:7400", "localhost.example:7400", "[2001:db8::1]:1"] {
+            assert_eq!(node_url(addr), format!("https://{addr}"));
+        }
+    }
+}

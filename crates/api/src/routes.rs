@@ -1,0 +1,94 @@
+//! The table of routes. The router and the OpenAPI description are both built from it.
+
+mod arrays;
+mod cluster;
+mod jobs;
+mod submit;
+mod uploads;
+pub mod zarr;
+
+use axum::{
+    Extension, Router,
+    http::{Method, StatusCode, Uri},
+    middleware,
+};
+use halocline_core::error;
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{Api, extract, model::Failure};
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Halocline"), components(schemas(Failure)), security(("token" = [])))]
+struct Description;
+
+/// Every route, with a token required wherever it is not expressly waived.
+pub fn router(api: Api) -> Router {
+    let public = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(cluster::ca))
+        .routes(routes!(cluster::health))
+        .routes(routes!(cluster::openapi))
+        .routes(routes!(zarr::item));
+    let private = OpenApiRouter::new()
+        .routes(routes!(cluster::status))
+        .routes(routes!(cluster::create_token))
+        .routes(routes!(cluster::floor))
+        .routes(routes!(arrays::list))
+        .routes(routes!(arrays::info, arrays::remove))
+        .routes(routes!(arrays::versions))
+        .routes(routes!(arrays::labels))
+        .routes(routes!(arrays::cells))
+        .routes(routes!(arrays::verify))
+        .routes(routes!(zarr::url))
+        .routes(routes!(submit::plan))
+        .routes(routes!(submit::submit))
+        .routes(routes!(submit::generate))
+        .routes(routes!(submit::resubmit))
+        .routes(routes!(jobs::list_jobs))
+        .routes(routes!(jobs::job))
+        .routes(routes!(jobs::cancel))
+        .routes(routes!(uploads::create_upload))
+        .routes(routes!(uploads::put_part))
+        .routes(routes!(uploads::finish_upload))
+        .route_layer(middleware::from_fn_with_state(api.clone(), extract::authenticate));
+    let (router, description) = public.merge(private).split_for_parts();
+    router
+        .fallback(no_route)
+        .method_not_allowed_fallback(wrong_method)
+        .layer(Extension(complete(description)))
+        .with_state(api)
+}
+
+/// Adds what all routes share: the token, and the shape of a failure.
+fn complete(mut description: openapi::OpenApi) -> cluster::OpenApiJson {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let failure = ResponseBuilder::new()
+        .description("A failure")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
+        .build();
+    for path in description.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.post, &mut path.put, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+    let json = description.to_json().expect("plain data always serialises");
+    // The router marks a parameter that may hold slashes, which OpenAPI cannot.
+    cluster::OpenApiJson(json.replace("{*", "{").into())
+}
+
+async fn no_route(uri: Uri) -> Failure {
+    error!(NotFound, "no route {}; /v1/openapi.json lists them", uri.path()).into()
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> (StatusCode, Failure) {
+    let error = error!(Invalid, "{} does not take {method}", uri.path());
+    (StatusCode::METHOD_NOT_ALLOWED, error.into())
+}

@@ -1,0 +1,161 @@
+//! Listing, describing, reading and removing arrays.
+
+use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
+use bytes::Bytes;
+use halocline_catalog::{User, Version};
+use halocline_core::{Region, Result, ensure, limits};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::submit::check_request_id;
+use crate::{
+    Api, blocking, body,
+    extract::{Path, Query},
+    failure::Reply,
+    model::{ArrayInfo, Labels, Ranges, Verification},
+    present,
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Which {
+    /// The version, or else the current one.
+    pub version: Option<u64>,
+}
+
+/// The current version of every array.
+#[utoipa::path(get, path = "/v1/arrays", responses((status = OK, body = Vec<ArrayInfo>)))]
+pub async fn list(State(api): State<Api>) -> Reply<Json<Vec<ArrayInfo>>> {
+    listing(api.catalog().list().await?).await
+}
+
+/// The versions of an array that can still be read.
+#[utoipa::path(get, path = "/v1/arrays/{name}/versions", params(("name" = String, Path)),
+    responses((status = OK, body = Vec<ArrayInfo>)))]
+pub async fn versions(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+) -> Reply<Json<Vec<ArrayInfo>>> {
+    listing(api.catalog().versions(&name).await?).await
+}
+
+async fn listing(versions: Vec<Version>) -> Reply<Json<Vec<ArrayInfo>>> {
+    let shown = blocking(move || versions.iter().map(present::array).collect::<Result<_>>());
+    Ok(Json(shown.await?))
+}
+
+/// One version of an array, with its attributes.
+#[utoipa::path(get, path = "/v1/arrays/{name}", params(("name" = String, Path), Which),
+    responses((status = OK, body = ArrayInfo)))]
+pub async fn info(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<Json<ArrayInfo>> {
+    let version = api.catalog().open(&name, which.version).await?;
+    let stored = api.catalog().labels(&version.labels).await?;
+    let attrs = Some(present::attrs(&version, &stored)?);
+    Ok(Json(ArrayInfo { attrs, ..present::array(&version)? }))
+}
+
+/// A version's coordinates and attributes.
+#[utoipa::path(get, path = "/v1/arrays/{name}/labels", params(("name" = String, Path), Which),
+    responses((status = OK, body = Labels)))]
+pub async fn labels(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<impl IntoResponse> {
+    let version = api.catalog().open(&name, which.version).await?;
+    let stored = api.catalog().labels(&version.labels).await?;
+    // The values are held as base64, and again in the JSON text.
+    let room = api.engine.reserve(3 * present::label_bytes(&stored)).await;
+    let json = blocking(move || -> Result<_> {
+        let labels = Labels::from(present::labels(&version, &stored)?);
+        Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
+    });
+    Ok(([(header::CONTENT_TYPE, "application/json")], body::held(json.await?, room)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    /// The version. It is required, so that a read in several calls cannot mix two.
+    version: u64,
+    /// Half-open ranges from 0, such as `0:10,5:8`, or else the whole array.
+    #[serde(rename = "box")]
+    ranges: Option<String>,
+}
+
+/// At most 64 MiB of one version's cells: little-endian, in C order.
+#[utoipa::path(get, path = "/v1/arrays/{name}/cells", params(("name" = String, Path), Read),
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn cells(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Path(name): Path<String>,
+    Query(read): Query<Read>,
+) -> Reply<Bytes> {
+    let version = api.catalog().open(&name, Some(read.version)).await?;
+    let (schema, shape) = (&version.schema, version.schema.region.shape());
+    let whole = Region::of_shape(&shape);
+    let ranges = read.ranges.map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
+    let region = Region::from(&ranges);
+    ensure!(whole.contains(&region), Invalid, "box {ranges} does not fit in shape {shape:?}");
+    ensure!(region.cells() > 0, Invalid, "box {ranges} is empty");
+    let bytes = region.cells() * schema.dtype.size() as u64;
+    ensure!(
+        bytes <= limits::READ_BYTES,
+        Invalid,
+        "box {ranges} has {bytes} bytes; split it into reads of at most {} MiB",
+        limits::READ_BYTES >> 20
+    );
+    let room = api.engine.reserve(bytes).await;
+    let cells = api.engine.read(&user.name, &version, &region.plus(&schema.region.start())).await?;
+    Ok(body::held(cells, room))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Removal {
+    /// Makes a retry harmless, even if the name has been used again.
+    request_id: String,
+    /// Whether its versions go at once, and not after the retention period.
+    #[serde(default)]
+    purge: bool,
+}
+
+/// Removes an array's name.
+#[utoipa::path(delete, path = "/v1/arrays/{name}", params(("name" = String, Path), Removal),
+    responses((status = OK, body = Object)))]
+pub async fn remove(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Path(name): Path<String>,
+    Query(removal): Query<Removal>,
+) -> Reply<Json<serde_json::Value>> {
+    check_request_id(&removal.request_id)?;
+    // A user's name has no slash, so two users' ids cannot meet.
+    let request_id = format!("{}/{}", user.name, removal.request_id);
+    api.catalog().remove(&request_id, &name, removal.purge).await?;
+    Ok(Json(serde_json::json!({})))
+}
+
+/// Re-reads and checks every copy of a version, and queues what is damaged for repair.
+#[utoipa::path(post, path = "/v1/arrays/{name}/verify", params(("name" = String, Path), Which),
+    responses((status = OK, body = Verification)))]
+pub async fn verify(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<Json<Verification>> {
+    let version = api.catalog().open(&name, which.version).await?;
+    let found = api.engine.verify(&version).await?;
+    Ok(Json(Verification {
+        bricks: found.bricks,
+        copies_good: found.copies_good,
+        copies_damaged: found.copies_damaged,
+        copies_unreachable: found.copies_unreachable,
+        bricks_lost: found.bricks_lost,
+    }))
+}

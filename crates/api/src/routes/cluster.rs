@@ -1,0 +1,110 @@
+//! The cluster's state, and its administration.
+
+use std::time::Duration;
+
+use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
+use bytes::Bytes;
+use halocline_core::{Digest, check_name, ensure};
+
+use super::arrays::Which;
+use crate::{
+    Api,
+    extract::{Admin, Path, Payload, Query},
+    failure::Reply,
+    model::{Floor, FloorRun, Health, Node, Status, Token, TokenRequest},
+    node_url,
+};
+
+/// A probe wants a quick "no" more than the catalog's patient retries.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The OpenAPI description, ready to send.
+#[derive(Clone)]
+pub struct OpenApiJson(pub Bytes);
+
+/// The certificate of the cluster's authority. Check it against the fingerprint in a token.
+#[utoipa::path(get, path = "/ca.pem", security(()),
+    responses((status = OK, body = String, content_type = "application/x-pem-file")))]
+pub async fn ca(State(api): State<Api>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/x-pem-file")], api.secrets.ca_pem().to_owned())
+}
+
+/// This description.
+#[utoipa::path(get, path = "/v1/openapi.json", security(()), responses((status = OK, body = Object)))]
+pub async fn openapi(Extension(json): Extension<OpenApiJson>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], json.0)
+}
+
+/// Succeeds if this node takes jobs.
+#[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK, body = Health)))]
+pub async fn health(State(api): State<Api>) -> Reply<Json<Health>> {
+    let catalog = api.catalog();
+    ensure!(catalog.duties().borrow().is_some(), Unavailable, "this node is still joining");
+    let status = tokio::time::timeout(HEALTH_TIMEOUT, catalog.status()).await;
+    let ready = matches!(status, Ok(Ok(status)) if status.ready);
+    ensure!(ready, Unavailable, "the cluster is not ready for jobs; see `halocline status`");
+    let version = env!("CARGO_PKG_VERSION").into();
+    Ok(Json(Health { node: catalog.me().id.to_string(), version }))
+}
+
+/// The nodes, and how safe the data is.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+pub async fn status(State(api): State<Api>) -> Reply<Json<Status>> {
+    let status = api.catalog().status().await?;
+    let nodes = status.nodes.into_iter().map(|node| Node {
+        id: node.peer.id.to_string(),
+        url: node_url(&node.peer.addr),
+        alive: node.alive,
+        voter: node.voter,
+        leader: node.leader,
+        free_bytes: node.free_bytes,
+        total_bytes: node.total_bytes,
+    });
+    Ok(Json(Status {
+        ready: status.ready,
+        copies: status.copies,
+        losses_tolerable: status.data_losses_tolerable.min(status.catalog_losses_tolerable),
+        data_losses_tolerable: status.data_losses_tolerable,
+        catalog_losses_tolerable: status.catalog_losses_tolerable,
+        groups_filling: status.groups_filling,
+        groups_unavailable: status.groups_unavailable,
+        arrays: status.arrays,
+        jobs_running: status.jobs_running,
+        nodes: nodes.collect(),
+    }))
+}
+
+/// Makes a token for a user. For the administrator only.
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
+    responses((status = OK, body = Token)))]
+pub async fn create_token(
+    State(api): State<Api>,
+    _: Admin,
+    Payload(TokenRequest { user }, _): Payload<TokenRequest>,
+) -> Reply<Json<Token>> {
+    check_name(&user)?;
+    let token = api.secrets.new_token();
+    api.catalog().add_token(&user, Digest::of(token.as_bytes())).await?;
+    Ok(Json(Token { user, token }))
+}
+
+/// Times the nodes as they just read a version and write its copies. For the administrator only.
+#[utoipa::path(post, path = "/v1/arrays/{name}/floor", params(("name" = String, Path), Which),
+    responses((status = OK, body = Floor)))]
+pub async fn floor(
+    State(api): State<Api>,
+    _: Admin,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<Json<Floor>> {
+    let version = api.catalog().open(&name, which.version).await?;
+    let runs = api.engine.floor(&version).await?;
+    let seconds = runs.iter().map(|run| run.seconds).reduce(f64::min).unwrap_or_default();
+    let runs = runs.into_iter().map(|run| FloorRun {
+        direct: run.direct,
+        writers: run.writers,
+        seconds: run.seconds,
+        node_seconds: run.node_seconds,
+    });
+    Ok(Json(Floor { seconds, runs: runs.collect() }))
+}

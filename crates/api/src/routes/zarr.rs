@@ -1,0 +1,193 @@
+//! Read-only Zarr groups, each pinned to one version.
+//!
+//! A Zarr client reads a 404 as fill values and does not retry. So 404 is only for keys that the
+//! group does not have, and every other failure carries its cause in the reason phrase, which is
+//! all that such a client shows.
+
+use std::{
+    ops::Bound,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use axum::{
+    Extension, Json,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use halocline_catalog::{User, Version};
+use halocline_core::{Error, ErrorKind, Result, StageId, ensure, error};
+use halocline_formats::{ZarrItem, ZarrView};
+use headers::{AcceptRanges, ContentRange, HeaderMapExt, Range};
+use hyper::ext::ReasonPhrase;
+use quick_cache::{Weighter, sync::Cache};
+
+use super::arrays::Which;
+use crate::{
+    Api, blocking, body,
+    extract::{Path, Payload, Query},
+    failure::Reply,
+    grant::Grant,
+    model::{Failure, UrlRequest, ZarrUrl},
+    node_url, present,
+};
+
+const USUAL_LIFE: Duration = Duration::from_hours(24);
+const LONGEST_LIFE: Duration = Duration::from_hours(30 * 24);
+const CACHE_BYTES: u64 = 96 << 20;
+/// What a view is taken to weigh, apart from its coordinates' values.
+const METADATA_BYTES: u64 = 64 << 10;
+
+/// The groups of recently read versions, each with its weight.
+pub struct Views(Cache<StageId, (Arc<ZarrView>, u64), ByBytes>);
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<StageId, (Arc<ZarrView>, u64)> for ByBytes {
+    fn weight(&self, _: &StageId, (_, bytes): &(Arc<ZarrView>, u64)) -> u64 {
+        *bytes
+    }
+}
+
+impl Default for Views {
+    fn default() -> Self {
+        // So few expected entries keep the cache in one shard, which fits the largest labels.
+        Self(Cache::with_weighter(32, CACHE_BYTES, ByBytes))
+    }
+}
+
+async fn view(api: &Api, version: &Version) -> Result<Arc<ZarrView>> {
+    let build = async {
+        let (stored, version) = (api.catalog().labels(&version.labels).await?, version.clone());
+        blocking(move || {
+            let labels = present::labels(&version, &stored)?;
+            let view = ZarrView::new(&version.name, &version.schema, &labels)?;
+            Ok::<_, Error>((Arc::new(view), METADATA_BYTES + present::label_bytes(&labels)))
+        })
+        .await
+    };
+    Ok(api.views.0.get_or_insert_async(&version.cells, build).await?.0)
+}
+
+fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// Makes a URL from which any Zarr client can read this one version, with no token.
+#[utoipa::path(post, path = "/v1/arrays/{name}/url", params(("name" = String, Path), Which),
+    request_body = UrlRequest, responses((status = OK, body = ZarrUrl)))]
+pub async fn url(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    Payload(request, _): Payload<UrlRequest>,
+) -> Reply<Json<ZarrUrl>> {
+    let life = request.expires_in_seconds.map_or(USUAL_LIFE, Duration::from_secs);
+    let longest = LONGEST_LIFE.as_secs();
+    ensure!(
+        (1..=longest).contains(&life.as_secs()),
+        Invalid,
+        "a URL lasts 1 to {longest} seconds (30 days)"
+    );
+    let version = api.catalog().open(&name, which.version).await?;
+    // If the version cannot be a Zarr group, say so now, where the whole message is seen.
+    view(&api, &version).await?;
+    let expires_ms = now_ms() + life.as_millis() as u64;
+    let Version { number, cells, created_ms, .. } = version;
+    let grant = Grant { user: user.name, name, version: number, cells, created_ms, expires_ms };
+    let path = format!("/zarr/{}", grant.seal(&api.secrets.signing_key()));
+    Ok(Json(ZarrUrl { url: node_url(&api.catalog().me().addr) + &path, path, expires_ms }))
+}
+
+/// One key of a Zarr URL's group: metadata or a chunk.
+#[utoipa::path(get, path = "/zarr/{grant}/{*key}", security(()),
+    params(("grant" = String, Path), ("key" = String, Path)),
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn item(
+    State(api): State<Api>,
+    Path((grant, key)): Path<(String, String)>,
+    headers: HeaderMap,
+) -> Response {
+    match fetch(&api, &grant, &key).await {
+        Ok(Some(bytes)) => ranged(bytes, headers.typed_get()),
+        Ok(None) => Failure::from(error!(NotFound, "the group has no key {key:?}")).into_response(),
+        Err(error) => refusal(error),
+    }
+}
+
+async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
+    let grant = Grant::open(sealed, &api.secrets.signing_key(), now_ms())?;
+    let gone = || error!(Gone, "{}@{} has expired or been purged", grant.name, grant.version);
+    let version = match api.catalog().open(&grant.name, Some(grant.version)).await {
+        Ok(found) if (found.cells, found.created_ms) == (grant.cells, grant.created_ms) => found,
+        Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+        _ => return Err(gone()),
+    };
+    let view = view(api, &version).await?;
+    let region = match view.get(key) {
+        None => return Ok(None),
+        Some(ZarrItem::Bytes(bytes)) => return Ok(Some(bytes)),
+        Some(ZarrItem::Cells(region)) => region,
+    };
+    let schema = &version.schema;
+    let room = api.engine.reserve(region.cells() * schema.dtype.size() as u64).await;
+    let cells =
+        api.engine.read(&grant.user, &version, &region.plus(&schema.region.start())).await?;
+    Ok(Some(body::held(blocking(move || view.pad(&region, cells)).await, room)))
+}
+
+/// The part of `bytes` that one range asks for. Several ranges get the whole, as HTTP allows.
+fn ranged(bytes: Bytes, range: Option<Range>) -> Response {
+    let len = bytes.len() as u64;
+    let asked: Vec<_> = range.iter().flat_map(|range| range.satisfiable_ranges(len)).collect();
+    let [(Bound::Included(start), last)] = asked[..] else {
+        let mut whole = bytes.into_response();
+        whole.headers_mut().typed_insert(AcceptRanges::bytes());
+        return whole;
+    };
+    let end = if let Bound::Included(last) = last { last.saturating_add(1).min(len) } else { len };
+    let (mut response, sent) = match ContentRange::bytes(start..end, len) {
+        Ok(sent) if start < end => {
+            let part = bytes.slice(start as usize..end as usize);
+            ((StatusCode::PARTIAL_CONTENT, part).into_response(), sent)
+        }
+        _ => {
+            let failure = Failure::from(error!(Invalid, "the range is outside the {len} bytes"));
+            let response = (StatusCode::RANGE_NOT_SATISFIABLE, failure).into_response();
+            (response, ContentRange::unsatisfied_bytes(len))
+        }
+    };
+    response.headers_mut().typed_insert(sent);
+    response
+}
+
+fn refusal(mut error: Error) -> Response {
+    if !matches!(error.kind, ErrorKind::Gone | ErrorKind::Denied) {
+        error.kind = ErrorKind::Unavailable;
+    }
+    let printable = |c: char| if c.is_ascii_graphic() { c } else { ' ' };
+    let phrase: String = error.message.chars().map(printable).take(400).collect();
+    let mut response = Failure::from(error).into_response();
+    response.extensions_mut().insert(ReasonPhrase::try_from(phrase).expect("it is printable"));
+    response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_failure_reads_as_a_missing_chunk() {
+        for error in [error!(NotFound, "no\r\nsuch é"), error!(Corrupt, "no\r\nsuch é")] {
+            let response = refusal(error);
+            assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+            let phrase = response.extensions().get::<ReasonPhrase>().unwrap();
+            assert_eq!(phrase.as_bytes(), b"no  such  ");
+        }
+        assert_eq!(refusal(error!(Gone, "purged")).status(), StatusCode::GONE);
+    }
+}
