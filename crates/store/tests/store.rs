@@ -1,0 +1,141 @@
+//! What the store promises, on a disk that can lose power and flip bits.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering},
+};
+
+use halocline_core::{
+    BrickId, DType, Digest, JobId, Layout, Result, Schema, ShardId, StageId, Tiling,
+};
+use halocline_platform::{
+    Share,
+    sim::{Machine, Net},
+};
+use halocline_store::{Account, Buffer, Draft, Entry, Page, Store, Totals};
+
+const KEY: Digest = Digest([7; 16]);
+
+fn account() -> Account {
+    Account::new(Share { user: 0, job: 0, urgent: false })
+}
+
+fn shard(job: u64) -> ShardId {
+    StageId { job: JobId(job), index: 0 }.shard(3)
+}
+
+fn tiling(rows: u64) -> Tiling {
+    let schema =
+        Schema::new(vec!["y".into(), "x".into()], DType::UInt8, &[rows, 1001], vec![rows, 1001])
+            .unwrap();
+    Layout::choose(&schema, 64 << 20, 1).tiling(&schema.region)
+}
+
+fn cells(tiling: &Tiling, position: &[u64]) -> Vec<u8> {
+    let salt = tiling.positions().place(position);
+    (0..tiling.tile(position).cells())
+        .map(|i| ((i + salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8)
+        .collect()
+}
+
+async fn write(store: &Store, shard: ShardId, tiling: &Tiling) -> Entry {
+    let mut draft =
+        Draft::new(store, shard, DType::UInt8, tiling.clone(), &account()).await.unwrap();
+    for position in tiling.positions().points() {
+        let cells = cells(tiling, &position);
+        let add = draft.pack(move |packer| {
+            packer.add(&position, &cells);
+            Ok(())
+        });
+        add.await.unwrap();
+    }
+    draft.finish(KEY, Digest::default()).await.unwrap().0
+}
+
+/// Whether every tile reads back as it was written.
+fn read(store: &Store, shard: ShardId, entry: Entry, tiling: &Tiling) -> Result<bool> {
+    let (mut brick, mut buffer) = (store.brick(shard, entry, &account())?, Buffer::default());
+    for position in tiling.positions().points() {
+        brick.read_tile(&position, &mut buffer)?;
+        if *buffer != cells(tiling, &position) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[tokio::test]
+async fn a_sealed_shard_survives_a_power_cut_and_a_draft_does_not() {
+    for seed in 0..8 {
+        let (machine, tiling) = (Machine::new(&Net::new(seed), "a:1"), tiling(5000));
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        let entry = write(&store, shard(1), &tiling).await;
+        let page = Page([(BrickId(0), entry)].into());
+        store.seal(shard(1), &page, &account()).await.unwrap();
+        let draft =
+            Draft::new(&store, shard(1), DType::UInt8, tiling.clone(), &account()).await.unwrap();
+        machine.power_cut();
+        drop(draft);
+
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        assert_eq!(store.page(shard(1), page.hash()).unwrap(), page);
+        assert_eq!(store.find(KEY), Some((entry, shard(1))));
+        assert!(read(&store, shard(1), entry, &tiling).unwrap());
+        assert_eq!(machine.drive().files().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn a_reused_brick_outlives_the_shard_that_made_it() {
+    let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(100));
+    let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+    let entry = write(&store, shard(1), &tiling).await;
+    store.link(shard(1), shard(2), entry).unwrap();
+    store.remove(shard(1)).unwrap();
+    assert_eq!(store.find(KEY), Some((entry, shard(2))));
+    assert!(read(&store, shard(2), entry, &tiling).unwrap());
+    store.remove(shard(2)).unwrap();
+    assert_eq!((store.find(KEY), machine.drive().files()), (None, vec![]));
+}
+
+#[tokio::test]
+async fn no_flipped_bit_gives_wrong_cells() {
+    let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(4));
+    let alarms = Arc::new(AtomicU32::new(0));
+    let heard = alarms.clone();
+    let store =
+        Store::open(machine.boot(), false, move |_| _ = heard.fetch_add(1, Ordering::Relaxed))
+            .unwrap();
+    let entry = write(&store, shard(1), &tiling).await;
+    let (path, size) = machine.drive().files().remove(0);
+    let mut refused = 0;
+    for offset in 0..size {
+        machine.drive().flip_bit(&path, offset).unwrap();
+        match read(&store, shard(1), entry, &tiling) {
+            Ok(is_right) => assert!(is_right, "byte {offset}"),
+            Err(_) => refused += 1,
+        }
+        machine.drive().flip_bit(&path, offset).unwrap();
+    }
+    assert!(refused > 4 * 1001, "only the padding may go unnoticed");
+    assert_eq!(alarms.load(Ordering::Relaxed), refused);
+    assert_eq!(store.find(KEY), None, "a damaged brick is not offered for reuse");
+}
+
+#[tokio::test]
+async fn totals_are_found_after_a_restart_and_a_damaged_one_is_a_miss() {
+    let machine = Machine::new(&Net::new(0), "a:1");
+    let totals = Totals::open(machine.boot().disk).unwrap();
+    for n in 1..=3 {
+        totals.put(JobId(9), Digest([n; 16]), &[n; 100], &account()).unwrap();
+    }
+    machine.crash();
+    let (path, size) = machine.drive().files().remove(0);
+    machine.drive().flip_bit(&path, size - 1).unwrap();
+
+    let totals = Totals::open(machine.boot().disk).unwrap();
+    let found = [1, 2, 3].map(|n| totals.get(Digest([n; 16])));
+    assert_eq!(found, [Some(vec![1; 100]), Some(vec![2; 100]), None]);
+    totals.retain(|_| false);
+    assert_eq!((totals.get(Digest([1; 16])), machine.drive().files()), (None, vec![]));
+}
