@@ -1,0 +1,107 @@
+//! Small random arrays, and random steps to run on them.
+
+use fastrand::Rng;
+use halocline_core::{Region, Schema, copy_cells};
+use halocline_kernels::Generator;
+use halocline_reference::Array;
+use serde_json::{Value, json};
+
+const DIMS: [&str; 3] = ["time", "y", "x"];
+
+fn array(rng: &mut Rng, dtype: &str, cells: impl FnOnce(&mut Rng, &[u64]) -> Vec<u8>) -> Array {
+    let shape = match rng.usize(1..=3) {
+        1 => vec![rng.u64(1..600)],
+        2 => vec![rng.u64(1..60), rng.u64(1..14)],
+        _ => vec![rng.u64(1..20), rng.u64(1..8), rng.u64(1..8)],
+    };
+    let chunks: Vec<_> =
+        shape.iter().map(|&len| rng.u64(1..=len).div_ceil(rng.u64(1..8))).collect();
+    let bytes = cells(rng, &shape);
+    Array::from_bytes(&DIMS[..shape.len()], dtype, &shape, &chunks, bytes)
+        .expect("it is consistent")
+}
+
+/// Cells whose sums depend on their order, or may overflow.
+pub fn noise(rng: &mut Rng) -> Array {
+    let dtype = ["float32", "float64", "float64", "int16", "int64"][rng.usize(..5)];
+    let cell = |rng: &mut Rng| {
+        let float = if rng.u8(..6) == 0 {
+            f64::NAN
+        } else {
+            (rng.f64() - 0.5) * f64::from(1 << rng.u8(..30))
+        };
+        match dtype {
+            "float32" => (float as f32).to_le_bytes().to_vec(),
+            "float64" => float.to_le_bytes().to_vec(),
+            "int16" => rng.i16(..).to_le_bytes().to_vec(),
+            _ => (rng.i64(..) / 8).to_le_bytes().to_vec(),
+        }
+    };
+    array(rng, dtype, |rng, shape| {
+        (0..shape.iter().product()).flat_map(|_: u64| cell(rng)).collect()
+    })
+}
+
+/// What the generator makes from this seed, in one piece.
+pub fn generated(rng: &mut Rng, seed: u64) -> Array {
+    array(rng, "float32", |_, shape| {
+        let region = Region::of_shape(shape);
+        let mut bytes = vec![0; 4 * region.cells() as usize];
+        Generator::new(seed, shape, 0).fill(&region, &mut bytes);
+        bytes
+    })
+}
+
+/// A chain of one to three steps.
+pub fn steps(rng: &mut Rng, source: &Array) -> Value {
+    let (mut shape, mut steps) = (source.shape.clone(), Vec::new());
+    for _ in 0..[1, 1, 1, 2, 3][rng.usize(..5)] {
+        let axis = if rng.bool() { 0 } else { rng.usize(..shape.len()) };
+        let (dim, other) = (DIMS[axis], DIMS[(axis + 1) % shape.len()]);
+        steps.push(match rng.u8(..10) {
+            0 | 1 => {
+                let start = rng.u64(..=shape[axis] / 3);
+                shape[axis] = rng.u64(1..=shape[axis] - start);
+                json!({"op": "isel", "ranges": {dim: {"start": start, "stop": start + shape[axis]}}})
+            }
+            2 => json!({"op": rng.choice(["cummax", "cummin"]), "dim": dim}),
+            3 => json!({"op": rng.choice(["ffill", "bfill"]), "dim": dim, "limit": rng.choice([None, Some(2)])}),
+            4..=6 if dim != other => {
+                let wraps = shape[axis] == source.shape[axis] && rng.bool();
+                let periodic = Vec::from_iter(wraps.then_some(dim));
+                json!({"op": "smooth", "dims": [dim, other], "passes": rng.u8(1..4), "periodic": periodic})
+            }
+            _ => {
+                let missing = rng.choice(["skip", "keep", "zero", "propagate"]);
+                json!({"op": "cumsum", "dim": dim, "missing": missing, "reverse": rng.u8(..4) == 0})
+            }
+        });
+    }
+    Value::Array(steps)
+}
+
+/// A random box within a region.
+pub fn part(rng: &mut Rng, whole: &Region) -> Region {
+    let axes = whole.0.iter().map(|range| {
+        let start = rng.u64(range.clone());
+        start..rng.u64(start + 1..=range.end)
+    });
+    axes.collect()
+}
+
+pub fn schema(array: &Array) -> Schema {
+    Schema {
+        dims: array.dims.clone(),
+        dtype: serde_json::from_value(array.dtype.name().into()).expect("both use NumPy's names"),
+        region: Region::of_shape(&array.shape).plus(&array.grid_origin),
+        chunks: array.chunks.clone(),
+    }
+}
+
+/// The cells of a box, which is in grid coordinates.
+pub fn cells(array: &Array, region: &Region) -> Vec<u8> {
+    let size = array.dtype.size();
+    let mut cells = vec![0; region.cells() as usize * size];
+    copy_cells((&schema(array).region, &array.bytes), (region, &mut cells), size);
+    cells
+}

@@ -1,0 +1,85 @@
+//! What must come true once the faults have ended.
+
+use halocline_catalog::Status;
+use halocline_core::{ErrorKind, Result, ensure};
+
+use crate::{Client, workload::NAMES};
+
+/// Waits until every node is back, and every version has three good copies.
+pub async fn repaired(client: &Client<'_>) {
+    let attempt = async || {
+        check_nodes(client).await?;
+        check_copies(client).await?;
+        check_nodes(client).await
+    };
+    client.cluster.eventually("repair", attempt).await;
+    tracing::info!("repaired");
+}
+
+async fn check_nodes(client: &Client<'_>) -> Result<()> {
+    let (cluster, mut peers) = (client.cluster, Vec::new());
+    for node in 0..cluster.machines.len() {
+        assert_eq!(cluster.refusal(node), None, "node {node} did not start");
+        let peer = cluster.ask(node, async move |engine| {
+            ensure!(
+                engine.catalog().duties().borrow().is_some(),
+                Unavailable,
+                "node {node} has not joined"
+            );
+            Ok(engine.catalog().me().clone())
+        });
+        peers.push(peer.await?);
+    }
+    peers.sort();
+    let status = client.ask(async |engine| engine.catalog().status().await).await?;
+    let Status { ready, groups_filling, catalog_losses_tolerable, data_losses_tolerable, .. } =
+        status;
+    let all_back =
+        status.nodes.iter().map(|node| node.alive.then_some(&node.peer)).eq(peers.iter().map(Some));
+    let is_safe =
+        groups_filling == 0 && catalog_losses_tolerable == 2 && data_losses_tolerable == 2;
+    ensure!(ready && all_back && is_safe, Unavailable, "{status:?}");
+    Ok(())
+}
+
+async fn check_copies(client: &Client<'_>) -> Result<()> {
+    for version in client.versions().await {
+        let name = format!("{}@{}", version.name, version.number);
+        let found = match client.ask(async move |engine| engine.verify(&version).await).await {
+            Err(cause) if cause.kind == ErrorKind::Gone => continue,
+            found => found?,
+        };
+        let is_whole = found.copies_good >= 3 * found.bricks && found.copies_damaged == 0;
+        ensure!(is_whole, Unavailable, "{name} has {found:?}");
+    }
+    Ok(())
+}
+
+/// Checks that the cluster mends itself, has lost nothing, and deletes all once it is purged.
+pub async fn audit(client: &Client<'_>) {
+    repaired(client).await;
+    let jobs = client.insist("the jobs", async |engine| engine.catalog().jobs(usize::MAX).await);
+    for job in jobs.await.expect("jobs can be listed") {
+        client.wait(&job).await;
+    }
+    client.ledger.borrow().check_numbers();
+    for name in NAMES {
+        client.open(name).await;
+    }
+    for version in client.versions().await {
+        client.read(&version, &version.schema.region).await;
+    }
+
+    for name in NAMES {
+        client.remove(name, true).await;
+    }
+    let is_empty = async || {
+        for machine in &client.cluster.machines {
+            let files = machine.drive().files();
+            let left = files.iter().find(|(path, _)| !path.starts_with("catalog/"));
+            ensure!(left.is_none(), Unavailable, "{} still has {left:?}", machine.addr());
+        }
+        Ok(())
+    };
+    client.cluster.eventually("deletion", is_empty).await;
+}

@@ -1,0 +1,224 @@
+//! What a user can do. Each request goes to a random node, is repeated until it is answered, and
+//! has its answer checked.
+
+use std::{cell::RefCell, time::Duration};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use futures::future::try_join_all;
+use halocline_catalog::{Job, JobState, Version};
+use halocline_core::{ErrorKind, Labels, Op, Region, Result, Step, ensure, plan};
+use halocline_engine::{Engine, Part, Request, Work};
+use halocline_reference::Array;
+use serde_json::Value;
+use tracing::info;
+
+use crate::{Cluster, arrays, ledger::Ledger};
+
+const USER: &str = "analyst";
+
+/// The users of a cluster, who share all that they learn.
+pub struct Client<'a> {
+    /// The cluster.
+    pub cluster: &'a Cluster,
+    pub(crate) ledger: RefCell<Ledger>,
+    rng: RefCell<Rng>,
+}
+
+impl<'a> Client<'a> {
+    /// A client that knows nothing yet.
+    pub fn new(cluster: &'a Cluster, rng: Rng) -> Self {
+        Self { cluster, ledger: RefCell::default(), rng: RefCell::new(rng) }
+    }
+
+    /// Asks one random node, once.
+    pub(crate) async fn ask<T, F>(&self, request: impl FnOnce(Engine) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let node = self.rng.borrow_mut().usize(..self.cluster.machines.len());
+        self.cluster.ask(node, request).await
+    }
+
+    /// Asks until the answer is one that trying again would not change.
+    pub(crate) async fn insist<T, F>(
+        &self,
+        what: &str,
+        request: impl FnOnce(Engine) -> F + Clone,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let attempt = async || match self.ask(request.clone()).await {
+            Err(cause) if cause.kind == ErrorKind::Unavailable => Err(cause),
+            Err(cause) if cause.kind == ErrorKind::Full && self.ledger.borrow().disk_was_full => {
+                Err(cause)
+            }
+            answer => Ok(answer),
+        };
+        self.cluster.eventually(what, attempt).await
+    }
+
+    async fn submit(&self, output: &str, work: Work, expected: Option<Array>) -> Result<Job> {
+        let id = self.ledger.borrow_mut().request(expected);
+        let (reuse, repeats) = {
+            let mut rng = self.rng.borrow_mut();
+            (rng.u8(..4) > 0, rng.u8(..8) == 0)
+        };
+        let request = Request {
+            request_id: id.clone(),
+            user: USER.into(),
+            output: output.into(),
+            description: id,
+            reuse,
+            work,
+        };
+        let send = async || {
+            let request = request.clone();
+            let job = self.insist("a job's id", async move |engine| engine.submit(request).await);
+            job.await.inspect(|job| self.ledger.borrow_mut().saw_job(job))
+        };
+        let job = send().await?;
+        info!(job = %job.id, request.request_id, output, "submitted");
+        if repeats {
+            assert_eq!(send().await.map(|again| again.id), Ok(job.id), "a repeat was refused");
+        }
+        Ok(job)
+    }
+
+    async fn create(&self, name: &str, op: Op, array: Array) -> Job {
+        let work = Work::Create { op, schema: arrays::schema(&array), labels: Labels::default() };
+        self.submit(name, work, Some(array)).await.expect("a new array is accepted")
+    }
+
+    /// Starts to generate an array of a random shape.
+    pub async fn generate(&self, name: &str, seed: u64) -> Job {
+        let array = arrays::generated(&mut Rng::with_seed(seed), seed);
+        self.create(name, Op::Generate { seed, time_axis: 0 }, array).await
+    }
+
+    /// Sends an array, and finishes the upload unless something else ends it first.
+    pub async fn upload(&self, name: &str, array: Array) -> Job {
+        let job = self.create(name, Op::Upload, array.clone()).await;
+        let id = job.id;
+        let send = async |Part { brick, region, .. }| {
+            let cells = Bytes::from(arrays::cells(&array, &region));
+            self.insist("a hash", async move |engine| engine.upload(id, brick, cells).await).await
+        };
+        let sent = async {
+            let parts = self.insist("the parts", async move |engine| engine.upload_parts(id).await);
+            let mut hashes = Vec::new();
+            for batch in parts.await?.chunks(8) {
+                hashes.extend(try_join_all(batch.iter().cloned().map(send)).await?);
+            }
+            self.insist("the end", async move |engine| engine.finish_upload(id, hashes).await).await
+        };
+        if let Err(cause) = sent.await {
+            assert_eq!(cause.kind, ErrorKind::Conflict, "{cause}");
+        }
+        job
+    }
+
+    /// Starts a job that runs JSON steps on a version, unless that has gone.
+    pub async fn derive(&self, source: &Version, steps: &Value, output: &str) -> Option<Job> {
+        info!(source.name, source.number, %steps, output, "derive");
+        let expected = self.ledger.borrow().expected(source).apply(steps).ok();
+        let steps: Vec<Step> = serde_json::from_value(steps.clone()).expect("the steps are valid");
+        let program =
+            plan(&source.schema, &steps, &|_, _, _| unreachable!("no step selects by label"));
+        let work =
+            Work::Derive { source: source.clone(), program: program.expect("the steps are valid") };
+        let job = self.submit(output, work, expected).await;
+        job.inspect_err(|cause| self.ledger.borrow().saw_gone(source, cause)).ok()
+    }
+
+    /// Waits for a job to end.
+    pub async fn wait(&self, job: &Job) -> Job {
+        let (id, hold) = (job.id, Duration::from_secs(5));
+        let attempt = async || {
+            let (job, progress) =
+                self.ask(async move |engine| engine.watch(id, hold).await).await?;
+            self.ledger.borrow_mut().saw_job(&job);
+            let Job { coordinator, .. } = &job;
+            ensure!(
+                job.state != JobState::Running,
+                Unavailable,
+                "job {id} is at {progress:?} on {coordinator:?}"
+            );
+            Ok(job)
+        };
+        let job = self.cluster.eventually("a job's end", attempt).await;
+        match &job.state {
+            JobState::Committed(version) => {
+                info!(job = %id, version.name, version.number, "committed")
+            }
+            state => info!(job = %id, ?state, "ended"),
+        }
+        job
+    }
+
+    /// Asks for a job to stop.
+    pub async fn cancel(&self, job: &Job) {
+        self.ledger.borrow_mut().cancelling(job);
+        let id = job.id;
+        let job =
+            self.insist("a cancellation", async move |engine| engine.catalog().cancel(id).await);
+        let job = job.await.expect("a job can be cancelled");
+        assert_ne!(job.state, JobState::Running);
+        self.ledger.borrow_mut().saw_job(&job);
+    }
+
+    /// A name's current version.
+    pub async fn open(&self, name: &str) -> Option<Version> {
+        let (start, owned) = (self.ledger.borrow_mut().now(), name.to_owned());
+        let found =
+            self.insist("a version", async move |engine| engine.catalog().open(&owned, None).await);
+        let found = found
+            .await
+            .inspect_err(|cause| assert_eq!(cause.kind, ErrorKind::NotFound, "{cause}"))
+            .ok();
+        self.ledger.borrow_mut().opened(name, start, found.as_ref());
+        found
+    }
+
+    /// Reads a box of a version, which must be exactly right unless the version has gone.
+    pub async fn read(&self, version: &Version, region: &Region) {
+        let (of, part) = (version.clone(), region.clone());
+        let cells = self.insist("cells", async move |engine| engine.read(USER, &of, &part).await);
+        match cells.await {
+            Ok(cells) => {
+                let right = cells == arrays::cells(&self.ledger.borrow().expected(version), region);
+                assert!(right, "wrong cells in {region:?} of {version:?}");
+            }
+            Err(cause) => self.ledger.borrow().saw_gone(version, &cause),
+        }
+    }
+
+    /// Removes a name, if it exists.
+    pub async fn remove(&self, name: &str, purge: bool) {
+        info!(name, purge, "remove");
+        let removal = self.ledger.borrow_mut().removing(name);
+        let (id, name) = (format!("remove{removal}"), name.to_owned());
+        let answer = self.insist("a removal", async move |engine| {
+            engine.catalog().remove(&id, &name, purge).await
+        });
+        if let Err(cause) = answer.await {
+            assert_eq!(cause.kind, ErrorKind::NotFound, "{cause}");
+        }
+        self.ledger.borrow_mut().removed(removal);
+    }
+
+    /// Every version that can still be read.
+    pub(crate) async fn versions(&self) -> Vec<Version> {
+        let (names, mut all) = (self.ledger.borrow().names(), Vec::new());
+        for name in names {
+            let versions =
+                self.insist("a list", async move |engine| engine.catalog().versions(&name).await);
+            all.extend(versions.await.unwrap_or_default());
+        }
+        all.iter().for_each(|version| self.ledger.borrow_mut().saw_version(version));
+        all
+    }
+}

@@ -1,0 +1,199 @@
+//! All that clients have asked and been told, and the rules that each new answer must obey.
+//!
+//! A version's description is the id of the request that made it, so any version that turns up can
+//! be traced to the cells that it must have.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use halocline_catalog::{Input, Job, JobState, Version};
+use halocline_core::{Error, ErrorKind, JobId, Op};
+use halocline_reference::Array;
+
+use crate::arrays;
+
+/// A count of the ledger's entries, which orders the starts and ends of requests.
+pub type Moment = u64;
+
+struct Asked {
+    at: Moment,
+    /// None if the job must fail, because a sum overflows.
+    expected: Option<Rc<Array>>,
+    job: Option<JobId>,
+    end: Option<JobState>,
+    cancelled: bool,
+}
+
+struct Removal {
+    name: String,
+    asked: Moment,
+    answered: Option<Moment>,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    clock: Moment,
+    requests: BTreeMap<String, Asked>,
+    /// Each version by name and number, and when it was first seen.
+    versions: BTreeMap<(String, u64), (Version, Moment)>,
+    removals: Vec<Removal>,
+    /// Whether any disk has been full, which excuses a failure that says so.
+    pub disk_was_full: bool,
+}
+
+impl Ledger {
+    pub fn now(&mut self) -> Moment {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub fn commits(&self) -> usize {
+        self.versions.len()
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        let mut names: Vec<_> = self.versions.keys().map(|(name, _)| name.clone()).collect();
+        names.dedup();
+        names
+    }
+
+    /// Notes a job that is about to be submitted, and gives its request's id.
+    pub fn request(&mut self, expected: Option<Array>) -> String {
+        let (id, at) = (format!("r{}", self.requests.len()), self.now());
+        let asked =
+            Asked { at, expected: expected.map(Rc::new), job: None, end: None, cancelled: false };
+        self.requests.insert(id.clone(), asked);
+        id
+    }
+
+    fn asked(&mut self, request: &str) -> &mut Asked {
+        self.requests.get_mut(request).expect("every job was asked for")
+    }
+
+    pub fn cancelling(&mut self, job: &Job) {
+        self.asked(&job.submission.request_id).cancelled = true;
+    }
+
+    pub fn removing(&mut self, name: &str) -> usize {
+        let asked = self.now();
+        self.removals.push(Removal { name: name.to_owned(), asked, answered: None });
+        self.removals.len() - 1
+    }
+
+    pub fn removed(&mut self, removal: usize) {
+        self.removals[removal].answered = Some(self.now());
+    }
+
+    /// Whether a removal of the name could have taken effect after this request was made.
+    fn may_be_removed(&self, name: &str, request: &str) -> bool {
+        let since = self.requests[request].at;
+        let removals = self.removals.iter().filter(|removal| removal.name == name);
+        removals.into_iter().any(|removal| removal.answered.is_none_or(|at| at > since))
+    }
+
+    /// The cells that a version must have.
+    pub fn expected(&self, version: &Version) -> Rc<Array> {
+        let expected = self.requests[&version.description].expected.clone();
+        expected.unwrap_or_else(|| panic!("a sum that overflows was committed: {version:?}"))
+    }
+
+    pub fn saw_version(&mut self, version: &Version) {
+        assert_eq!(version.schema, arrays::schema(&self.expected(version)));
+        let (key, now) = ((version.name.clone(), version.number), self.now());
+        let (first, _) = self.versions.entry(key).or_insert_with(|| (version.clone(), now));
+        assert_eq!(first, version, "one number names two versions");
+        self.saw_end(&version.description, &JobState::Committed(Box::new(version.clone())));
+    }
+
+    fn saw_end(&mut self, request: &str, state: &JobState) {
+        let end = self.asked(request).end.get_or_insert_with(|| state.clone());
+        assert_eq!(end, state, "request {request} ended twice");
+    }
+
+    pub fn saw_job(&mut self, job: &Job) {
+        let (request, output) = (&job.submission.request_id, &job.submission.output);
+        assert_eq!(
+            *self.asked(request).job.get_or_insert(job.id),
+            job.id,
+            "{request} made two jobs"
+        );
+        let rewrites = match &job.submission.input {
+            Input::Version { name, number, .. } if name == output => Some(number),
+            _ => None,
+        };
+        match &job.state {
+            JobState::Running => return,
+            JobState::Committed(version) => {
+                assert_eq!((&version.description, &version.name), (request, output));
+                assert!(
+                    rewrites.is_none_or(|read| version.number == read + 1),
+                    "an update was lost"
+                );
+                self.saw_version(version);
+            }
+            JobState::Cancelled => {
+                assert!(self.asked(request).cancelled, "nobody cancelled {request}")
+            }
+            JobState::Failed { error, .. } => {
+                let excused = match error.kind {
+                    ErrorKind::Invalid => self.asked(request).expected.is_none(),
+                    ErrorKind::Conflict => {
+                        rewrites.is_some() || self.may_be_removed(output, request)
+                    }
+                    ErrorKind::Full => self.disk_was_full,
+                    _ => false,
+                };
+                let op: &Op = &job.submission.program.stages[0].op;
+                assert!(excused, "job {} ({op:?}) failed for no good reason: {error:?}", job.id);
+            }
+        }
+        self.saw_end(request, &job.state);
+    }
+
+    /// The newest version of a name that had been seen before a moment.
+    fn newest(&self, name: &str, before: Moment) -> Option<&Version> {
+        let seen =
+            self.versions.values().filter(|(version, at)| version.name == name && *at < before);
+        seen.map(|(version, _)| version).next_back()
+    }
+
+    /// Checks the answer to opening a name, which was asked at `start`.
+    pub fn opened(&mut self, name: &str, start: Moment, found: Option<&Version>) {
+        let known = self.newest(name, start);
+        let Some(version) = found else {
+            let lost = known.filter(|known| !self.may_be_removed(name, &known.description));
+            return assert_eq!(lost, None, "a committed version has vanished");
+        };
+        assert!(known.is_none_or(|known| known.number <= version.number), "{name} has gone back");
+        for removal in self.removals.iter().filter(|removal| removal.name == name) {
+            let removed = self
+                .newest(name, removal.asked)
+                .filter(|_| removal.answered.is_some_and(|at| at < start));
+            assert!(
+                removed.is_none_or(|it| it.number < version.number),
+                "{name} is back from removal"
+            );
+        }
+        self.saw_version(version);
+    }
+
+    /// Checks a claim that a version has expired or been purged.
+    pub fn saw_gone(&self, version: &Version, cause: &Error) {
+        // Any request still open when the version was made might have replaced it.
+        let unsettled = self.requests.values().any(|asked| asked.end.is_none());
+        let replaced = self.versions.contains_key(&(version.name.clone(), version.number + 1));
+        let removed = self.may_be_removed(&version.name, &version.description);
+        assert!(cause.kind == ErrorKind::Gone && (unsettled || replaced || removed), "{cause:?}");
+    }
+
+    /// Checks that the versions of each name are numbered from 1, with no gaps.
+    pub fn check_numbers(&self) {
+        for (name, number) in self.versions.keys() {
+            let follows = *number == 1 || self.versions.contains_key(&(name.clone(), number - 1));
+            assert!(follows, "{name}@{number} follows nothing");
+        }
+    }
+}

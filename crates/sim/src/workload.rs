@@ -1,0 +1,63 @@
+//! A few users who work at once on the same few names.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use halocline_catalog::{Job, JobState};
+
+use crate::{Client, arrays};
+
+pub const NAMES: [&str; 3] = ["a", "b", "c"];
+const USERS: usize = 3;
+const ACTIONS: usize = 8;
+
+pub async fn run(client: &Client<'_>, mut rng: Rng) {
+    join_all((0..USERS).map(|_| user(client, rng.fork()))).await;
+}
+
+async fn user(client: &Client<'_>, mut rng: Rng) {
+    for _ in 0..ACTIONS {
+        let most_ms = [50, 2000, 8000][rng.usize(..3)];
+        client.cluster.sleep(Duration::from_millis(rng.u64(..most_ms))).await;
+        act(client, &mut rng).await;
+    }
+}
+
+async fn act(client: &Client<'_>, rng: &mut Rng) {
+    let [name, output] = [(); 2].map(|()| NAMES[rng.usize(..NAMES.len())]);
+    match (rng.u8(..16), client.open(name).await) {
+        (0, _) => client.remove(name, rng.bool()).await,
+        (1 | 2, Some(version)) => {
+            client.cluster.sleep(Duration::from_millis(rng.u64(..3000))).await;
+            client.read(&version, &arrays::part(rng, &version.schema.region)).await;
+        }
+        (6.., Some(source)) => {
+            let steps = arrays::steps(rng, &client.ledger.borrow().expected(&source));
+            // The same steps again find whatever the first job left to reuse.
+            for _ in 0..[1, 1, 2][rng.usize(..3)] {
+                if let Some(job) = client.derive(&source, &steps, output).await {
+                    follow(client, rng, job).await;
+                }
+            }
+        }
+        _ => {
+            let job = if rng.bool() {
+                client.generate(name, rng.u64(..20)).await
+            } else {
+                client.upload(name, arrays::noise(rng)).await
+            };
+            follow(client, rng, job).await;
+        }
+    }
+}
+
+async fn follow(client: &Client<'_>, rng: &mut Rng, job: Job) {
+    if rng.u8(..8) == 0 {
+        client.cluster.sleep(Duration::from_millis(rng.u64(..100))).await;
+        client.cancel(&job).await;
+    }
+    if let JobState::Committed(version) = client.wait(&job).await.state {
+        client.read(&version, &version.schema.region).await;
+    }
+}
