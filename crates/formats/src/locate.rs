@@ -5,6 +5,7 @@ use std::{cmp::Ordering, ops::Range};
 use halocline_core::{
     Attrs, CoordValues, DType, Label, LabelRange, Labels, Result, Schema, ensure, error,
 };
+use num_traits::AsPrimitive;
 
 use crate::{
     cf::{self, Calendar, Date, TimeUnits},
@@ -26,7 +27,7 @@ pub fn locate(
         CoordValues::Text(names) => among_names(names, range),
         CoordValues::Numbers(dtype, bytes) => {
             let values = with_type!(*dtype, T => cells::<T>(bytes)
-                .map(|x| Number { whole: x as i128, fraction: x as f64 % 1.0 })
+                .map(|x| Number { whole: x as i128, fraction: AsPrimitive::<f64>::as_(x) % 1.0 })
                 .collect::<Vec<_>>());
             between(&values, range, |label| Bound::new(label, *dtype, &coord.attrs))
         }

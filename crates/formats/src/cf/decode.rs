@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 
 use bytemuck::Pod;
 use halocline_core::{Attrs, DType, Result, ensure, error};
+use num_traits::AsPrimitive;
 use serde_json::Value;
 
 use super::text;
 use crate::numbers::{cells, with_type};
+
+/// The attributes that decide what a stored number means.
+pub const PACKING: [&str; 5] =
+    ["_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"];
 
 const SIGNS: [(DType, DType); 4] = [
     (DType::Int8, DType::UInt8),
@@ -19,10 +24,9 @@ const SIGNS: [(DType, DType); 4] = [
 /// The attributes without those that say how values were stored, which a reader would apply again.
 pub fn strip_encoding(attrs: &Attrs) -> Attrs {
     let encodes = |name: &str, value: &Value| match name {
-        "_FillValue" | "missing_value" | "scale_factor" | "add_offset" | "_Unsigned" => true,
-        "_Encoding" | "_ARRAY_DIMENSIONS" | "coordinates" => true,
+        "_Encoding" | "least_significant_digit" | "_ARRAY_DIMENSIONS" | "coordinates" => true,
         "dtype" => value == "bool",
-        _ => false,
+        _ => PACKING.contains(&name),
     };
     let mut kept = attrs.clone();
     kept.retain(|name, value| !encodes(name, value));
@@ -95,7 +99,7 @@ impl Decoder {
     /// Whether decoding would change any of these cells' values.
     pub fn changes(&self, stored: &[u8]) -> bool {
         self.scale.or(self.offset).is_some()
-            || with_type!(self.stored, T => cells::<T>(stored).any(|x| self.masks(x as f64)))
+            || with_type!(self.stored, T => cells::<T>(stored).any(|x| self.masks(x.as_())))
     }
 
     /// Decodes little-endian cells.
@@ -107,9 +111,9 @@ impl Decoder {
             }
             _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored,
             DType::Float32 => {
-                with_type!(self.stored, T => self.unpack(&stored, |x: T| x as f64, |x| x as f32))
+                with_type!(self.stored, T => self.unpack::<T, f32>(&stored, |x| x as f32))
             }
-            _ => with_type!(self.stored, T => self.unpack(&stored, |x: T| x as f64, |x| x)),
+            _ => with_type!(self.stored, T => self.unpack::<T, f64>(&stored, |x| x)),
         }
     }
 
@@ -118,15 +122,14 @@ impl Decoder {
     }
 
     /// Casts, scales and offsets, rounding to `U` after each.
-    fn unpack<T: Pod, U: Pod + Into<f64>>(
+    fn unpack<T: Pod + AsPrimitive<f64>, U: Pod + Into<f64>>(
         &self,
         stored: &[u8],
-        widen: impl Fn(T) -> f64,
         round: impl Fn(f64) -> U,
     ) -> Vec<u8> {
         let mut values = vec![0; stored.len() / size_of::<T>() * size_of::<U>()];
         let (scale, offset) = (self.scale, self.offset);
-        for (to, x) in values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(widen)) {
+        for (to, x) in values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(T::as_)) {
             let value = round(x);
             let value = scale.map_or(value, |scale| round(value.into() * scale));
             let value = offset.map_or(value, |offset| round(value.into() + offset));

@@ -5,7 +5,7 @@ mod decode;
 mod time;
 
 pub use calendar::Calendar;
-pub use decode::{Decoder, strip_encoding};
+pub use decode::{Decoder, PACKING, strip_encoding};
 pub use time::{Date, TimeUnits};
 
 use halocline_core::Attrs;

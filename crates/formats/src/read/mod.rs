@@ -1,7 +1,8 @@
 //! One variable of a NetCDF file or a Zarr store, read as xarray reads it.
 
+mod codecs;
 mod dataset;
-mod filters;
+mod hdf5;
 mod netcdf;
 mod roles;
 mod shelf;
@@ -52,7 +53,15 @@ impl Source {
                 None => (netcdf::open(path)?, String::new()),
             };
             let variable = roles::choose(&dataset, &implied, variable)?;
-            Self::new(path, &dataset, variable).map_err(about(variable))
+            let mut source = Self::new(path, &dataset, variable).map_err(about(variable))?;
+            let mut room = limits::LABEL_BYTES as u64;
+            for coord in roles::coordinates(&dataset, variable)? {
+                source
+                    .labels
+                    .coords
+                    .push(read_coord(&dataset, coord, &mut room).map_err(about(coord))?);
+            }
+            Ok(source)
         };
         open().map_err(unreadable(path))
     }
@@ -66,12 +75,7 @@ impl Source {
             Some(chunks) => grid::clip(chunks, shape),
             None => grid::join(&schema.chunks, shape, dtype.size(), DEFAULT_CHUNK_BYTES),
         };
-        let mut room = limits::LABEL_BYTES as u64;
-        let coords = roles::coordinates(dataset, variable)?.into_iter();
-        let coords =
-            coords.map(|coord| read_coord(dataset, coord, &mut room).map_err(about(coord)));
-        let coords = coords.collect::<Result<_>>()?;
-        let labels = Labels { attrs: cf::strip_encoding(&variable.attrs), coords };
+        let labels = Labels { attrs: cf::strip_encoding(&variable.attrs), coords: Vec::new() };
         Ok(Self { schema, labels, path: path.to_owned(), decoder, stored })
     }
 

@@ -3,18 +3,18 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use halocline_core::{DType, Region, Result, ensure, error};
-use hdf5_reader::{FileStorage, Hdf5File, SliceInfo, SliceInfoElem, Storage};
+use hdf5_reader::{FileStorage, Hdf5File, Storage};
 use netcdf_reader::{
-    NcAttrValue, NcAttribute, NcFile, NcGroup, NcOpenOptions, NcSliceInfo, NcSliceInfoElem, NcType,
-    NcVariable, classic::data::compute_record_stride,
+    NcAttrValue, NcAttribute, NcFile, NcGroup, NcMetadataMode, NcOpenOptions, NcSliceInfo,
+    NcSliceInfoElem, NcType, NcVariable, classic::data::compute_record_stride,
 };
 use serde_json::Value;
 
 use super::{
     damaged,
     dataset::{Content, Dataset, File, Variable, child},
-    filters,
-    stored::{CHUNK_BYTES, Fetch, Stored},
+    hdf5,
+    stored::{Fetch, Stored},
 };
 use crate::{grid, numbers::with_type};
 
@@ -28,7 +28,22 @@ struct NetCdf {
 pub fn open(path: &Path) -> Result<Dataset> {
     // Not mapped: that would count the whole file as memory, and die if the file shrank.
     let storage = Arc::new(FileStorage::open(path).map_err(|cause| error!(Invalid, "{cause}"))?);
-    let file = NcFile::from_storage_with_options(storage.clone(), options());
+    let open = |metadata_mode| {
+        let file = NcFile::from_storage_with_options(
+            storage.clone(),
+            NcOpenOptions { metadata_mode, ..hdf5::options() },
+        )?;
+        file.root_group()?;
+        Ok(file)
+    };
+    // The library refuses a whole file for one attribute that it cannot decode, such as a Latin-1
+    // degree sign. Its lenient mode drops them, and `restore_attributes` puts them back.
+    let file = open(NcMetadataMode::Strict).or_else(|cause| match &cause {
+        netcdf_reader::Error::InvalidData(why) if why.starts_with("attribute ") => {
+            open(NcMetadataMode::Lossy)
+        }
+        _ => Err(cause),
+    });
     let file = file.map_err(|cause| match cause {
         netcdf_reader::Error::InvalidMagic => {
             error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one")
@@ -38,7 +53,7 @@ pub fn open(path: &Path) -> Result<Dataset> {
     let (hdf5, due) = match file.as_classic() {
         Some(classic) => (None, classic_length(classic.root_group())?),
         None => {
-            let hdf5 = Hdf5File::from_storage_with_options(storage.clone(), options().into());
+            let hdf5 = Hdf5File::from_storage_with_options(storage.clone(), hdf5::options().into());
             let hdf5 = hdf5.map_err(damaged)?;
             let due = hdf5.superblock().eof_address;
             (Some(hdf5), due)
@@ -51,24 +66,18 @@ pub fn open(path: &Path) -> Result<Dataset> {
         "it is cut short: its header needs {due} bytes, and it has {found}"
     );
 
-    let file = Arc::new(file);
-    let mut dataset = Dataset {
-        variables: Vec::new(),
-        groups: BTreeMap::new(),
-        file: Box::new(NetCdf { file: file.clone(), hdf5 }),
-    };
-    add_group(&mut dataset, "", file.root_group().map_err(damaged)?);
-    Ok(dataset)
-}
-
-fn options() -> NcOpenOptions {
-    NcOpenOptions {
-        chunk_cache_bytes: 0,
-        // Leaves room for a checksum on the largest chunk.
-        max_chunk_bytes: 2 * CHUNK_BYTES as usize,
-        filter_registry: Some(filters::registry()),
-        ..NcOpenOptions::default()
+    let (mut variables, mut groups) = (Vec::new(), BTreeMap::new());
+    let mut unseen = vec![(String::new(), file.root_group().map_err(damaged)?)];
+    while let Some((path, group)) = unseen.pop() {
+        variables.extend(group.variables.iter().map(|v| variable(&path, v)));
+        unseen.extend(group.groups.iter().rev().map(|inner| (child(&path, &inner.name), inner)));
+        let attrs = group.attributes.iter().filter_map(|a| Some((a.name.clone(), attribute(a)?.0)));
+        groups.insert(path, attrs.collect());
     }
+    if let Some(hdf5) = &hdf5 {
+        variables.iter_mut().try_for_each(|variable| hdf5::restore_attributes(hdf5, variable))?;
+    }
+    Ok(Dataset { variables, groups, file: Box::new(NetCdf { file: Arc::new(file), hdf5 }) })
 }
 
 /// Where a NetCDF-3 file's last cell ends.
@@ -85,15 +94,6 @@ fn classic_length(root: &NcGroup) -> Result<u64> {
         };
         Ok(length.max(variable.data_offset.saturating_add(bytes)))
     })
-}
-
-fn add_group(dataset: &mut Dataset, path: &str, group: &NcGroup) {
-    let attrs = group.attributes.iter().filter_map(|a| Some((a.name.clone(), attribute(a)?.0)));
-    dataset.groups.insert(path.to_owned(), attrs.collect());
-    dataset.variables.extend(group.variables.iter().map(|v| variable(path, v)));
-    for inner in &group.groups {
-        add_group(dataset, &child(path, &inner.name), inner);
-    }
 }
 
 fn variable(group: &str, from: &NcVariable) -> Variable {
@@ -174,12 +174,7 @@ impl File for NetCdf {
             let fetch: Fetch = Box::new(move |region| read_classic(&file, &path, dtype, region));
             return Stored::new(&variable.shape, dtype.size(), None, fetch);
         };
-        // A variable may be shorter than an unlimited dimension that others have grown.
-        let cells = hdf5.dataset(&variable.path).and_then(|d| d.with_padded_shape(&variable.shape));
-        let cells = cells.map_err(damaged)?;
-        let chunks = cells.chunks().map(|sides| sides.into_iter().map(u64::from).collect());
-        let fetch: Fetch = Box::new(move |region| read_hdf5(&cells, dtype, region));
-        Stored::new(&variable.shape, dtype.size(), chunks, fetch)
+        hdf5::numbers(hdf5, variable, dtype)
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
@@ -193,16 +188,6 @@ fn read_classic(file: &NcFile, path: &str, dtype: DType, region: &Region) -> Res
     let slice = NcSliceInfo { selections: slices.collect() };
     with_type!(dtype, T => {
         let cells = file.read_variable_slice::<T>(path, &slice).map_err(damaged)?;
-        Ok(bytemuck::cast_slice(&cells.into_raw_vec_and_offset().0).to_vec())
-    })
-}
-
-fn read_hdf5(cells: &hdf5_reader::Dataset, dtype: DType, region: &Region) -> Result<Vec<u8>> {
-    let slices =
-        region.0.iter().map(|r| SliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
-    let slice = SliceInfo { selections: slices.collect() };
-    with_type!(dtype, T => {
-        let cells = cells.read_slice::<T>(&slice).map_err(damaged)?;
         Ok(bytemuck::cast_slice(&cells.into_raw_vec_and_offset().0).to_vec())
     })
 }

@@ -24,6 +24,8 @@ use super::{damaged, stored::CHUNK_BYTES};
 
 /// The most that is read in one piece.
 const VALUE_BYTES: u64 = 4 * CHUNK_BYTES;
+/// A zip's entry of up to this size is read whole even for a part, so that its checksum is checked.
+const CHECKED_BYTES: u64 = 4 << 20;
 
 /// Where the keys are.
 pub enum Store {
@@ -104,7 +106,9 @@ impl Store {
                     Err(ZipError::FileNotFound) => return Ok(None),
                     entry => entry?,
                 };
-                let in_place = !whole && entry.compression() == CompressionMethod::Stored;
+                let in_place = !whole
+                    && entry.size() > CHECKED_BYTES
+                    && entry.compression() == CompressionMethod::Stored;
                 if let Some(start) = entry.data_start().filter(|_| in_place) {
                     return Ok(Some(Value::Span { file: file.clone(), start, len: entry.size() }));
                 }

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Region, Result, ensure, error};
+use halocline_core::{DType, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
-use zarrs::array::{Array, ArrayBytes, ArrayShardedExt, ArraySubset, CodecOptions};
+use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 
 use super::{
-    damaged,
+    codecs, damaged,
     dataset::{Dataset, File, Variable, child},
     store::Store,
     stored::{Fetch, Stored},
@@ -27,6 +27,7 @@ struct Zarr {
 
 /// Finds a store's arrays, at any depth and whether or not their groups have metadata.
 pub fn open(store: Store) -> Result<Dataset> {
+    codecs::register_with_zarrs();
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let mut unseen = vec![String::new()];
     while let Some(path) = unseen.pop() {
@@ -71,8 +72,8 @@ impl Zarr {
 
     fn array(&self, variable: &Variable, metadata: Value) -> Result<Array<Store>> {
         let metadata = match metadata["zarr_format"].as_u64() {
-            Some(2) => serde_json::from_value(metadata).map(zarrs::array::ArrayMetadata::V2),
-            _ => serde_json::from_value(metadata).map(zarrs::array::ArrayMetadata::V3),
+            Some(2) => serde_json::from_value(metadata).map(ArrayMetadata::V2),
+            _ => serde_json::from_value(metadata).map(ArrayMetadata::V3),
         };
         let path = format!("/{}", variable.path);
         Array::new_with_metadata(self.store.clone(), &path, metadata.map_err(damaged)?)
@@ -82,18 +83,12 @@ impl Zarr {
 
 impl File for Zarr {
     fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
-        let mut metadata = self.metadata[&variable.path].clone();
-        if metadata["zarr_format"] == 2 {
-            metadata["node_type"] = "array".into();
-        }
-        self.stored(variable, metadata, dtype.size())
+        self.stored(variable, self.metadata[&variable.path].clone(), dtype.size())
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
         let mut metadata = self.metadata[&variable.path].clone();
-        if metadata["zarr_format"] == 2 {
-            metadata["node_type"] = "array".into();
-        }
+
         let whole = Region::of_shape(&variable.shape);
         let Some((width, letter)) = fixed_text(&metadata) else {
             let array = self.array(variable, metadata)?;
@@ -102,20 +97,17 @@ impl File for Zarr {
             return array.retrieve_array_subset(&subset(&whole)).map_err(damaged);
         };
         ensure!(
-            width > 0
-                && grid::bytes(&variable.shape, width)
-                    <= halocline_core::limits::LABEL_BYTES as u64,
+            width > 0 && grid::bytes(&variable.shape, width) <= limits::LABEL_BYTES as u64,
             Invalid,
             "its texts of {width} bytes are empty or too long"
         );
         // `zarrs` knows few of NumPy's fixed-width texts, so they are read as plain bytes.
         if metadata["zarr_format"] == 2 {
-            (metadata["dtype"], metadata["fill_value"]) =
-                (format!("|V{width}").into(), Value::Null);
+            metadata["dtype"] = format!("|V{width}").into();
         } else {
             metadata["data_type"] = format!("r{}", 8 * width).into();
-            metadata["fill_value"] = json!(vec![0; width]);
         }
+        metadata["fill_value"] = json!(vec![0; width]);
         let bytes = self.stored(variable, metadata, width)?.read(&whole)?;
         Ok(bytes.chunks_exact(width).map(|text| letter.decode(text)).collect())
     }

@@ -1,0 +1,138 @@
+//! Selection by label.
+
+use std::ops::Range;
+
+use halocline_core::{CoordValues, DType, Label, LabelRange, Labels, Result, Schema};
+use halocline_formats::locate;
+use serde_json::{Value, json};
+
+use crate::{assert_refused, coord, numbers, texts};
+
+/// Selects on a coordinate by labels as they were typed. An empty one is an open end.
+fn selector(values: CoordValues, attrs: Value) -> impl Fn(&str, &str) -> Result<Range<u64>> {
+    let len = match &values {
+        CoordValues::Numbers(dtype, bytes) => bytes.len() / dtype.size(),
+        CoordValues::Text(names) => names.len(),
+    };
+    let schema = Schema::new(texts(&["x"]), DType::Bool, &[len as u64], vec![1]).unwrap();
+    let labels = Labels { coords: vec![coord("x", &["x"], values, attrs)], ..Labels::default() };
+    move |start, stop| {
+        let label = |text: &str| (!text.is_empty()).then(|| Label::Text(text.into()));
+        locate(&labels, &schema, "x", &LabelRange { start: label(start), stop: label(stop) })
+    }
+}
+
+fn steps(units: &str, calendar: &str) -> impl Fn(&str, &str) -> Result<Range<u64>> + use<> {
+    let values: Vec<i32> = (0..2000).collect();
+    selector(numbers(DType::Int32, &values), json!({"units": units, "calendar": calendar}))
+}
+
+#[test]
+fn numbers_include_both_ends_at_the_precision_of_the_coordinate() {
+    let sel = selector(numbers(DType::Float32, &[-0.7f32, -0.1, 0.1, 0.3, 0.7]), json!({}));
+    assert_eq!(sel("-0.1", "0.3"), Ok(1..4));
+    assert_eq!(sel("0.7", ""), Ok(4..5));
+    assert_eq!(sel("-inf", "0.2999999"), Ok(0..3));
+    assert_refused(sel("0.4", "0.5"), &["empty", "0.4", "0.5"]);
+    assert_refused(sel("nan", ""), &["not a number"]);
+
+    let big = 1i64 << 60;
+    let sel = selector(numbers(DType::Int64, &[-2, 1, big, big + 1]), json!({}));
+    assert_eq!(sel(&(big + 1).to_string(), ""), Ok(3..4));
+    assert_eq!(sel("-1.5", "1.5"), Ok(1..2));
+}
+
+#[test]
+fn a_descending_coordinate_is_selected_in_its_own_order() {
+    let sel = selector(numbers(DType::Float64, &[60.0, 30.0, 0.0, -30.0]), json!({}));
+    assert_eq!(sel("45", "0"), Ok(1..3));
+    assert_refused(sel("0", "45"), &["descends", "swap the ends"]);
+}
+
+#[test]
+fn a_coordinate_out_of_order_is_refused() {
+    for values in [[0.0, 2.0, 1.0], [0.0, f64::NAN, 1.0]] {
+        let sel = selector(numbers(DType::Float64, &values), json!({}));
+        assert_refused(sel("0", "1"), &["\"x\"", "not in order"]);
+    }
+}
+
+#[test]
+fn names_mark_the_ends_wherever_they_stand() {
+    let sel = selector(CoordValues::Text(texts(&["oslo", "007", "bergen", "tromsø"])), json!({}));
+    assert_eq!(sel("007", "bergen"), Ok(1..3));
+    assert_refused(sel("bergen", "oslo"), &["swap"]);
+    assert_refused(sel("7", ""), &["no label \"7\""]);
+    let sorted = selector(CoordValues::Text(texts(&["aa", "bb", "cc"])), json!({}));
+    assert_eq!(sorted("b", "c"), Ok(1..2));
+}
+
+#[test]
+fn partial_dates_cover_their_period_in_every_calendar() {
+    for (calendar, february, year) in [
+        ("standard", 31..59, 365..730),
+        ("proleptic_gregorian", 31..59, 365..730),
+        ("julian", 31..60, 366..731),
+        ("noleap", 31..59, 365..730),
+        ("366_day", 31..60, 366..732),
+        ("360_day", 30..60, 360..720),
+    ] {
+        let sel = steps("days since 1900-01-01", calendar);
+        assert_eq!(sel("1900-02", "1900-2"), Ok(february), "{calendar}");
+        assert_eq!(sel("1901", "1901"), Ok(year), "{calendar}");
+    }
+    assert_refused(
+        steps("days since 1900-1-1", "360_day")("", "1900-12-31"),
+        &["360_day", "no date"],
+    );
+    assert_refused(steps("days since 1900-1-1", "lunar")("1900", ""), &["\"lunar\""]);
+}
+
+#[test]
+fn the_standard_calendar_skips_ten_days_in_1582() {
+    let sel = steps("days since 1582-10-01", "Gregorian");
+    assert_eq!(sel("1582-10-04", "1582-10-15"), Ok(3..5));
+    assert_refused(sel("1582-10-10", ""), &["no date"]);
+    // NCEP's reanalysis gives this number for the start of 1948.
+    let units = json!({"units": "hours since 1-1-1 00:00:0.0"});
+    let sel = selector(numbers(DType::Float64, &[17_067_066.0, 17_067_072.0]), units);
+    assert_eq!(sel("1948-01-01T00:00", "1948-01-01T00:00"), Ok(1..2));
+}
+
+#[test]
+fn units_are_read_as_real_files_write_them() {
+    for units in [
+        "hours since 2007-01-01",
+        "Hour since 2007-1-1 0:0:0.0",
+        "hrs since 2007-01-01T00:00:00Z",
+        "hours since 2007-01-01 00:00:00 UTC",
+        "hours since 2007-01-01 00:00:00.0 0:00",
+        "hours since 2006-12-31 18:00 -6:00",
+        "hours since 2007-01-01T05:30:00+0530",
+        "h since 20070101",
+    ] {
+        assert_eq!(steps(units, "standard")("2007-01-02", "20070102"), Ok(24..48), "{units}");
+    }
+    assert_eq!(steps("months since 1960-01-01", "360_day")("1961", "1961"), Ok(12..24));
+}
+
+#[test]
+fn times_are_exact_to_the_nanosecond_and_forgive_a_rounded_hour() {
+    let noon = 1_167_652_800_000_000_000i64;
+    let units = json!({"units": "nanoseconds since 1970-01-01"});
+    let sel = selector(numbers(DType::Int64, &[noon - 1, noon, noon + 1]), units);
+    assert_eq!(sel("2007-01-01 12", "2007-01-01T12:00:00.000000000"), Ok(1..2));
+    let hours: Vec<f64> = (0..24).map(|hour| 100.0 + f64::from(hour) / 24.0).collect();
+    let sel = selector(numbers(DType::Float64, &hours), json!({"units": "days since 2007-1-1"}));
+    for hour in 0..24 {
+        let label = format!("2007-04-11T{hour}:00:00");
+        assert_eq!(sel(&label, &label), Ok(hour..hour + 1));
+    }
+}
+
+#[test]
+fn time_that_gives_no_dates_is_selected_by_number() {
+    let sel = steps("hour since 0000-01-01 00:00:00", "standard");
+    assert_eq!(sel("366", "1096"), Ok(366..1097));
+    assert_refused(sel("0001-01", ""), &["0000-01-01", "select by number"]);
+}

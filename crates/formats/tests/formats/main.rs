@@ -1,0 +1,44 @@
+//! The formats through their public interface, on files that the tests build.
+
+mod locate;
+mod netcdf;
+mod samples;
+mod write;
+mod zarr;
+
+use std::{fmt::Debug, path::Path};
+
+use halocline_core::{Attrs, Coord, CoordValues, DType, Result};
+use halocline_formats::Source;
+use serde_json::Value;
+
+fn bytes<T: bytemuck::Pod>(cells: &[T]) -> Vec<u8> {
+    bytemuck::cast_slice(cells).to_vec()
+}
+
+fn attrs(object: Value) -> Attrs {
+    serde_json::from_value(object).unwrap()
+}
+
+fn numbers<T: bytemuck::Pod>(dtype: DType, cells: &[T]) -> CoordValues {
+    CoordValues::Numbers(dtype, bytes(cells).into())
+}
+
+fn coord(name: &str, dims: &[&str], values: CoordValues, attributes: Value) -> Coord {
+    Coord { name: name.into(), dims: texts(dims), values, attrs: attrs(attributes) }
+}
+
+fn texts(texts: &[&str]) -> Vec<String> {
+    texts.iter().map(|&text| text.into()).collect()
+}
+
+fn read_all(path: &Path, variable: Option<&str>) -> Result<Vec<u8>> {
+    let source = Source::open(path, variable)?;
+    source.read(&source.schema.region)
+}
+
+#[track_caller]
+fn assert_refused<T: Debug>(result: Result<T>, words: &[&str]) {
+    let message = result.unwrap_err().message;
+    assert!(words.iter().all(|word| message.contains(word)), "{message:?} lacks one of {words:?}");
+}
