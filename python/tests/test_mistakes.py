@@ -124,13 +124,13 @@ def test_a_truncated_file(cluster: Cluster, output: str, tmp_path: Path) -> None
 def test_an_overflow_fails_the_job(client: halocline.Client, output: str) -> None:
     array = client.put(fresh(), np.array([1, 2, 2**62, 2**62]), ["t"], [2])
     job = array.cumsum("t").submit(output)
-    with pytest.raises(halocline.JobFailed, match="int64") as failure:
+    with pytest.raises(halocline.JobFailed, match="overflow") as failure:
         job.result()
     assert (1,) in failure.value.unfinished_chunks
     assert not job.cancel()
     again = client.resubmit(failure.value.job_id)
     assert again.id != job.id
-    with pytest.raises(halocline.JobFailed, match="int64"):
+    with pytest.raises(halocline.JobFailed, match="overflow"):
         again.result()
 
 
