@@ -1,9 +1,9 @@
 //! The 5-point mean.
 //!
 //! Each plane of the two axes is copied into a frame of missing cells, which makes the domain's
-//! edge no special case. A missing centre stays missing, so the frame survives each pass, and a
-//! pass is one flat loop over many rows. Where the rim is a halo and not the edge, its results are
-//! wrong, but the error moves inwards by one cell a pass and never reaches the cells asked for.
+//! edge no special case. A missing centre stays missing, so the frame survives each pass, and
+//! all but the last are one flat loop over many rows. Where the rim is a halo and not the edge, its
+//! results are wrong, but the error moves in by one cell a pass and never reaches the cells wanted.
 
 use std::{mem, ops::Range};
 
@@ -124,33 +124,50 @@ impl Job {
             plane.fill(F::MISSING);
             plane
         });
-        let (out_rows, out_len) = (self.wanted_rows.len(), self.wanted.len());
+        let len = self.wanted.len();
+        let runs = Runs { count: self.wanted_rows.len(), len, pitch: self.middle * len };
         for (outer, middle) in (0..self.outer).flat_map(|o| (0..self.middle).map(move |m| (o, m))) {
             for row in 0..self.rows {
                 let start = ((outer * self.rows + row) * self.middle + middle) * self.row_len;
                 load(input, start, &mut plane[self.framed(row)..][..self.row_len]);
             }
-            for margin in (0..self.passes).rev() {
+            for margin in (1..self.passes).rev() {
                 let start = self.framed(self.wanted_rows.start.saturating_sub(margin));
                 let end = self.framed(self.rows.min(self.wanted_rows.end + margin));
-                self.pass(plane, start, &mut next[start..end]);
+                self.pass(plane, start, &mut next[start..], Runs::one(end - start));
                 mem::swap(&mut plane, &mut next);
             }
-            for (nth, row) in self.wanted_rows.clone().enumerate() {
-                let start = ((outer * out_rows + nth) * self.middle + middle) * out_len;
-                output[start..][..out_len]
-                    .copy_from_slice(&plane[self.framed(row)..][self.wanted.clone()]);
-            }
+            let start = self.framed(self.wanted_rows.start) + self.wanted.start;
+            let first = (outer * runs.count * self.middle + middle) * runs.len;
+            self.pass(plane, start, &mut output[first..], runs);
         }
     }
 
-    /// Writes the means of a run of a framed plane's cells.
+    /// Writes the means of runs of a framed plane's cells, which are a row apart from `start` on.
     #[inline(never)]
-    fn pass<F: Float>(&self, plane: &[F], start: usize, means: &mut [F]) {
+    fn pass<F: Float>(&self, plane: &[F], start: usize, means: &mut [F], runs: Runs) {
         let (pitch, stride, weight) = (self.pitch(), self.stride, self.center_weight);
-        let taps = [start - pitch, start - stride, start, start + stride, start + pitch];
-        let taps = taps.map(|start| &plane[start..]);
-        vectorised!(|_| mean(taps, weight, means));
+        vectorised!(|_| for run in 0..runs.count {
+            let at = start + run * pitch;
+            let tap = |at: usize| &plane[at..];
+            let taps =
+                [tap(at - pitch), tap(at - stride), tap(at), tap(at + stride), tap(at + pitch)];
+            mean(taps, weight, &mut means[run * runs.pitch..][..runs.len]);
+        });
+    }
+}
+
+/// Where a pass writes: `count` runs of `len` cells, `pitch` apart.
+#[derive(Clone, Copy)]
+struct Runs {
+    count: usize,
+    len: usize,
+    pitch: usize,
+}
+
+impl Runs {
+    fn one(len: usize) -> Self {
+        Self { count: 1, len, pitch: len }
     }
 }
 

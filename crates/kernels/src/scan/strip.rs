@@ -9,7 +9,7 @@ use bytemuck::Zeroable;
 use super::rules::Rule;
 
 /// The most columns in a strip, so that the top of its stack stays in the first-level cache.
-pub(super) const STRIP: usize = 256;
+pub(super) const STRIP: usize = 512;
 /// Below this many columns, a loop down each column beats a loop along each row.
 const NARROW: usize = 4;
 

@@ -1,8 +1,8 @@
 //! Bit-packing of the stream of differences.
 //!
-//! A block is three bytes (its count less one, `width` and `shift`), a word (`base`, the least
+//! A block is its count as a `u16`, two bytes (`width` and `shift`), a word (`base`, the least
 //! difference), and `(difference - base) >> shift` in `width` bits for each difference. These are
-//! dealt in turn to the lanes of 32-byte rows, and each lane is packed from its lowest bit, so one
+//! dealt in turn to the lanes of 64-byte rows, and each lane is packed from its lowest bit, so one
 //! shift serves a whole vector. Every block but the last has [`BLOCK`] differences.
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
@@ -13,8 +13,10 @@ use super::{
     word::Word,
 };
 
-const BLOCK: usize = 256;
-const ROW_BYTES: usize = 32;
+const BLOCK: usize = 512;
+const ROW_BYTES: usize = 64;
+/// Bytes of a block before its base.
+const HEAD: usize = 4;
 /// Differences held at a time: enough that packing never waits on a recent store.
 const BATCH: usize = 4 * BLOCK;
 
@@ -69,9 +71,10 @@ impl<'a, W: Word> Packer<'a, W> {
             let (count, into) = (BLOCK.min(count - start), &mut self.into[self.written..]);
             let block = &self.batch.0[start..][..rows::<W>(count) * ROW_BYTES / size_of::<W>()];
             let frame = Frame::of(block);
-            let (header, body) = into.split_at_mut_checked(3 + size_of::<W>())?;
-            header[..3].copy_from_slice(&[(count - 1) as u8, frame.width as u8, frame.shift as u8]);
-            store(frame.base, &mut header[3..]);
+            let (header, body) = into.split_at_mut_checked(HEAD + size_of::<W>())?;
+            store(count as u16, header);
+            store([frame.width as u8, frame.shift as u8], &mut header[2..]);
+            store(frame.base, &mut header[HEAD..]);
             let body = body.get_mut(..frame.bytes(count))?;
             frame.pack(cast_slice(block), body.as_chunks_mut().0);
             self.written += header.len() + body.len();
@@ -116,12 +119,13 @@ impl<'a, W: Word> Unpacker<'a, W> {
         (self.next, self.end) = (self.next + GROUP - self.end, GROUP);
         // The end of the batch stays free, so that a whole group can always be lent.
         while self.end + BLOCK <= BATCH && !self.from.is_empty() {
-            let (header, rest) = self.from.split_at_checked(3 + size_of::<W>())?;
-            let count = usize::from(header[0]) + 1;
-            let (width, shift) = (header[1].into(), header[2].into());
-            let frame = Frame::<W> { base: load(&header[3..]), width, shift };
+            let (header, rest) = self.from.split_at_checked(HEAD + size_of::<W>())?;
+            let count = usize::from(load::<u8, u16>(header));
+            let (width, shift) = (header[2].into(), header[3].into());
+            let frame = Frame::<W> { base: load(&header[HEAD..]), width, shift };
             let (body, rest) = rest.split_at_checked(frame.bytes(count))?;
-            if shift + width.max(1) > W::BITS || (count < BLOCK && !rest.is_empty()) {
+            let counts = if rest.is_empty() { 1..=BLOCK } else { BLOCK..=BLOCK };
+            if shift + width.max(1) > W::BITS || !counts.contains(&count) {
                 return None;
             }
             let block = cast_slice_mut(&mut self.batch.0[self.end..][..BLOCK]);

@@ -25,7 +25,7 @@ pub(super) struct Masks {
 }
 
 impl Masks {
-    /// Returns the number of bytes used.
+    /// Writes one group's masks, and returns the number of bytes used.
     #[inline(always)]
     pub fn write(self, blank_above: u64, into: &mut [u8; MASK_BYTES]) -> usize {
         let (blank_follows, all_changed) = (self.blank != blank_above, self.changed == !self.blank);

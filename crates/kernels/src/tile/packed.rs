@@ -180,24 +180,26 @@ fn choose_blank<W: Word>(dtype: DType, cells: &[u8]) -> W {
 }
 
 /// Turns cells of `size` bytes into words. Short cells are sign-extended, whatever their type.
-#[inline(always)]
+///
+/// It is kept out of line, or setting up its loops would slow the groups that do not need it.
+#[inline(never)]
 fn widen<W: Word>(size: usize, cells: &[u8], words: &mut [W]) {
     let word = |cell: i64| load(bytes_of(&cell));
-    match size {
+    vectorised!(|_| match size {
         1 => words.iter_mut().zip(cells).for_each(|(to, &cell)| *to = word((cell as i8).into())),
         2 => (words.iter_mut().zip(cells.as_chunks().0))
             .for_each(|(to, &cell)| *to = word(i16::from_le_bytes(cell).into())),
         _ => bytemuck::cast_slice_mut(words)[..cells.len()].copy_from_slice(cells),
-    }
+    });
 }
 
 /// The inverse of [`widen`].
-#[inline(always)]
+#[inline(never)]
 fn narrow<W: Word>(size: usize, words: &[W], cells: &mut [u8]) {
-    match size {
+    vectorised!(|_| match size {
         1 => cells.iter_mut().zip(words).for_each(|(cell, &word)| *cell = word.into() as u8),
         2 => (cells.as_chunks_mut().0.iter_mut().zip(words))
             .for_each(|(cell, &word)| *cell = (word.into() as u16).to_le_bytes()),
         _ => cells.copy_from_slice(&bytemuck::cast_slice(words)[..cells.len()]),
-    }
+    });
 }

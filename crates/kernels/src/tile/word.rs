@@ -18,7 +18,7 @@ pub(super) trait Word:
     const BITS: u32;
     const ZERO: Self;
     const SIGN: Self;
-    /// 32 bytes of words.
+    /// 64 bytes of words.
     type Row: Pod + AsRef<[Self]> + AsMut<[Self]>;
 
     /// Wraps on overflow.
@@ -34,7 +34,7 @@ macro_rules! word {
             const BITS: u32 = Self::BITS;
             const ZERO: Self = 0;
             const SIGN: Self = 1 << (Self::BITS - 1);
-            type Row = [Self; 32 / size_of::<Self>()];
+            type Row = [Self; 64 / size_of::<Self>()];
 
             #[inline(always)]
             fn plus(self, other: Self) -> Self {

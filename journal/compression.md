@@ -1,0 +1,56 @@
+# Compression
+
+## The problem
+
+A job is limited by the disk (1.3 to 3.5 GB/s), so fewer bytes win, but on a one-core node the
+codec shares the core with everything else. It has to run at 8 GB/s or more each way, and general
+codecs are five to twenty times too slow for that.
+
+## The comparison
+
+Commit 7eab3bd has the benchmark with LZ4 (`lz4_flex`) and zstd level 1 in it. Tiles are
+16 x 1 x 32 x 128, cut from generated data (30% land, 5% gaps, noise of 0.3) and from each
+operation's output. Each entry is the size as a fraction of raw, then encode / decode in GB/s on
+one core of a busy 3.3 GHz AMD EPYC. Shuffling was not timed, which favours the rivals. The last
+two columns are today's codec, as the best of five runs; the rivals had one run.
+
+| Data | Shuffle + LZ4 | Shuffle + zstd | zstd | Ours, AVX-512 | Ours, AVX2 |
+|---|---|---|---|---|---|
+| source | 0.466, 1.1 / 1.7 | 0.399, 0.5 / 1.2 | 0.489, 0.5 / 1.5 | 0.381, 17 / 20 | 12 / 16 |
+| cumsum | 0.506, 1.5 / 6.4 | 0.424, 0.8 / 4.4 | 0.522, 0.7 / 2.0 | 0.232, 18 / 19 | 13 / 15 |
+| ffill | 0.411, 2.0 / 2.6 | 0.373, 1.0 / 3.2 | 0.490, 0.6 / 1.8 | 0.378, 18 / 19 | 13 / 15 |
+| cummax | 0.052, 4.6 / 18 | 0.031, 4.5 / 10 | 0.036, 4.5 / 10 | 0.037, 23 / 26 | 16 / 20 |
+| smooth | 0.454, 1.3 / 2.2 | 0.390, 0.7 / 1.5 | 0.487, 0.5 / 1.6 | 0.362, 18 / 21 | 12 / 16 |
+| float64 | 0.581, 1.7 / 3.2 | 0.523, 0.7 / 1.9 | 0.581, 0.6 / 1.6 | 0.487, 19 / 22 | 12 / 19 |
+| int16 | 0.485, 1.4 / 2.4 | 0.413, 0.7 / 1.3 | 0.480, 0.8 / 2.4 | 0.526, 7 / 10 | 5 / 8 |
+
+Without AVX2 the codec is scalar, at about 2 / 3 on float32. By calculation, the source's noise and
+gaps alone need about 0.33, so little is left to gain there.
+
+## The design
+
+Each cell is compared with the last value in its column, usually one time step back.
+
+- **Two masks, not one.** A mask of NaNs serves sources. But a cumsum, a fill and a running
+  maximum turn each gap into a repeat, and one zero among differences of 290 K would widen its
+  whole block. A second mask takes the repeats out. A mask that is as in the row above, or is all
+  or nothing, is not stored.
+- **A base for each block** removes the steady climb of a cumsum, and lets the first row go through
+  the same code with nothing above it.
+- **Columns that start in a gap** borrow a neighbour's value. Otherwise nearly every block of the
+  second row would hold one whole value and be 32 bits wide.
+- **The blank is sampled from the tile**, so another NaN pattern or an integer fill value works too.
+- **Blocks of 512.** Blocks of 256 in 32-byte rows came first. Going to 512 in 64-byte rows took
+  AVX-512 from 14.7 / 17.5 to 18.8 / 21.0, left the source at 0.381, and cost the cumsum 0.006.
+
+Keeping the code for short cells out of line mattered: inlined, its set-up ran for every group of
+float32 cells as well.
+
+## Where it loses
+
+- There is no entropy coder and no dictionary. The first float64 test data were float32 values
+  divided by 3, so had few distinct values: zstd reached 0.276, against our 0.487. Unpacked
+  16-bit data will be like that. Noisy int16 is also smaller with any rival.
+- One outlier widens a block of 512, and floats that change sign differ in their top bit. A tile
+  that does not shrink by a sixteenth is stored raw.
+- Only generated data were measured.
