@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use halocline_core::{
-    Digest, Error, JobId, Labels, Peer, Result, ShardId, StageId, ensure, limits,
+    Digest, Error, JobId, Labels, NodeId, Peer, Result, ShardId, StageId, ensure, limits,
 };
 use halocline_platform::{Channel, Handler, Platform};
 use serde::de::DeserializeOwned;
@@ -174,7 +174,12 @@ impl Catalog {
     pub async fn claim(&self, job: JobId) -> Result<Job> {
         self.incarnation().await?;
         let fence = self.job(job).await?.fence;
-        self.write(Change::Assign { job, fence, node: self.me().id }).await
+        self.hand_over(job, fence, self.me().id).await
+    }
+
+    /// Makes a node a job's coordinator, if `fence` is still the job's fence.
+    pub async fn hand_over(&self, job: JobId, fence: u64, node: NodeId) -> Result<Job> {
+        self.write(Change::Assign { job, fence, node }).await
     }
 
     /// Commits or fails a job, if `fence` is still its fence.

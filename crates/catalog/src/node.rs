@@ -26,6 +26,7 @@ use crate::{
 };
 
 const REMEMBER_INTERVAL: Duration = Duration::from_secs(2);
+const DEAF_AFTER_BEATS: u64 = 3;
 
 pub(crate) struct Node {
     pub link: Arc<Link>,
@@ -123,13 +124,14 @@ impl Node {
     }
 
     async fn beat_while(&self, incarnation: u64) {
-        let mut patience = PATIENCE;
+        let (mut patience, mut unanswered) = (PATIENCE, 0);
         loop {
-            let Ok(orders) = self.link.ask::<Orders>(Errand::Beat(self.beat()), patience).await
-            else {
-                patience = PATIENCE.min(2 * patience);
+            let beat = Errand::Beat(self.beat(unanswered >= DEAF_AFTER_BEATS));
+            let Ok(orders) = self.link.ask::<Orders>(beat, patience).await else {
+                (patience, unanswered) = (PATIENCE.min(2 * patience), unanswered + 1);
                 continue;
             };
+            unanswered = 0;
             let (duties, established) = (orders.duties.clone(), orders.established);
             self.obey(orders);
             let interval = beat_interval(self.members.list().len());
@@ -148,12 +150,13 @@ impl Node {
         }
     }
 
-    fn beat(&self) -> Beat {
+    fn beat(&self, deaf: bool) -> Beat {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
         Beat {
             roster_stamp: self.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part()),
             cramped: voter.is_some_and(|voter| voter.is_cramped()),
+            deaf,
             free_bytes: space.free,
             total_bytes: space.total,
         }
@@ -176,19 +179,13 @@ impl Node {
     /// Does the disk work that a heartbeat must not wait for.
     async fn remember(self: Arc<Self>) {
         let platform = &self.link.platform;
-        let mut saved = self.link.memory.lock().clone();
         loop {
             let disk = platform.disk.clone();
             let space = platform.workers.io(move || disk.space()).await;
             *self.space.lock() = space.unwrap_or_default();
             sleep(REMEMBER_INTERVAL).await;
-            if self.link.cluster.initialized() && *self.link.memory.lock() != saved {
-                let memory = self.link.memory.lock().clone();
-                // On a full disk the old memory stays, and this is tried again.
-                if memory.clone().save(platform).await.is_ok() {
-                    saved = memory;
-                }
-            }
+            // On a full disk the old memory stays, and this is tried again.
+            self.link.save_memory().await.ok();
         }
     }
 }

@@ -19,7 +19,7 @@ use super::{
     log::Log,
     machine::{Machine, Snapshot},
     network::{Dialer, Rejected, SnapshotPart},
-    restart::Report,
+    survey::Report,
 };
 use crate::{
     codec::encode,
@@ -42,12 +42,14 @@ fn raft_config() -> openraft::Config {
         election_timeout_min: 400,
         election_timeout_max: 800,
         enable_pre_vote: Some(true),
+        // A leader that is heard but cannot hear must fall silent, or nobody would replace it.
+        quorum_loss_probe_interval: Some(2000),
         backoff: Some("100ms 100ms 200ms ...400ms".into()),
         broadcast_submitted_on_append: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 64,
         install_snapshot_timeout: 600_000,
-        // A restarted voter may have lost entries, and campaigns only once its gate is open.
+        // A restarted voter may have lost entries, and campaigns only once it has caught up.
         allow_log_reversion: Some(true),
         enable_leader_restore: Some(false),
         enable_elect: false,
@@ -103,7 +105,7 @@ impl Voter {
             self.raft.initialize(voters).await.map_err(stopped)?;
         }
         self.log.flush().await?;
-        self.admit_from(None).await;
+        self.gate.open(None);
         Ok(())
     }
 
@@ -125,8 +127,9 @@ impl Voter {
         self.log.is_cramped()
     }
 
-    pub(super) async fn admit_from(&self, floor: Option<Position>) {
-        self.gate.open(floor);
+    /// Lets this node campaign. It must have caught up, as the gate would not stop it if an old
+    /// log named it the only voter.
+    pub(super) async fn stand(&self) {
         self.raft.runtime_config().elect(true);
         if !self.raft.is_leader() && self.membership().voter_ids().eq([self.link.me.id.0]) {
             self.raft.trigger().elect(false).await.ok();

@@ -41,6 +41,9 @@ impl Liveness {
     }
 
     pub fn hear(&mut self, node: NodeId, beat: Beat) {
+        if beat.deaf {
+            return;
+        }
         let pulse = self.pulses.entry(node).or_default();
         (pulse.beat, pulse.silence) = (Some(beat), Duration::ZERO);
         if beat.seated {

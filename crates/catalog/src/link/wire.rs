@@ -34,6 +34,8 @@ pub(crate) struct Greeting {
     pub cluster: Option<Cluster>,
     /// Whether it would found a cluster.
     pub founder: bool,
+    /// Whether it has a log.
+    pub seated: bool,
     pub leader: Option<Leader>,
     /// The voters' addresses, or its seeds until it knows those.
     pub contacts: Vec<String>,
@@ -82,6 +84,8 @@ pub(crate) struct Beat {
     pub seated: bool,
     /// Whether that log is eating into its reserve.
     pub cramped: bool,
+    /// Whether its heartbeats have long gone unanswered. A node that cannot hear is not alive.
+    pub deaf: bool,
     pub free_bytes: u64,
     pub total_bytes: u64,
 }

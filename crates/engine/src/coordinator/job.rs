@@ -24,6 +24,8 @@ use crate::{
 
 /// Tries at a stage whose keepers disagree.
 const ATTEMPTS: u32 = 3;
+/// A job that has had this many coordinators is not passed on again.
+const COORDINATORS: u64 = 16;
 
 /// Why a run gave no output.
 pub enum Setback {
@@ -89,6 +91,9 @@ impl Conductor {
             let shards = match self.drive(run, source, &input).await {
                 Ok(shards) => shards,
                 Err(Setback::Failure(error, bricks)) => {
+                    if error.kind == ErrorKind::Unavailable && self.may_be_cut_off() {
+                        return self.resign().await;
+                    }
                     return self.fail(error, (run.stage.index == last).then_some(bricks)).await;
                 }
                 Err(Setback::Disagreement(what)) => {
@@ -158,6 +163,30 @@ impl Conductor {
                 Err(error) if error.kind == ErrorKind::Unavailable => sleep(RECHECK).await,
                 located => return Ok((Some(cells), located?)),
             }
+        }
+    }
+
+    /// Whether nodes that the catalog hears from are silent to this one.
+    fn may_be_cut_off(&self) -> bool {
+        let members = self.engine.catalog.members();
+        let mut asked = members.iter().filter(|it| it.alive && self.nodes.contains(&it.peer));
+        self.job.fence < COORDINATORS
+            && asked.any(|it| self.engine.peers.is_silent(&it.peer, RECHECK))
+    }
+
+    /// Passes the job to any other live node, which may well reach its keepers.
+    async fn resign(&self) -> Option<Box<Job>> {
+        let Self { engine, job, .. } = self;
+        tracing::warn!(job = %job.id, "live keepers cannot be reached from here; passing the job on");
+        loop {
+            let members = engine.catalog.members();
+            let others = members.iter().filter(|it| it.alive && it.peer != *engine.me());
+            if let Some(heir) = others.min_by_key(|_| engine.platform.host.random())
+                && engine.catalog.hand_over(job.id, job.fence, heir.peer.id).await.is_ok()
+            {
+                return None;
+            }
+            sleep(RECHECK).await;
         }
     }
 
