@@ -79,7 +79,10 @@ impl Engine {
     }
 
     pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
-        self.fetch_brick(shard, entry, &[from], &errand(user)).await
+        let account = errand(user);
+        self.fetch_brick(shard, entry, &[from], &account).await?;
+        // The client will not send it again, so it must outlast a power cut.
+        self.store.sync_names(shard, &account).await
     }
 
     /// Runs an upload to its end, given its parts' hashes in order.

@@ -188,6 +188,7 @@ async fn spell(
     cluster.within(Duration::from_millis(rng.u64(..4000)), next_job).await;
     cluster.sleep(Duration::from_millis(rng.u64(..30) << rng.u8(..4))).await;
 
+    client.ledger.borrow_mut().fault_begins();
     fault.begin(client, node, image, &mut rng);
     match rng.u8(..16) {
         // The cluster must do its work without this node, however long it stays away.
@@ -196,6 +197,7 @@ async fn spell(
         _ => cluster.sleep(Duration::from_millis(rng.u64(..100) << rng.u8(..7))).await,
     }
     fault.end(cluster, node).await;
+    client.ledger.borrow_mut().fault_ends();
 }
 
 /// Cuts the power of all nodes, or most, and brings them back at different times.

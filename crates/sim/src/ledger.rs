@@ -38,6 +38,8 @@ pub struct Ledger {
     removals: Vec<Removal>,
     /// Whether any disk has been full, which excuses a failure that says so.
     pub disk_was_full: bool,
+    /// The nodes that are failing now, and when one last stopped.
+    faults: (usize, Moment),
 }
 
 impl Ledger {
@@ -71,6 +73,14 @@ impl Ledger {
 
     fn asked(&mut self, request: &str) -> &mut Asked {
         self.requests.get_mut(request).expect("every job was asked for")
+    }
+
+    pub fn fault_begins(&mut self) {
+        self.faults.0 += 1;
+    }
+
+    pub fn fault_ends(&mut self) {
+        self.faults = (self.faults.0 - 1, self.now());
     }
 
     pub fn cancelling(&mut self, job: &Job) {
@@ -138,7 +148,11 @@ impl Ledger {
                 assert!(self.asked(request).cancelled, "nobody cancelled {request}")
             }
             JobState::Failed { error, .. } => {
+                let op = &job.submission.program.stages[0].op;
+                let met_fault = self.faults.0 > 0 || self.faults.1 > self.requests[request].at;
                 let excused = match error.kind {
+                    // Until its upload is committed, a part may be on just one keeper.
+                    ErrorKind::Unavailable => *op == Op::Upload && met_fault,
                     ErrorKind::Invalid => self.asked(request).expected.is_none(),
                     ErrorKind::Conflict => {
                         rewrites.is_some() || self.may_be_removed(output, request)
@@ -146,7 +160,6 @@ impl Ledger {
                     ErrorKind::Full => self.disk_was_full,
                     _ => false,
                 };
-                let op: &Op = &job.submission.program.stages[0].op;
                 assert!(excused, "job {} ({op:?}) failed for no good reason: {error:?}", job.id);
             }
         }

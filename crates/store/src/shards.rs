@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
-use futures::future::try_join3;
+use futures::future::try_join;
 use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId};
 use halocline_platform::{Access, Platform};
 use parking_lot::Mutex;
@@ -150,12 +150,19 @@ impl Store {
                 .sync()
                 .inspect_err(|_| drop(store.platform.disk.remove_file(&page_path(shard, hash))))?)
         });
+        try_join(contents, self.sync_names(shard, account)).await?;
+        account.add("files_created", 1);
+        account.add("fsyncs", 1);
+        account.add("bytes_written", len);
+        Ok(())
+    }
+
+    /// Makes a shard's folder, and every name in it, durable.
+    pub async fn sync_names(&self, shard: ShardId, account: &Account) -> Result<()> {
         let sync_dir =
             |path: String| self.blocking(move |store| Ok(store.platform.disk.sync_dir(&path)?));
-        try_join3(contents, sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await?;
-        account.add("files_created", 1);
-        account.add("fsyncs", 3);
-        account.add("bytes_written", len);
+        try_join(sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await?;
+        account.add("fsyncs", 2);
         Ok(())
     }
 

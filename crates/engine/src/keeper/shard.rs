@@ -45,12 +45,22 @@ impl From<Error> for Shortfall {
     }
 }
 
+fn lost_part(cause: Error) -> Error {
+    match cause.kind {
+        ErrorKind::Full => cause,
+        _ => error!(Unavailable, "no keeper can give part of the upload ({cause}); send it again"),
+    }
+}
+
 impl Run {
     pub async fn make_shard(self: &Arc<Self>, index: u32, duty: Duty) -> DutyState {
         let shard = self.id.stage.shard(index);
         let sealed = match duty {
             Duty::Compute => self.compute_shard(shard).await,
-            Duty::Gather(page) => self.gather_shard(shard, &page, &self.keepers_of(index)).await,
+            Duty::Gather(page) => {
+                let gathered = self.gather_shard(shard, &page, &self.keepers_of(index)).await;
+                gathered.map_err(|Shortfall(cause, bricks)| Shortfall(lost_part(cause), bricks))
+            }
             Duty::Copy { sealed, from } => {
                 match self.engine.fetch_page(shard, sealed.page, &from, &self.account).await {
                     Ok(page) => self.gather_shard(shard, &page, &from).await.map(|_| sealed),
@@ -228,16 +238,15 @@ impl Run {
         Ok(Recipe { key: self.key("copy", cells, &hash), proofs: (0, 0), start })
     }
 
-    /// Links in an earlier brick with this key. Gives its entry, size and witness.
+    /// Links in an earlier brick with this key, if it is still sound. Gives its entry, size and witness.
     async fn reuse_brick(&self, shard: ShardId, key: Digest) -> Option<(Entry, u64, Digest)> {
         let (entry, from) = self.engine.store.find(key).filter(|_| self.reuse)?;
-        let account = self.account.clone();
-        let linking = self.engine.store.blocking(move |store| {
-            let brick = store.brick(from, entry, &account)?;
-            store.link(from, shard, entry)?;
-            Ok((entry, brick.stored_bytes(), brick.contents().witness))
-        });
-        linking.await.ok()
+        let brick = {
+            let _turn = self.apply_turns.acquire().await;
+            self.engine.check_brick(from, entry, &self.account).await.ok()?
+        };
+        self.engine.store.blocking(move |store| store.link(from, shard, entry)).await.ok()?;
+        Some((entry, brick.stored_bytes(), brick.contents().witness))
     }
 
     /// A chunk that is cut into pieces counts with its first.
