@@ -36,11 +36,18 @@ def test_a_url_and_an_export_hold_the_version(
         xr.testing.assert_identical(xr.open_zarr(store)[filled.name], expected)
 
 
-@pytest.mark.parametrize("name", ["sea ice", "températures", "a+b=c"])
+@pytest.mark.parametrize("name", ["sea ice", "températures", "a+b=c", "100%"])
 @pytest.mark.parametrize("dtype", ["bool", "int16", "uint64"])
 def test_names_and_integers(client: halocline.Client, name: str, dtype: str) -> None:
     values = np.array([0, 1, 0, 7], dtype)
     assert_same(xr.open_zarr(client.put(name, values).zarr_url())[name].values, values)
+
+
+def test_a_name_that_urls_mangle_is_an_error_and_not_fill_values(client: halocline.Client) -> None:
+    with pytest.raises(halocline.Invalid, match="export"):
+        client.put("run #1", [1]).zarr_url()
+    with pytest.raises(ClientResponseError, match="400"):
+        xr.open_zarr(client.put("run%41", [1]).zarr_url()).load()
 
 
 def test_head_and_range(client: halocline.Client) -> None:

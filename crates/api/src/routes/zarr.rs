@@ -93,6 +93,11 @@ pub async fn url(
         Invalid,
         "a URL lasts 1 to {longest} seconds (30 days)"
     );
+    ensure!(
+        !name.contains(['#', '?']),
+        Invalid,
+        "Zarr clients cannot ask for a name with # or ?; export {name:?}, or copy it to another name"
+    );
     let version = api.catalog().open(&name, which.version).await?;
     // If the version cannot be a Zarr group, say so now, where the whole message is seen.
     view(&api, &version).await?;
@@ -129,7 +134,7 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     };
     let view = view(api, &version).await?;
     let region = match view.get(key) {
-        None => return Ok(None),
+        None => return absent(&version.name, key).map(|()| None),
         Some(ZarrItem::Bytes(bytes)) => return Ok(Some(bytes)),
         Some(ZarrItem::Cells(region)) => region,
     };
@@ -138,6 +143,16 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     let cells =
         api.engine.read(&grant.user, &version, &region.plus(&schema.region.start())).await?;
     Ok(Some(body::held(blocking(move || view.pad(&region, cells)).await, room)))
+}
+
+/// Refuses an unknown key unless it is a probe for metadata or lies outside the array's grid.
+/// Zarr clients do not escape names, so any other key may be a real chunk's, mangled on the way.
+fn absent(name: &str, key: &str) -> Result<()> {
+    let (parent, last) = key.rsplit_once('/').unwrap_or(("", key));
+    let is_probe = last == "zarr.json" || last.starts_with(".z");
+    let is_ours = parent.split('/').next() == Some(name);
+    ensure!(is_probe || is_ours, Invalid, "the group has no key {key:?}");
+    Ok(())
 }
 
 /// The part of `bytes` that one range asks for. Several ranges get the whole, as HTTP allows.
@@ -166,7 +181,7 @@ fn ranged(bytes: Bytes, range: Option<Range>) -> Response {
 }
 
 fn refusal(mut error: Error) -> Response {
-    if !matches!(error.kind, ErrorKind::Gone | ErrorKind::Denied) {
+    if !matches!(error.kind, ErrorKind::Gone | ErrorKind::Denied | ErrorKind::Invalid) {
         error.kind = ErrorKind::Unavailable;
     }
     let printable = |c: char| if c.is_ascii_graphic() { c } else { ' ' };
