@@ -26,6 +26,8 @@ mod model;
 mod node;
 mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 
 pub use catalog::Catalog;
 pub use config::Config;

@@ -10,6 +10,7 @@ mod machine;
 mod network;
 mod restart;
 mod seat;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod voter;

@@ -10,17 +10,17 @@
 //!   term, so nothing that counted a forgotten promise can finish, and the floor is the newest of
 //!   their logs. If any node has seen a newer commit than that, the voter waits, and says why.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use halocline_core::{NodeId, Peer, Result, ensure, error};
-use serde::{Deserialize, Serialize};
+use halocline_core::{NodeId, Peer, Result, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Membership, Message, Position, Vote, Voter, network::MESSAGE_TIME, peer};
+use super::{
+    Message, Position, Vote, Voter,
+    network::MESSAGE_TIME,
+    survey::{Report, Survey},
+};
 use crate::{
     config::VOTERS,
     link::wire::{Errand, Request},
@@ -35,56 +35,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Far more terms than a silent candidate can have used up unseen, given pre-votes.
 const TERM_LEAP: u64 = 1 << 20;
 
-/// A voter's answer to a survey.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Report {
-    pub term: u64,
-    pub last: Option<Position>,
-    pub membership: Membership,
-}
-
-/// The reports from one round, and the voters according to the newest log among them.
-struct Survey {
-    reports: BTreeMap<u64, Report>,
-}
-
-impl Survey {
-    fn newest(&self) -> Option<&Report> {
-        self.reports
-            .values()
-            .filter(|report| report.last.is_some())
-            .max_by_key(|report| report.last)
-    }
-
-    fn voters(&self) -> Vec<Peer> {
-        let membership = self.newest().map(|report| &report.membership);
-        let voters = membership
-            .map(|all| all.nodes().filter(|(id, _)| all.voter_ids().any(|voter| voter == **id)));
-        voters.into_iter().flatten().map(peer).collect()
-    }
-
-    fn silent(&self) -> Vec<Peer> {
-        self.voters().into_iter().filter(|voter| !self.reports.contains_key(&voter.id.0)).collect()
-    }
-
-    /// Refuses to go on without the silent voters, unless they have had their time and are few.
-    fn check(&self, grace_is_over: bool) -> Result<()> {
-        let mut sets =
-            self.newest().into_iter().flat_map(|report| report.membership.get_joint_config());
-        let has_quorum = sets.all(|set| {
-            2 * set.iter().filter(|id| self.reports.contains_key(id)).count() > set.len()
-        });
-        let silent: Vec<_> = self.silent().into_iter().map(|voter| voter.addr).collect();
-        ensure!(
-            silent.is_empty() || grace_is_over && has_quorum,
-            Unavailable,
-            "the catalog is restarting, and waits for its voters at {}",
-            silent.join(", ")
-        );
-        Ok(())
-    }
-}
-
 impl Voter {
     /// Returns once this node's own log holds all that it can ever have acknowledged.
     pub(super) async fn catch_up(&self) {
@@ -94,7 +44,7 @@ impl Voter {
             match self.find_floor(started).await {
                 Ok(floor) => {
                     self.link.clear_trouble();
-                    self.admit_from(floor).await;
+                    self.gate.open(floor);
                     let wait = self.raft.wait(Some(CATCH_UP_TIME));
                     wait.metrics(|_| self.log.last() >= floor, "the floor").await.ok();
                 }
@@ -130,84 +80,63 @@ impl Voter {
 
     async fn floor_without_leader(
         &self,
-        first: Survey,
+        mut first: Survey,
         grace_is_over: bool,
     ) -> Result<Option<Position>> {
-        let me = &self.link.me;
-        let is_voter = first.voters().iter().any(|voter| voter.id == me.id);
-        ensure!(is_voter, Unavailable, "the catalog has no leader; check that its voters are up");
-        first.check(grace_is_over)?;
-        let newest = first.newest().and_then(|report| report.last);
-        self.consult_witnesses(&first).await?;
+        let (link, me) = (&self.link, self.link.me.id);
+        first.check(me, grace_is_over)?;
+        let mut witnesses = link.greet_all(link.addresses()).await;
+        witnesses.push(link.greeting());
+        witnesses
+            .retain(|witness| witness.cluster.is_none_or(|its| Some(&its) == link.cluster.get()));
+        // The voters may have changed since any log that has been seen so far.
+        let seated = witnesses.iter().filter(|witness| witness.seated);
+        self.widen(&mut first, seated.map(|witness| witness.from.clone()).collect()).await;
+        first.check(me, grace_is_over)?;
+        first.check_against(&witnesses, link.config.least_voters(), grace_is_over)?;
 
         let term = first.reports.values().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
-        let others = first
-            .voters()
-            .into_iter()
-            .filter(|voter| voter.id != me.id && first.reports.contains_key(&voter.id.0));
+        let mut others = first.voters();
+        others.retain(|voter| voter.id != me && first.reports.contains_key(&voter.id));
         // Followers of a live leader refuse. This node goes last, so it then disturbs nobody.
-        let mut second = Survey { reports: self.reports(others.collect(), Some(term)).await };
-        let fenced = second.reports.len();
-        second.reports.insert(me.id.0, self.report(None).await?);
-        second.check(grace_is_over)?;
+        let mut second =
+            Survey { reports: self.reports(&others, Some(term)).await, ..Survey::default() };
         ensure!(
-            fenced + 1 >= first.voters().len() - first.silent().len(),
+            second.reports.len() == others.len(),
             Unavailable,
             "the catalog's voters are electing a leader"
         );
-        self.report(Some(term)).await?;
-        Ok(newest.max(second.newest().and_then(|report| report.last)))
+        second.reports.insert(me, self.report(Some(term)).await?);
+        second.check(me, grace_is_over)?;
+        Ok(first.last().max(second.last()))
     }
 
-    /// Refuses to go on if some node remembers a commit that none of these voters holds.
-    async fn consult_witnesses(&self, survey: &Survey) -> Result<()> {
-        let mut witnesses = self.link.greet_all(self.link.addresses()).await;
-        witnesses.push(self.link.greeting());
-        witnesses.retain(|witness| {
-            witness.cluster.as_ref() == self.link.cluster.get() || witness.seen.is_none()
-        });
-        let newest = survey.newest().and_then(|report| report.last);
-        if let Some(witness) = witnesses.iter().find(|witness| witness.seen > newest) {
-            return Err(error!(
-                Unavailable,
-                "the catalog has stopped: the node at {} has seen a newer one than any reachable \
-                 voter holds; bring back the missing voters, or their newest disks",
-                witness.from.addr
-            ));
-        }
-        // A log from the founding names too few voters to vouch for it.
-        let nodes: BTreeSet<NodeId> = witnesses.iter().map(|witness| witness.from.id).collect();
-        let least = self.link.config.least_voters();
-        ensure!(
-            survey.voters().len().max(nodes.len()) >= least,
-            Unavailable,
-            "the cluster is being founded, and needs {least} nodes"
-        );
-        Ok(())
-    }
-
-    /// Asks the voters that this node knows of, and then any that their logs name.
     async fn survey(&self) -> Survey {
-        let mut survey = Survey { reports: BTreeMap::new() };
-        survey.reports.extend(self.report(None).await.map(|own| (self.link.me.id.0, own)));
-        let mut asked = vec![self.link.me.id];
+        let (mut survey, me) = (Survey::default(), self.link.me.id);
+        survey.asked.insert(me);
+        survey.reports.extend(self.report(None).await.map(|own| (me, own)));
+        let caller = self.caller.lock().clone();
+        self.widen(&mut survey, caller.into_iter().collect()).await;
+        survey
+    }
+
+    /// Asks these nodes, and the voters that the newest log names, until all have been asked.
+    async fn widen(&self, survey: &mut Survey, mut next: Vec<Peer>) {
         loop {
-            let mut next = survey.voters();
-            next.extend(self.caller.lock().clone().filter(|caller| !next.contains(caller)));
-            next.retain(|voter| !asked.contains(&voter.id));
+            next.extend(survey.voters());
+            next.retain(|node| survey.asked.insert(node.id));
             if next.is_empty() {
-                return survey;
+                return;
             }
-            asked.extend(next.iter().map(|voter| voter.id));
-            survey.reports.extend(self.reports(next, None).await);
+            survey.reports.extend(self.reports(&next, None).await);
         }
     }
 
-    async fn reports(&self, voters: Vec<Peer>, fence: Option<u64>) -> BTreeMap<u64, Report> {
+    async fn reports(&self, voters: &[Peer], fence: Option<u64>) -> BTreeMap<NodeId, Report> {
         let request = Request::Voter(Message::Survey { fence });
         let reports = voters.iter().map(|voter| async {
             let report = timeout(2 * MESSAGE_TIME, self.link.send(voter, &request)).await;
-            Some((voter.id.0, report.ok()?.ok()?))
+            Some((voter.id, report.ok()?.ok()?))
         });
         join_all(reports).await.into_iter().flatten().collect()
     }

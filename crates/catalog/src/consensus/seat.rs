@@ -20,7 +20,6 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Seat {
     link: Arc<Link>,
-    wanted: watch::Sender<bool>,
     voter: watch::Sender<Option<Arc<Voter>>>,
 }
 
@@ -29,7 +28,8 @@ impl Seat {
         let disk = link.platform.disk.clone();
         let has_log =
             link.platform.workers.io(move || files::exists(&*disk, log_file::NAME)).await?;
-        Ok(Self { link, wanted: watch::Sender::new(has_log), voter: watch::Sender::default() })
+        link.seated.send_replace(has_log);
+        Ok(Self { link, voter: watch::Sender::default() })
     }
 
     pub fn voter(&self) -> Option<Arc<Voter>> {
@@ -44,7 +44,7 @@ impl Seat {
     }
 
     async fn take(&self) -> Arc<Voter> {
-        self.wanted.send_if_modified(|wanted| !std::mem::replace(wanted, true));
+        self.link.seated.send_if_modified(|wanted| !std::mem::replace(wanted, true));
         self.taken().await
     }
 
@@ -66,12 +66,12 @@ impl Seat {
     /// Gives up the seat, given that this node had none at a committed position.
     pub fn vacate(&self, position: Option<Position>) {
         if self.voter().is_some_and(|voter| voter.log.last() <= position) {
-            self.wanted.send_replace(false);
+            self.link.seated.send_replace(false);
         }
     }
 
     pub async fn run(self: Arc<Self>) {
-        let mut wanted = self.wanted.subscribe();
+        let mut wanted = self.link.seated.subscribe();
         loop {
             wanted.wait_for(|wanted| *wanted).await.ok();
             if let Err(trouble) = self.serve(&mut wanted).await {
@@ -88,6 +88,7 @@ impl Seat {
         self.voter.send_replace(Some(voter.clone()));
         let catch_up = async {
             voter.catch_up().await;
+            voter.stand().await;
             std::future::pending().await
         };
         let ending = select! {
@@ -103,6 +104,8 @@ impl Seat {
         ending?;
 
         self.link.clear_trouble();
+        // Without its log, only its memory can tell a rolled-back voter that times have changed.
+        self.link.save_memory().await?;
         let disk = self.link.platform.disk.clone();
         // A snapshot without a log can be opened, but not a purged log without its snapshot.
         let erase = move || {

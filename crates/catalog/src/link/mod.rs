@@ -43,6 +43,9 @@ pub(crate) struct Link {
     /// Set once this node knows that it is the first of the seeds.
     pub founder: SetOnce<()>,
     pub memory: Mutex<Memory>,
+    saved: tokio::sync::Mutex<Memory>,
+    /// Whether this node has a log, or is to have one.
+    pub seated: watch::Sender<bool>,
     /// Why this node cannot join or vote, for the errors that callers see.
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
@@ -64,7 +67,9 @@ impl Link {
             cluster: SetOnce::new_with(cluster),
             offered: SetOnce::new(),
             founder: SetOnce::new_with(founder.then_some(())),
+            saved: memory.clone().into(),
             memory: Mutex::new(memory),
+            seated: watch::Sender::default(),
             trouble: Mutex::default(),
             summoned: Notify::new(),
             leader: watch::Sender::default(),
@@ -107,6 +112,17 @@ impl Link {
         *seen = position.max(*seen);
     }
 
+    /// Saves this node's memory, unless it is just as it was last saved.
+    pub async fn save_memory(&self) -> Result<()> {
+        let mut saved = self.saved.lock().await;
+        if self.cluster.initialized() && *self.memory.lock() != *saved {
+            let memory = self.memory.lock().clone();
+            memory.clone().save(&self.platform).await?;
+            *saved = memory;
+        }
+        Ok(())
+    }
+
     /// Every address that this node has been given or has learnt, other than its own.
     pub fn addresses(&self) -> BTreeSet<String> {
         let memory = self.memory.lock();
@@ -121,6 +137,7 @@ impl Link {
             from: self.me.clone(),
             cluster: self.cluster.get().copied(),
             founder: self.founder.initialized(),
+            seated: *self.seated.borrow(),
             leader: self.leader(),
             contacts: contacts.clone(),
             seen: memory.seen,

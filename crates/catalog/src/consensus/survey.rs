@@ -1,0 +1,90 @@
+//! What a restarted voter hears from the others, and whether that is enough to go on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{NodeId, Peer, Result, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use super::{Membership, Position, peer};
+use crate::link::wire::Greeting;
+
+/// One node's answer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    pub term: u64,
+    pub last: Option<Position>,
+    pub membership: Membership,
+}
+
+/// One round of answers.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub asked: BTreeSet<NodeId>,
+    pub reports: BTreeMap<NodeId, Report>,
+}
+
+impl Survey {
+    /// The end of the newest log.
+    pub fn last(&self) -> Option<Position> {
+        self.reports.values().filter_map(|report| report.last).max()
+    }
+
+    fn membership(&self) -> Option<&Membership> {
+        self.reports.values().max_by_key(|report| report.last).map(|report| &report.membership)
+    }
+
+    /// According to the newest log.
+    pub fn voters(&self) -> Vec<Peer> {
+        let Some(membership) = self.membership() else { return Vec::new() };
+        let ids: BTreeSet<_> = membership.voter_ids().collect();
+        membership.nodes().filter(|(id, _)| ids.contains(id)).map(peer).collect()
+    }
+
+    /// Refuses to go on without the silent voters, unless they have had their time and are few.
+    pub fn check(&self, me: NodeId, grace_is_over: bool) -> Result<()> {
+        let voters = self.voters();
+        ensure!(
+            voters.iter().any(|voter| voter.id == me),
+            Unavailable,
+            "the catalog has no leader; check that its voters are up"
+        );
+        let answered = |id: u64| self.reports.contains_key(&NodeId(id));
+        let mut sets = self.membership().into_iter().flat_map(Membership::get_joint_config);
+        let has_quorum =
+            sets.all(|set| 2 * set.iter().filter(|&&id| answered(id)).count() > set.len());
+        let silent = voters.into_iter().filter(|voter| !answered(voter.id.0));
+        let silent: Vec<_> = silent.map(|voter| voter.addr).collect();
+        ensure!(
+            silent.is_empty() || grace_is_over && has_quorum,
+            Unavailable,
+            "the catalog is restarting, and waits for its voters at {}",
+            silent.join(", ")
+        );
+        Ok(())
+    }
+
+    /// Refuses to go on if some node remembers a commit that none of these logs holds.
+    pub fn check_against(
+        &self,
+        witnesses: &[Greeting],
+        least_voters: usize,
+        grace_is_over: bool,
+    ) -> Result<()> {
+        if let Some(witness) = witnesses.iter().find(|witness| witness.seen > self.last()) {
+            return Err(error!(
+                Unavailable,
+                "the catalog has stopped: the node at {} has seen a newer one than any reachable \
+                 voter holds; bring back the missing voters, or their newest disks",
+                witness.from.addr
+            ));
+        }
+        // A log from the middle of the founding names too few voters to vouch for it.
+        let nodes: BTreeSet<_> = witnesses.iter().map(|witness| witness.from.id).collect();
+        ensure!(
+            self.voters().len() >= least_voters || grace_is_over && nodes.len() >= least_voters,
+            Unavailable,
+            "the cluster is being founded, and needs {least_voters} nodes"
+        );
+        Ok(())
+    }
+}

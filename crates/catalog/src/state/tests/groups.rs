@@ -1,0 +1,120 @@
+use std::collections::BTreeSet;
+
+use halocline_core::{NodeId, Peer};
+
+use super::{Change, State};
+use crate::{HeldGroup, Standing, Standing::*, link::wire::Roster, members::Members};
+
+impl State {
+    fn held(&self, node: u64) -> Vec<HeldGroup> {
+        self.holdings(NodeId(node), &BTreeSet::new()).groups
+    }
+
+    fn standings(&self, node: u64) -> Vec<Standing> {
+        self.held(node).iter().map(|group| group.standing).collect()
+    }
+
+    fn filling_done(&self, node: u64) -> Change {
+        let groups = self.held(node).iter().map(|group| (group.id, group.epoch)).collect();
+        Change::Filled { node: NodeId(node), groups }
+    }
+
+    fn lose(&mut self, id: u64) {
+        let node = NodeId(id);
+        self.run(Change::Retire { node, incarnation: self.incarnation(node).unwrap() }).unwrap();
+    }
+}
+
+#[test]
+fn shards_with_the_same_keepers_share_a_group() {
+    let mut state = State::with_nodes(4);
+    state.create("a", &[[1, 2, 3], [3, 2, 1], [1, 2, 4]]);
+    state.create("b", &[[1, 2, 3]]);
+    let sizes =
+        |state: &State| state.held(1).iter().map(|group| group.shards.len()).collect::<Vec<_>>();
+    assert_eq!(sizes(&state), [3, 1]);
+    state.rm("r", "a", true).unwrap();
+    assert_eq!((sizes(&state), state.held(4)), (vec![1], vec![]));
+}
+
+#[test]
+fn a_check_made_before_a_restart_or_damage_settles_nothing() {
+    let mut state = State::with_nodes(3);
+    let shard = state.create("a", &[[1, 2, 3]]).cells.shard(0);
+    state.run(Change::Damaged { node: NodeId(2), shard }).unwrap();
+    let stale = state.filling_done(2);
+    state.start_node(2, 2);
+    state.run(stale).unwrap();
+    assert_eq!((state.standings(2), state.held(1)[0].safe_copies), (vec![Filling], 2));
+    state.run(state.filling_done(2)).unwrap();
+    assert_eq!(state.standings(2), [Settled]);
+}
+
+#[test]
+fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
+    let mut state = State::with_nodes(3);
+    let register = Change::Register { peer: state.peer(NodeId(1)), attempt: 99, copies: 3 };
+    let first = state.run(register.clone());
+    state.run(Change::Retire { node: NodeId(1), incarnation: 1 }).unwrap();
+    assert_eq!((state.run(register), state.active_nodes().count()), (first, 3));
+}
+
+#[test]
+fn the_least_loaded_live_node_replaces_a_keeper_who_is_let_go_only_afterwards() {
+    let mut state = State::with_nodes(6);
+    state.create("a", &[[1, 2, 3], [1, 2, 4]]);
+    state.lose(3);
+    state.run(Change::Refill { silent: [NodeId(5)].into() }).unwrap();
+    assert_eq!([3, 5, 6].map(|node| state.standings(node)), [vec![Former], vec![], vec![Filling]]);
+    let clock = state.holdings_clock;
+    state.run(state.filling_done(6)).unwrap();
+    assert!(state.held(3).is_empty() && state.holdings_clock != clock);
+}
+
+#[test]
+fn an_empty_place_waits_for_a_node_and_former_keepers_stay_meanwhile() {
+    let mut state = State::with_nodes(3);
+    state.create("a", &[[1, 2, 3]]);
+    state.lose(3);
+    state.run(state.filling_done(1)).unwrap();
+    assert!(!state.can_refill(&BTreeSet::new()) && state.standings(3) == [Former]);
+    state.start_node(4, 4);
+    assert!(state.can_refill(&BTreeSet::new()));
+}
+
+#[test]
+fn an_emptied_node_takes_the_places_of_its_predecessor() {
+    let mut state = State::with_nodes(4);
+    state.create("a", &[[1, 2, 3]]);
+    state.start_node(9, 3);
+    assert_eq!([3, 9].map(|node| state.standings(node)), [[Former], [Filling]]);
+    assert_eq!(state.incarnation(NodeId(3)), None);
+}
+
+#[test]
+fn a_keeper_that_returns_is_a_source_after_all_three_were_lost() {
+    let mut state = State::with_nodes(6);
+    let version = state.create("a", &[[1, 2, 3]]);
+    (1..=3).for_each(|node| state.lose(node));
+    state.run(Change::Refill { silent: BTreeSet::new() }).unwrap();
+    state.start_node(2, 20);
+    let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
+    assert!(state.held(4)[0].others.contains(&returned));
+    assert!(state.locate(version.cells, None).unwrap().placement.keepers(0).contains(&returned));
+    assert_eq!(state.standings(2), [Former]);
+}
+
+#[test]
+fn a_list_of_members_follows_by_differences_even_past_forgotten_nodes() {
+    let (mut state, members) = (State::with_nodes(3), Members::default());
+    for replacements in [0, 1, 1100] {
+        for _ in 0..replacements {
+            let peer = Peer { id: NodeId(100 + state.roster_stamp), addr: "n3:1".into() };
+            state.register(peer, 1, 3).unwrap();
+        }
+        members.update(Roster { update: state.roster_since(members.stamp()), silent: Vec::new() });
+        let listed: Vec<_> = members.list().iter().map(|member| member.peer.id).collect();
+        assert_eq!(listed, state.active_nodes().map(|(id, _)| id).collect::<Vec<_>>());
+    }
+    assert_eq!(state.nodes().count(), 1003);
+}

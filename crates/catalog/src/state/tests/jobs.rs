@@ -1,0 +1,116 @@
+use std::collections::BTreeSet;
+
+use halocline_core::{ErrorKind::*, JobId, NodeId};
+
+use super::{Change, State, kind};
+use crate::{
+    JobState, Verdict,
+    state::HISTORY,
+    tests::fixtures::{commit, committed, creation, derivation, ended, upload},
+};
+
+fn is_conflict(verdict: Verdict) -> bool {
+    matches!(ended(verdict).state, JobState::Failed { error, .. } if error.kind == Conflict)
+}
+
+#[test]
+fn a_repeated_submit_or_commit_changes_nothing() {
+    let mut state = State::with_nodes(3);
+    let job = state.start(creation("r", "a")).unwrap();
+    assert_eq!(state.start(creation("r", "a")).unwrap(), job);
+    let first = state.commit_on(&job, &[[1, 2, 3]]);
+    assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), first);
+    assert_eq!(state.versions("a").count(), 1);
+
+    let others = crate::Submission { user: "bob".into(), ..creation("r", "a") };
+    assert_ne!(state.start(others).unwrap().id, job.id);
+}
+
+#[test]
+fn a_commit_needs_current_receipts_from_three_nodes() {
+    let mut state = State::with_nodes(4);
+    let job = state.start(creation("r", "a")).unwrap();
+    for nodes in [&[1, 2][..], &[1, 2, 2], &[1, 2, 3, 4]] {
+        assert_eq!(kind(state.conclude(&job, commit([state.receipts(nodes)]))), Some(Invalid));
+    }
+    let old = commit([state.receipts(&[2, 3, 4])]);
+    state.start_node(2, 2);
+    state.retire(NodeId(4), 4);
+    assert_eq!(state.conclude(&job, old).unwrap(), Verdict::Stale(vec![NodeId(2), NodeId(4)]));
+    assert_eq!(committed(state.commit_on(&job, &[[1, 2, 3]])).number, 1);
+}
+
+#[test]
+fn a_handover_fences_the_last_coordinator_and_cannot_be_replayed() {
+    let mut state = State::with_nodes(3);
+    let job = state.start(creation("r", "a")).unwrap();
+    state.start_node(1, 1);
+    assert_eq!(state.coordinated().map(|(_, holder)| holder).collect::<Vec<_>>(), [None]);
+    for node in [2, 3] {
+        state.run(Change::Assign { job: job.id, fence: job.fence, node: NodeId(node) }).unwrap();
+    }
+    assert_eq!(state.duties(NodeId(2)).unwrap().jobs, [(job.id, job.fence + 1)].into());
+    assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
+}
+
+#[test]
+fn the_last_commit_wins_unless_the_job_read_the_name_it_writes() {
+    let mut state = State::with_nodes(3);
+    let source = state.create("a", &[[1, 2, 3]]);
+    let blind = state.start(creation("blind", "a")).unwrap();
+    let [first, second] = ["x", "y"].map(|id| state.start(derivation(id, &source, "a")).unwrap());
+    assert_eq!(committed(state.commit_on(&first, &[[1, 2, 3]])).cells.index, 1);
+    assert!(is_conflict(state.commit_on(&second, &[[1, 2, 3]])));
+    assert_eq!(committed(state.commit_on(&blind, &[[1, 2, 3]])).number, 3);
+}
+
+#[test]
+fn a_job_cannot_commit_once_cancelled_or_once_its_name_is_removed() {
+    let mut state = State::with_nodes(3);
+    state.create("a", &[[1, 2, 3]]);
+    let [cancelled, removed] = ["x", "y"].map(|id| state.start(creation(id, "a")).unwrap());
+    state.run(Change::Cancel { job: cancelled.id }).unwrap();
+    state.rm("r", "a", false).unwrap();
+    assert_eq!(ended(state.commit_on(&cancelled, &[[1, 2, 3]])).state, JobState::Cancelled);
+    assert!(is_conflict(state.commit_on(&removed, &[[1, 2, 3]])));
+}
+
+#[test]
+fn work_stays_reusable_for_its_period_or_until_a_purge() {
+    let mut state = State::with_nodes(3);
+    let source = state.create("a", &[[1, 2, 3]]);
+    let [done, kept, purged] =
+        ["b", "c", "d"].map(|name| state.start(derivation(name, &source, name)).unwrap());
+    state.commit_on(&done, &[[1, 2, 3]]);
+    state.run(Change::Cancel { job: kept.id }).unwrap();
+    state.run(Change::Cancel { job: purged.id }).unwrap();
+    let reusable = |state: &State| state.holdings(NodeId(1), &BTreeSet::new()).reusable;
+    assert_eq!(reusable(&state), [(done.id, 1), (kept.id, 2), (purged.id, 2)].into());
+    state.rm("r", "d", true).unwrap();
+    state.pass_hours(1);
+    assert_eq!(reusable(&state), [(kept.id, 2)].into());
+    state.pass_hours(23);
+    assert!(reusable(&state).is_empty());
+}
+
+#[test]
+fn an_upload_has_no_coordinator_and_fails_after_a_day() {
+    let mut state = State::with_nodes(3);
+    let job = state.start(upload("r", "a")).unwrap();
+    state.pass_hours(23);
+    assert_eq!((state.running_count(), state.coordinated().count()), (1, 0));
+    state.pass_hours(1);
+    assert!(matches!(state.job(job.id).unwrap().state, JobState::Failed { .. }));
+}
+
+#[test]
+fn only_the_newest_ended_jobs_are_remembered() {
+    let mut state = State::with_nodes(3);
+    for count in 0..=HISTORY {
+        let job = state.submit(creation(&count.to_string(), "a"), NodeId(1), 1, 0).unwrap();
+        state.cancel(job.id, 0).unwrap();
+    }
+    assert_eq!([state.jobs.len(), state.submissions.len(), state.reusable.len()], [HISTORY; 3]);
+    assert_eq!(kind(state.job(JobId(1))), Some(Gone));
+    assert_eq!(kind(state.job(JobId(u64::MAX))), Some(NotFound));
+}

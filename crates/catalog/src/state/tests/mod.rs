@@ -1,0 +1,79 @@
+mod groups;
+mod jobs;
+mod names;
+
+use std::sync::Arc;
+
+use halocline_core::{ErrorKind, NodeId, Peer, Result};
+
+use super::{Applied, Change, Command, Retention, State};
+use crate::{
+    Job, Outcome, Receipt, Stats, Submission, Verdict, Version,
+    codec::{decode, encode},
+    tests::fixtures::{commit, committed, creation},
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
+    result.err().map(|error| error.kind)
+}
+
+/// Shorthand for commands. Each also checks that a snapshot loses nothing that it depends on.
+impl State {
+    fn with_nodes(count: u64) -> Self {
+        let mut state = Self::default();
+        (1..=count).for_each(|id| state.start_node(id, id));
+        state
+    }
+
+    fn run(&mut self, change: Change) -> Result<Applied> {
+        *self = decode(&encode(self)).unwrap();
+        self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change })
+    }
+
+    fn start_node(&mut self, id: u64, host: u64) {
+        let peer = Peer { id: NodeId(id), addr: format!("n{host}:1") };
+        self.run(Change::Register { peer, attempt: self.roster_stamp + 1, copies: 3 }).unwrap();
+    }
+
+    fn receipts(&self, nodes: &[u64]) -> Vec<Receipt> {
+        let receipt = |node| Receipt { node, incarnation: self.incarnation(node).unwrap() };
+        nodes.iter().map(|&id| receipt(NodeId(id))).collect()
+    }
+
+    fn start(&mut self, submission: Submission) -> Result<Arc<Job>> {
+        let Receipt { node, incarnation } = self.receipts(&[1])[0];
+        match self.run(Change::Submit { submission: Box::new(submission), node, incarnation })? {
+            Applied::Job(job) => Ok(job),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn conclude(&mut self, job: &Job, outcome: Outcome) -> Result<Verdict> {
+        let stats = Stats::default();
+        match self.run(Change::Finish { job: job.id, fence: job.fence, outcome, stats })? {
+            Applied::Verdict(verdict) => Ok(verdict),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn commit_on(&mut self, job: &Job, shards: &[[u64; 3]]) -> Verdict {
+        self.conclude(job, commit(shards.iter().map(|nodes| self.receipts(nodes)))).unwrap()
+    }
+
+    fn create(&mut self, name: &str, shards: &[[u64; 3]]) -> Version {
+        let job = self.start(creation(&format!("job {}", self.last_job), name)).unwrap();
+        committed(self.commit_on(&job, shards))
+    }
+
+    fn rm(&mut self, request_id: &str, name: &str, purge: bool) -> Result<Applied> {
+        self.run(Change::Remove { request_id: request_id.into(), name: name.into(), purge })
+    }
+
+    fn pass_hours(&mut self, hours: u64) {
+        self.clock_ms += hours * HOUR_MS;
+        let retention = Retention { version_ms: 24 * HOUR_MS, work_ms: 24 * HOUR_MS };
+        self.run(Change::Tidy(retention)).unwrap();
+    }
+}

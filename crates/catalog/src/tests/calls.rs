@@ -1,0 +1,132 @@
+use halocline_core::{Digest, ErrorKind, Labels};
+use halocline_platform::sim::DiskFaults;
+use tokio::time::sleep;
+
+use super::{
+    fixtures::{commit, committed, creation, upload},
+    rig::{Rig, seconds, until},
+};
+use crate::Stats;
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_seen_at_once_from_every_node() {
+    let rig = Rig::founded(1, 7).await;
+    let version = rig.create("sst", &[4, 5, 6]).await;
+    for at in 0..7 {
+        assert_eq!(rig.node(at).open("sst", None).await.unwrap(), version);
+    }
+    let node = rig.node(6);
+    assert_eq!(node.list().await.unwrap(), node.versions("sst").await.unwrap());
+    assert_eq!(node.jobs(5).await.unwrap(), [node.job(version.cells.job).await.unwrap()]);
+    assert!(
+        node.locate(version.cells, None).await.unwrap().placement.keepers(0).contains(node.me())
+    );
+    assert_eq!(node.holdings().await.unwrap().groups[0].shards[0].0, version.cells.shard(0));
+    assert_eq!(node.status().await.unwrap().data_losses_tolerable, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_are_known_everywhere() {
+    let rig = Rig::founded(2, 5).await;
+    assert!(rig.node(1).authenticate("admin token").await.unwrap().admin);
+    assert_eq!(rig.node(1).authenticate("t").await.unwrap_err().kind, ErrorKind::Unauthenticated);
+    rig.node(0).add_token("ann", Digest::of(b"t")).await.unwrap();
+    let user = rig.node(1).authenticate("t").await.unwrap();
+    assert_eq!((user.name.as_str(), user.admin), ("ann", false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_committed_by_the_node_that_claims_it() {
+    let rig = Rig::founded(3, 5).await;
+    let job = rig.node(0).submit(upload("r", "sst")).await.unwrap();
+    assert_eq!(job.coordinator, None);
+    let claimed = rig.node(1).claim(job.id).await.unwrap();
+    assert_eq!(claimed.coordinator.as_ref(), Some(rig.node(1).me()));
+    let outcome = commit([rig.receipts(&[0, 1, 2])]);
+    let verdict = rig.node(1).finish(job.id, claimed.fence, outcome, Stats::default()).await;
+    assert_eq!(committed(verdict.unwrap()).number, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_labels_reach_a_new_voter_in_a_snapshot_and_the_log_is_compacted() {
+    let mut rig = Rig::founded(4, 5).await;
+    let mut submission = creation("r", "sst");
+    let mut labels = Labels::default();
+    let text: String = (0..1_000_000).map(|number| number.to_string()).collect();
+    labels.attrs.insert("history".into(), text.into());
+    let bytes = labels.encode(&submission.program.output).unwrap();
+    submission.labels.pieces = rig.node(0).put_labels(&bytes).await.unwrap();
+    let job = rig.node(0).submit(submission).await.unwrap();
+    for count in 0..100 {
+        rig.node(0).add_token("ann", Digest::of_value(&count)).await.unwrap();
+    }
+    until("compaction", async || (0..5).all(|at| rig.log_bytes(at) < Some(3 << 20)).then_some(()))
+        .await;
+
+    // In the end, every voter has had the catalog from a snapshot.
+    for at in 0..5 {
+        rig.erase(at);
+        rig.start_all([at]).await;
+        rig.healthy().await;
+    }
+    rig.cut_power(0..5);
+    rig.start_all(0..5).await;
+    rig.healthy().await;
+    assert_eq!(*rig.node(3).labels(&job.submission.labels).await.unwrap(), labels);
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_expire_by_elapsed_time_and_not_by_the_date() {
+    let mut rig = Rig::new(5, 5);
+    rig.config.retention = seconds(60);
+    rig.start_all(0..5).await;
+    rig.healthy().await;
+    rig.create("sst", &[0, 1, 2]).await;
+    rig.create("sst", &[0, 1, 2]).await;
+    rig.machines.iter().for_each(|machine| machine.set_clock_skew(1 << 40));
+    sleep(seconds(50)).await;
+    assert_eq!(rig.node(0).open("sst", Some(1)).await.unwrap().number, 1);
+    let error = until("expiry", async || rig.node(0).open("sst", Some(1)).await.err()).await;
+    assert_eq!(error.kind, ErrorKind::Gone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_full_disks_jobs_are_refused_but_restarts_elections_and_removals_work() {
+    let mut rig = Rig::founded(6, 5).await;
+    rig.create("sst", &[0, 1, 2]).await;
+    let set_capacity = |rig: &Rig, capacity| {
+        let faults = DiskFaults { capacity, ..DiskFaults::default() };
+        rig.machines.iter().for_each(|machine| machine.drive().set_faults(faults));
+    };
+    set_capacity(&rig, Some(0));
+    let refusal =
+        until("a refusal", async || rig.node(0).put_labels(&[7; 100_000]).await.err()).await;
+    assert_eq!(refusal.kind, ErrorKind::Full);
+
+    rig.cut_power(0..5);
+    rig.start_all(0..5).await;
+    rig.open(0, "sst").await.unwrap();
+    rig.node(0).remove("r", "sst", true).await.unwrap();
+    assert!(!rig.node(0).status().await.unwrap().ready);
+
+    set_capacity(&rig, None);
+    rig.healthy().await;
+    assert_eq!(rig.create("sst", &[0, 1, 2]).await.number, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_most_voters_cannot_sync_is_not_acknowledged() {
+    let rig = Rig::founded(7, 5).await;
+    let failing = &rig.by_rank().await[2..];
+    let set_sync = |sync| {
+        for &at in failing {
+            rig.machines[at].drive().set_faults(DiskFaults { sync, ..DiskFaults::default() });
+        }
+    };
+    set_sync(1.0);
+    let refusal = rig.node(0).add_token("ann", Digest::of(b"t")).await.unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::Unavailable);
+    set_sync(0.0);
+    rig.healthy().await;
+    rig.node(0).add_token("ann", Digest::of(b"t")).await.unwrap();
+}

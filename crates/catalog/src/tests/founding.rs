@@ -1,0 +1,116 @@
+use halocline_core::ErrorKind;
+use tokio::time::sleep;
+
+use super::rig::{Rig, seconds, until};
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_founded_only_once_five_nodes_are_there() {
+    let mut rig = Rig::new(1, 7);
+    rig.start_all(0..4).await;
+    let error = rig.node(0).status().await.unwrap_err();
+    assert!(error.message.contains("5 new nodes"), "{error}");
+
+    rig.start_all(4..7).await;
+    let ranks = rig.by_rank().await;
+    let has_log: Vec<_> = ranks.iter().map(|&at| rig.log_bytes(at).is_some()).collect();
+    assert_eq!(has_log, [true, true, true, true, true, false, false]);
+    assert_eq!(rig.node(ranks[6]).fresh_members().await.unwrap().len(), 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_each_think_themselves_first_found_one_cluster() {
+    let mut rig = Rig::new(2, 6);
+    for at in 0..6 {
+        rig.start_all([at]).await;
+        rig.config.seeds.reverse();
+    }
+    assert_eq!(rig.healthy().await.nodes.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_seeds_emptied_rejoin_and_found_nothing() {
+    let mut rig = Rig::founded(3, 5).await;
+    let version = rig.create("sst", &[0, 1, 2]).await;
+    let old = rig.node(0).me().id;
+    rig.erase(0);
+    rig.erase(1);
+    rig.isolate(&[0, 1]);
+    rig.start_all([0, 1]).await;
+    assert_eq!(rig.node(0).status().await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(rig.log_bytes(0), None);
+
+    rig.net.heal();
+    let status = rig.healthy().await;
+    assert!(status.nodes.len() == 5 && status.nodes.iter().all(|node| node.peer.id != old));
+    assert_eq!(rig.open(0, "sst").await.unwrap(), version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_founder_with_no_seeds_is_called_back_long_after_it_was_retired() {
+    let mut rig = Rig::founded(4, 6).await;
+    rig.erase(0);
+    sleep(2 * rig.config.dead_after).await;
+    assert_eq!(rig.healthy().await.nodes.len(), 5);
+    rig.config.seeds.clear();
+    rig.start_all([0]).await;
+    assert_eq!(rig.healthy().await.nodes.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_rejoins_with_every_seed_dead() {
+    let mut rig = Rig::founded(5, 8).await;
+    sleep(seconds(5)).await;
+    rig.cut_power([0, 1, 7]);
+    rig.start_all([7]).await;
+    assert_eq!(rig.healthy().await.nodes.iter().filter(|node| node.alive).count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_crashes_at_any_step_still_founds() {
+    for calls in (0..90).step_by(3) {
+        let mut rig = Rig::new(calls, 5);
+        rig.start_all(0..5).await;
+        rig.machines[0].drive().unmount_after(calls);
+        sleep(seconds(2)).await;
+        rig.cut_power([0]);
+        rig.start_all([0]).await;
+        assert_eq!(rig.healthy().await.nodes.len(), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_number_of_copies_is_refused() {
+    let mut rig = Rig::new(6, 6);
+    rig.start_all(0..5).await;
+    rig.healthy().await;
+    rig.config.copies = 1;
+    rig.start_all([5]).await;
+    assert!(rig.node(5).refused().await.message.contains("--copies 3"));
+    rig.crash(4);
+    assert!(rig.try_start(4).await.unwrap_err().message.contains("--copies 3"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_clusters_of_one_copy_simply_restart() {
+    for count in 1..=4 {
+        let mut rig = Rig::new(7, count);
+        (rig.config.copies, rig.config.founders) = (1, count as u32);
+        rig.start_all(0..count).await;
+        rig.healthy().await;
+        let version = rig.create("sst", &[0]).await;
+        rig.cut_power(0..count);
+        rig.start_all(0..count).await;
+        assert_eq!(rig.open(0, "sst").await.unwrap(), version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hundreds_join_at_once_and_all_learn_of_all() {
+    let rig = Rig::founded(8, 300).await;
+    let knows_all = |at| rig.node(at).members().iter().filter(|member| member.alive).count() == 300;
+    until("every list is whole", async || (0..300).all(knows_all).then_some(())).await;
+    let before = rig.net.messages();
+    sleep(seconds(10)).await;
+    let calls_a_second = (rig.net.messages() - before) / 2 / 10;
+    assert!(calls_a_second <= 550, "an idle cluster made {calls_a_second} calls a second");
+}

@@ -1,0 +1,111 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use halocline_platform::sim::NetFaults;
+use tokio::time::sleep;
+
+use super::{
+    fixtures::{commit, creation},
+    rig::{Rig, seconds, until},
+};
+use crate::{Standing, Stats, Verdict};
+
+#[tokio::test(start_paused = true)]
+async fn a_call_outlasts_a_leader_that_is_killed_or_falls_silent() {
+    for seed in 0..20 {
+        let mut rig = Rig::founded(seed, 8).await;
+        let ranks = rig.by_rank().await;
+        rig.net.set_faults(NetFaults { hang: 1.0, ..NetFaults::default() });
+        if seed % 2 == 0 {
+            rig.crash(ranks[0])
+        } else {
+            rig.isolate(&ranks[..1])
+        }
+        assert_eq!(rig.create("sst", &ranks[5..]).await.number, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_happens_once_wherever_the_leader_dies_around_it() {
+    for point in ["catalog.before_commit", "catalog.after_commit"] {
+        let rig = Rig::founded(1, 8).await;
+        let ranks = rig.by_rank().await;
+        let (leader, fired) = (rig.machines[ranks[0]].clone(), Arc::new(AtomicBool::new(false)));
+        let firing = fired.clone();
+        rig.machines[ranks[0]].on_reached(move |step| {
+            if step == point {
+                firing.store(true, Relaxed);
+                leader.power_cut();
+            }
+        });
+        let version = rig.create("sst", &ranks[5..]).await;
+        assert!(fired.load(Relaxed));
+        assert_eq!(rig.node(ranks[5]).versions("sst").await.unwrap(), [version]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_voters_are_replaced_and_give_up_their_logs_on_return() {
+    let mut rig = Rig::founded(2, 9).await;
+    let ranks = rig.by_rank().await;
+    let version = rig.create("sst", &ranks[6..]).await;
+    for pair in ranks[..4].chunks(2) {
+        rig.cut_power(pair.iter().copied());
+        rig.healthy().await;
+    }
+    assert_eq!(rig.open(ranks[8], "sst").await.unwrap(), version);
+
+    rig.start_all(ranks[..4].iter().copied()).await;
+    let logs = || (0..9).filter_map(|at| rig.log_bytes(at)).count();
+    until("only voters have logs", async || (logs() == 5).then_some(())).await;
+    rig.healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_coordinator_loses_its_job_and_is_fenced() {
+    let rig = Rig::founded(3, 6).await;
+    let first = rig.by_rank().await[5];
+    let job = rig.node(first).submit(creation("r", "sst")).await.unwrap();
+    rig.isolate(&[first]);
+    let fence_at = |at: usize| rig.node(at).duties().borrow().as_ref()?.jobs.get(&job.id).copied();
+    let fence =
+        until("a takeover", async || (0..6).filter(|&at| at != first).find_map(fence_at)).await;
+    assert_eq!(fence, job.fence + 1);
+
+    rig.net.heal();
+    let outcome = commit([rig.receipts(&[0, 1, 2])]);
+    let verdict = rig.node(first).finish(job.id, job.fence, outcome, Stats::default()).await;
+    assert_eq!(verdict.unwrap(), Verdict::Fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_silent_keeper_is_replaced_and_registers_again_on_return() {
+    let rig = Rig::founded(4, 6).await;
+    let version = rig.create("sst", &[0, 1, 2]).await;
+    let before = rig.receipts(&[2]);
+    rig.isolate(&[2]);
+    sleep(rig.config.dead_after - seconds(5)).await;
+    assert_eq!(rig.node(0).members().len(), 6);
+    until("retirement", async || (rig.node(0).members().len() == 5).then_some(())).await;
+    let keepers = rig.node(0).locate(version.cells, None).await.unwrap().placement.keepers(0);
+    assert_eq!((keepers.len(), &keepers[3]), (4, rig.node(2).me()));
+
+    rig.net.heal();
+    until("a new incarnation", async || (rig.receipts(&[2]) != before).then_some(())).await;
+    assert_eq!(rig.node(2).holdings().await.unwrap().groups[0].standing, Standing::Former);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_without_a_quorum_retires_nobody() {
+    let rig = Rig::founded(5, 5).await;
+    let (ranks, before) = (rig.by_rank().await, rig.receipts(&[0, 1, 2, 3, 4]));
+    rig.isolate(&ranks[..1]);
+    rig.isolate(&ranks[1..3]);
+    sleep(2 * rig.config.dead_after).await;
+    rig.net.heal();
+    rig.healthy().await;
+    sleep(seconds(5)).await;
+    assert_eq!(rig.receipts(&[0, 1, 2, 3, 4]), before);
+}

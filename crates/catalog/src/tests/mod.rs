@@ -1,0 +1,9 @@
+//! Whole catalogs on simulated machines, under paused time.
+
+mod calls;
+mod chaos;
+pub(crate) mod fixtures;
+mod founding;
+mod losses;
+mod restarts;
+mod rig;

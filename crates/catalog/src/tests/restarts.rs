@@ -1,0 +1,133 @@
+use halocline_core::ErrorKind;
+use halocline_platform::sim::Snapshot;
+use tokio::time::sleep;
+
+use super::rig::{Rig, seconds};
+use crate::Version;
+
+/// A cluster whose last commit is on just three voters, with images of all disks from before it.
+struct Narrow {
+    rig: Rig,
+    /// The leader, two that have the commit, two voters that lack it, and then the other nodes.
+    ranks: Vec<usize>,
+    images: Vec<Snapshot>,
+    version: Version,
+}
+
+impl Narrow {
+    async fn new(seed: u64, nodes: usize) -> Self {
+        let rig = Rig::founded(seed, nodes).await;
+        let ranks = rig.by_rank().await;
+        sleep(seconds(5)).await;
+        let images = ranks.iter().map(|&at| rig.machines[at].drive().snapshot()).collect();
+        rig.isolate(&ranks[3..5]);
+        let version = rig.create("sst", &ranks[..3]).await;
+        Self { rig, ranks, images, version }
+    }
+
+    fn roll_back(&mut self, rank: usize) {
+        self.rig.crash(self.ranks[rank]);
+        self.rig.machines[self.ranks[rank]].drive().roll_back(self.images[rank].clone());
+    }
+
+    async fn start(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        self.rig.start_all(ranks.into_iter().map(|rank| self.ranks[rank])).await;
+    }
+
+    async fn assert_kept(&self) {
+        assert_eq!(self.rig.open(self.ranks[4], "sst").await.unwrap(), self.version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolled_back_voter_does_not_help_elect_a_leader_that_lacks_a_commit() {
+    let mut narrow = Narrow::new(1, 5).await;
+    narrow.roll_back(2);
+    narrow.rig.net.heal();
+    narrow.rig.isolate(&narrow.ranks[..2]);
+    narrow.start([2]).await;
+    sleep(seconds(8)).await;
+    narrow.rig.net.heal();
+    narrow.assert_kept().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_with_two_voters_rolled_back_loses_nothing() {
+    for (seed, pair) in (0..).zip([[0, 1], [0, 2], [1, 2]].repeat(4)) {
+        let mut narrow = Narrow::new(seed, 5).await;
+        narrow.rig.cut_power(0..5);
+        narrow.rig.net.heal();
+        pair.into_iter().for_each(|rank| narrow.roll_back(rank));
+        narrow.start(0..5).await;
+        narrow.assert_kept().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_power_cut_the_catalog_goes_on_without_two_silent_voters() {
+    let mut narrow = Narrow::new(2, 7).await;
+    narrow.rig.cut_power(0..7);
+    narrow.rig.net.heal();
+    narrow.start(2..7).await;
+    narrow.assert_kept().await;
+    narrow.rig.healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_with_one_voter_silent_and_one_rolled_back_loses_nothing() {
+    for seed in 0..8 {
+        let mut narrow = Narrow::new(seed, 5).await;
+        narrow.rig.cut_power(0..5);
+        narrow.rig.net.heal();
+        narrow.roll_back(1);
+        narrow.start(1..5).await;
+        narrow.assert_kept().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn beyond_two_faults_a_witness_stops_the_catalog_until_a_voter_returns() {
+    let mut narrow = Narrow::new(3, 6).await;
+    sleep(seconds(5)).await;
+    narrow.rig.cut_power(0..6);
+    narrow.rig.net.heal();
+    narrow.roll_back(2);
+    narrow.start(2..6).await;
+    sleep(seconds(60)).await;
+    let error = narrow.rig.node(narrow.ranks[4]).open("sst", None).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Unavailable && error.message.contains("newer"), "{error}");
+
+    narrow.start([1]).await;
+    narrow.assert_kept().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_voter_rejoins_without_an_election() {
+    let mut rig = Rig::founded(4, 5).await;
+    let ranks = rig.by_rank().await;
+    for &at in &ranks[1..] {
+        rig.cut_power([at]);
+        rig.start_all([at]).await;
+        assert_eq!(rig.by_rank().await[0], ranks[0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_rolled_back_to_when_it_was_alone_does_not_elect_itself() {
+    for power_cut in [false, true] {
+        let mut rig = Rig::new(5, 5);
+        rig.start_all(0..5).await;
+        while rig.log_bytes(0).is_none() {
+            sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let image = rig.machines[0].drive().snapshot();
+        rig.healthy().await;
+        let version = rig.create("sst", &[1, 2, 3]).await;
+        let stopped = if power_cut { 0..5 } else { 0..1 };
+        rig.cut_power(stopped.clone());
+        rig.machines[0].drive().roll_back(image);
+        rig.start_all(stopped).await;
+        rig.healthy().await;
+        assert_eq!(rig.open(0, "sst").await.unwrap(), version);
+    }
+}
