@@ -55,3 +55,15 @@ macro_rules! float {
 
 float!(f32, 0x7fc0_0000);
 float!(f64, 0x7ff8_0000_0000_0000);
+
+/// Gives every NaN among these cells the bits that a job's output has.
+pub fn canonicalise(dtype: halocline_core::DType, cells: &mut [u8]) {
+    fn all<F: Float>(cells: &mut [F]) {
+        cells.iter_mut().for_each(|cell| *cell = cell.canonical());
+    }
+    match dtype {
+        halocline_core::DType::Float32 => all::<f32>(bytemuck::cast_slice_mut(cells)),
+        halocline_core::DType::Float64 => all::<f64>(bytemuck::cast_slice_mut(cells)),
+        _ => {}
+    }
+}

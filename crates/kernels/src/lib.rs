@@ -17,6 +17,7 @@ mod simd;
 mod smooth;
 pub mod tile;
 
+pub use float::canonicalise;
 pub use generate::Generator;
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;

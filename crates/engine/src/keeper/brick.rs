@@ -45,12 +45,16 @@ impl TileByTile {
         )
     }
 
-    /// Part of a stored brick, unchanged.
+    /// Part of a stored brick, unchanged but for the bits of its NaNs.
     pub fn copy(tiling: Tiling, mut source: Brick) -> Self {
         source.read_ahead(tiling.positions().points());
         Self::with(
             tiling,
-            Box::new(move |position, tile, cells| source.read_part(position, tile, cells)),
+            Box::new(move |position, tile, cells| {
+                source.read_part(position, tile, cells)?;
+                halocline_kernels::canonicalise(source.contents().dtype, cells);
+                Ok(())
+            }),
         )
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, future::join_all, stream};
 use halocline_catalog::Version;
 use halocline_core::{BrickId, Result, ShardId};
-use halocline_store::{Buffer, Entry};
+use halocline_store::{Account, Brick, Buffer, Entry};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -69,27 +69,32 @@ impl Engine {
             self.store.blocking(move |store| store.page(shard, page)).await.unwrap_or_default();
         let mut sound = Vec::new();
         for (brick, entry) in page.0 {
-            sound.extend(self.check_brick(shard, entry).await.map(|()| brick));
+            sound.extend(self.check_brick(shard, entry, &errand(REPAIR_USER)).await.map(|_| brick));
         }
         Ok(sound)
     }
 
-    async fn check_brick(&self, shard: ShardId, entry: Entry) -> Result<()> {
-        let account = errand(REPAIR_USER);
+    /// Reads and checks every tile of a brick.
+    pub(crate) async fn check_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        account: &Account,
+    ) -> Result<Brick> {
         let reader = account.clone();
         let mut brick =
             self.store.blocking(move |store| store.brick(shard, entry, &reader)).await?;
         let positions = brick.contents().tiling.positions();
         brick.read_ahead(positions.points());
         let state = (brick, positions.points(), Buffer::default());
-        let reading = self.in_steps(&account, state, |(brick, positions, cells)| {
+        let reading = self.in_steps(account, state, |(brick, positions, cells)| {
             Ok(positions
                 .next()
                 .map(|position| brick.read_tile(&position, cells).map(drop))
                 .transpose()?
                 .is_some())
         });
-        reading.await.map(drop)
+        Ok(reading.await?.0)
     }
 
     /// Checks every shard once in each scrub interval, evenly paced.
