@@ -7,8 +7,8 @@ use futures::FutureExt;
 use halocline_core::{Schema, Step};
 use serde_json::json;
 
-use super::{Bench, Coverage, Operation, median, rate, traffic::Traffic};
-use crate::{client::committed, model::Job};
+use super::{Bench, Coverage, Operation, Space, median, rate, traffic::Traffic};
+use crate::model::Job;
 
 /// Runs of the whole-array job on its own.
 const RUNS_ALONE: usize = 5;
@@ -33,10 +33,11 @@ impl Options {
         let step = op.step(&Schema::from(&bench.source.schema), true)?;
         let traffic = Traffic::new(bench, self.rate).await?;
 
-        let free_before = bench.free_bytes().await?;
+        let space = Space::now(bench.client).await?;
         let (alone, last) = repeat(bench, &step, |runs| runs == RUNS_ALONE).await?;
         bench.check(&step, &last, Coverage::Sample).await?;
-        bench.purge(committed(&last)?, free_before).await?;
+        bench.client.remove(&last.output, true).await?;
+        space.regained(bench.client).await?;
         out.say(format_args!("\nWhole-array {op}, alone:  {}", summary(&alone)));
 
         let idle = traffic.idle(count).await?;

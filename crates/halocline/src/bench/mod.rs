@@ -8,24 +8,25 @@ mod data;
 mod day;
 mod operation;
 mod schedule;
+mod space;
 mod traffic;
 mod waits;
 mod whole;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 pub use check::{Check, Coverage};
 pub use data::generate;
-use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Region, Step};
 pub use operation::Operation;
 use serde::Serialize;
+use space::{Space, purge_all};
 
 use crate::{
     client::{Client, committed},
     interrupt::Interrupt,
-    model::{ArrayInfo, Job, JobState, Submit},
+    model::{ArrayInfo, Job, Submit},
     output::Output,
 };
 
@@ -79,11 +80,12 @@ impl Arguments {
                 }
             }
         };
-        let mut interrupt = Interrupt::catch()?;
+        let (space, mut interrupt) = (Space::now(client).await?, Interrupt::catch()?);
         let measured = interrupt.or(measure).await;
         let tidied = interrupt.or(purge_all(client, prefix)).await;
         measured??;
-        tidied?
+        tidied??;
+        interrupt.or(space.regained(client)).await?
     }
 }
 
@@ -111,48 +113,10 @@ impl Bench<'_> {
         let (source, output) = (&self.source, committed(job)?);
         Check { source, window: &self.whole(), step, output }.run(self.client, coverage).await
     }
-
-    async fn free_bytes(&self) -> Result<u64> {
-        Ok(self.client.status().await?.nodes.iter().map(|node| node.free_bytes).sum())
-    }
-
-    /// Purges an output, and waits for its space, so that deleting does not slow the next run.
-    async fn purge(&self, output: &ArrayInfo, free_before: u64) -> Result<()> {
-        // Nodes report their free space with their heartbeats, so it lags. Others may be using the
-        // disks too, so the wait also ends once the space has stopped growing.
-        let (lag, steady, longest) =
-            (Duration::from_secs(1), Duration::from_secs(3), Duration::from_secs(120));
-        let slack = output.stored_bytes * u64::from(self.copies) / 20;
-        self.client.remove(&output.name, true).await?;
-        let (start, mut grew, mut last) = (Instant::now(), Instant::now(), 0);
-        tokio::time::sleep(lag).await;
-        loop {
-            let free = self.free_bytes().await?;
-            if free > last + slack {
-                (last, grew) = (free, Instant::now());
-            }
-            if free + slack >= free_before || grew.elapsed() > steady || start.elapsed() > longest {
-                return Ok(());
-            }
-            tokio::time::sleep(lag / 4).await;
-        }
-    }
 }
 
 fn cold(source: &ArrayInfo, steps: Vec<Step>, output: &str) -> Submit {
     Submit { reuse: false, ..Client::request(source, steps, output) }
-}
-
-/// Cancels the jobs, and purges the arrays, whose names start with `prefix`.
-async fn purge_all(client: &Client, prefix: &str) -> Result<()> {
-    for job in client.jobs(1000).await? {
-        if job.state == JobState::Running && job.output.starts_with(prefix) {
-            client.cancel(job.id).await?;
-        }
-    }
-    let ours = client.arrays().await?.into_iter().filter(|array| array.name.starts_with(prefix));
-    let purge = |array: ArrayInfo| async move { client.remove(&array.name, true).await };
-    Ok(stream::iter(ours).map(purge).buffer_unordered(16).try_collect().await?)
 }
 
 /// A rate of jobs a second.

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    Bench, Check, Coverage, Operation, cold, purge_all,
+    Bench, Check, Coverage, Operation, Space, cold, purge_all,
     schedule::{Arrival, Schedule, USERS},
     waits::Waits,
 };
@@ -71,7 +71,10 @@ impl<'a> Traffic<'a> {
     /// The day's first `count` small jobs, and nothing else.
     pub async fn idle(&self, count: usize) -> Result<Phase> {
         let arrivals = self.schedule().filter(|arrival| arrival.is_small).take(count);
-        self.settle(self.submit(arrivals, std::future::pending()).await?).await
+        let space = Space::now(self.bench.client).await?;
+        let phase = self.settle(self.submit(arrivals, std::future::pending()).await?).await?;
+        space.regained(self.bench.client).await?;
+        Ok(phase)
     }
 
     /// The day's small jobs, for as long as `work` runs.

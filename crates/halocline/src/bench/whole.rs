@@ -7,11 +7,8 @@ use halocline_core::{ErrorKind, Schema};
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Bench, Coverage, Operation, median, rate, traffic::Traffic, waits::Waits};
-use crate::{
-    client::committed,
-    model::{FloorRun, Stats},
-};
+use super::{Bench, Coverage, Operation, Space, median, rate, traffic::Traffic, waits::Waits};
+use crate::model::{FloorRun, Stats};
 
 /// Small jobs that are timed on the idle cluster, to compare with.
 const IDLE_JOBS: usize = 100;
@@ -102,7 +99,7 @@ impl Options {
         traffic: Option<&Traffic<'_>>,
     ) -> Result<Run> {
         let step = op.step(&Schema::from(&bench.source.schema), true)?;
-        let free_before = bench.free_bytes().await?;
+        let space = Space::now(bench.client).await?;
         let ((job, seconds), small_jobs) = match traffic {
             None => (bench.time(&step).await?, None),
             Some(traffic) => {
@@ -111,7 +108,8 @@ impl Options {
             }
         };
         let checked_share = bench.check(&step, &job, self.check).await?;
-        bench.purge(committed(&job)?, free_before).await?;
+        bench.client.remove(&job.output, true).await?;
+        space.regained(bench.client).await?;
         let share = |name| {
             job.stats.counts.get(name).map_or(0.0, |&n| n as f64 / bench.source.bytes as f64)
         };

@@ -20,7 +20,7 @@ use crate::model::{Health, Status};
 /// The time between pings, and half the time that the first may take.
 const PING: Duration = Duration::from_secs(1);
 /// Nodes fail over inside, so this many answers of "unavailable" mean that it really is.
-const REFUSALS: u32 = 8;
+const REFUSALS: usize = 8;
 
 /// A request under `/v1`.
 pub(super) struct Call {
@@ -114,28 +114,33 @@ impl Client {
 
     async fn fail_over(&self, call: &Call) -> Result<Bytes> {
         let (start, mut first_failure) = (Instant::now(), None);
-        let (mut refusals, mut pause) = (0, Duration::from_millis(50));
+        let (mut refusals, mut pause) = (Vec::new(), Duration::from_millis(50));
         loop {
             let node = self.nodes.pick(&call.preferred);
             let failing = first_failure.map_or(Duration::ZERO, |at: Instant| at.elapsed());
             // If every node seems stalled, they may just be busy, so allow each one longer.
-            let miss = match self.attempt(&node, call, 2 * PING + failing / 4).await {
+            let silence = match self.attempt(&node, call, 2 * PING + failing / 4).await {
                 Ok(body) => return Ok(body),
-                Err(miss) => miss,
+                Err(Miss::Refused(cause) | Miss::Silent(cause))
+                    if cause.kind != ErrorKind::Unavailable =>
+                {
+                    return Err(cause);
+                }
+                Err(Miss::Silent(cause)) => Some(cause),
+                Err(Miss::Refused(cause)) => {
+                    refusals.push(cause);
+                    None
+                }
             };
-            let (Miss::Refused(cause) | Miss::Silent(cause)) = &miss;
-            if cause.kind != ErrorKind::Unavailable {
-                return Err(cause.clone());
-            }
-            let is_refusal = matches!(miss, Miss::Refused(_));
             let all_failed = self.nodes.failed(&node, start);
             let failing = first_failure.get_or_insert_with(Instant::now).elapsed();
-            refusals += u32::from(is_refusal);
             let is_down = all_failed && !self.nodes.has_answered() && start.elapsed() < PING;
-            if is_down || refusals == REFUSALS || failing >= self.patience {
-                return Err(miss.explained(&node));
+            if is_down || refusals.len() == REFUSALS || failing >= self.patience {
+                // A node's own account says more than another's silence.
+                let silence = silence.map(|cause| unanswered(&node, &cause));
+                return Err(refusals.pop().or(silence).expect("the last attempt failed"));
             }
-            if is_refusal || all_failed {
+            if silence.is_none() || all_failed {
                 sleep(pause).await;
                 pause = PING.min(pause * 2);
             }
@@ -167,17 +172,12 @@ impl Client {
     }
 }
 
-impl Miss {
-    fn explained(self, node: &Url) -> Error {
-        match self {
-            Self::Refused(cause) => cause,
-            Self::Silent(cause) => error!(
-                Unavailable,
-                "no node answers (the last tried was {node}: {cause}); \
-                 check the address, or start the cluster with `halocline up`"
-            ),
-        }
-    }
+fn unanswered(node: &Url, cause: &Error) -> Error {
+    error!(
+        Unavailable,
+        "no node answers (the last tried was {node}: {cause}); \
+         check the address, or start the cluster with `halocline up`"
+    )
 }
 
 /// Returns when the node stops answering pings.
