@@ -19,7 +19,7 @@ pub async fn repaired(client: &Client<'_>) {
 async fn check_nodes(client: &Client<'_>) -> Result<()> {
     let (cluster, mut peers) = (client.cluster, Vec::new());
     for node in 0..cluster.machines.len() {
-        assert_eq!(cluster.refusal(node), None, "node {node} did not start");
+        cluster.start(node).transpose()?;
         let peer = cluster.ask(node, async move |engine| {
             ensure!(
                 engine.catalog().duties().borrow().is_some(),
@@ -68,6 +68,7 @@ pub async fn audit(client: &Client<'_>) {
     }
     for version in client.versions().await {
         client.read(&version, &version.schema.region).await;
+        client.read_labels(&version).await;
     }
 
     for name in NAMES {

@@ -16,6 +16,7 @@ use tracing::info;
 use crate::{Cluster, arrays, ledger::Ledger};
 
 const USER: &str = "analyst";
+const LONG_LABEL_BYTES: usize = 3 << 19;
 
 /// The users of a cluster, who share all that they learn.
 pub struct Client<'a> {
@@ -89,7 +90,15 @@ impl<'a> Client<'a> {
     }
 
     async fn create(&self, name: &str, op: Op, array: Array) -> Job {
-        let work = Work::Create { op, schema: arrays::schema(&array), labels: Labels::default() };
+        let mut labels = Labels::default();
+        // Long labels make the catalog take snapshots, and send them to voters that lag.
+        let (letter, is_long) = {
+            let mut rng = self.rng.borrow_mut();
+            (rng.alphabetic(), self.cluster.setup.long_labels && rng.bool())
+        };
+        let note = letter.to_string().repeat(if is_long { LONG_LABEL_BYTES } else { 1 });
+        labels.attrs.insert("note".into(), note.into());
+        let work = Work::Create { op, schema: arrays::schema(&array), labels };
         self.submit(name, work, Some(array)).await.expect("a new array is accepted")
     }
 
@@ -194,6 +203,14 @@ impl<'a> Client<'a> {
             }
             Err(cause) => self.ledger.borrow().saw_gone(version, &cause),
         }
+    }
+
+    /// Reads a version's labels, which the catalog checks against their hashes.
+    pub(crate) async fn read_labels(&self, version: &Version) {
+        let stored = version.labels.clone();
+        let labels =
+            self.insist("labels", async move |engine| engine.catalog().labels(&stored).await);
+        assert!(labels.await.expect("a version keeps its labels").attrs.contains_key("note"));
     }
 
     /// Removes a name, if it exists.

@@ -15,7 +15,7 @@ use std::{
 use fastrand::Rng;
 use futures::FutureExt;
 use halocline_catalog::Config;
-use halocline_core::{Digest, Error, Result, error};
+use halocline_core::{Digest, Result, error};
 use halocline_engine::{Engine, Settings};
 use halocline_platform::{
     Handler,
@@ -49,6 +49,8 @@ pub struct Setup {
     pub dead_after: Duration,
     /// The longest that a worker's task waits.
     pub work_delay: Duration,
+    /// Whether some arrays get megabytes of labels.
+    pub long_labels: bool,
 }
 
 impl Setup {
@@ -61,6 +63,7 @@ impl Setup {
             retention: Duration::from_secs(24 * 3600),
             dead_after: Duration::from_secs(20),
             work_delay: Duration::from_millis(2),
+            long_labels: false,
         }
     }
 
@@ -77,6 +80,7 @@ impl Setup {
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),
             dead_after: Duration::from_secs(pick(&[8, 20, 60])),
             work_delay: Duration::from_millis(pick(&[0, 3, 30])),
+            long_labels: pick(&[0, 0, 0, 0, 0, 1]) == 1,
             seed: rng.u64(..),
         }
     }
@@ -185,9 +189,9 @@ impl Cluster {
         self.processes.borrow_mut()[node].iter_mut().for_each(|process| process.paused = paused);
     }
 
-    /// Why a node refused to start, if it did.
-    pub fn refusal(&self, node: usize) -> Option<Error> {
-        self.processes.borrow()[node].as_ref()?.engine.get()?.as_ref().err().cloned()
+    /// How a node's start went, once it is over.
+    pub fn start(&self, node: usize) -> Option<Result<()>> {
+        Some(self.processes.borrow()[node].as_ref()?.engine.get()?.clone().map(drop))
     }
 
     /// Does what a client's request would do on one node. No answer in time is `Unavailable`.
@@ -257,7 +261,10 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        // The network holds each node's handler, which holds the network.
-        self.machines.iter().for_each(Machine::crash);
+        // The network holds each node's handler, which holds the network. Hooks do likewise.
+        for machine in &self.machines {
+            machine.crash();
+            machine.on_reached(|_| {});
+        }
     }
 }

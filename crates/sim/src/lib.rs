@@ -14,6 +14,7 @@ mod client;
 mod cluster;
 mod faults;
 mod ledger;
+mod nemesis;
 mod node;
 mod workload;
 
@@ -24,6 +25,7 @@ pub use client::Client;
 pub use cluster::{Cluster, Setup};
 use fastrand::Rng;
 use futures::{FutureExt, future::join};
+use nemesis::Nemesis;
 
 /// What a run came to. Two runs of one seed give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,9 +46,9 @@ pub fn run(seed: u64) -> Summary {
     let cluster = Cluster::new(Setup::draw(&mut rng));
     let client = Client::new(&cluster, rng.fork());
     cluster.run(async {
-        let (users, nemesis, done) = (rng.fork(), rng.fork(), Cell::new(false));
-        let work = workload::run(&client, users).map(|()| done.set(true));
-        join(work, faults::inflict(&client, nemesis, &done)).await;
+        let done = Cell::new(false);
+        let work = workload::run(&client, rng.fork()).map(|()| done.set(true));
+        join(work, Nemesis { client: &client, done: &done }.run(rng.fork())).await;
         audit(&client).await;
     });
     Summary {

@@ -1,0 +1,18 @@
+//! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
+
+use halocline_sim::run;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..24 {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn a_seed_decides_every_message() {
+    let first = [100, 101, 102, 103].map(run);
+    assert_eq!(first, [100, 101, 102, 103].map(run));
+    assert_ne!(first[0].trace, first[1].trace);
+}
