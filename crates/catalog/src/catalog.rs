@@ -72,6 +72,11 @@ impl Catalog {
         self.0.node.duties.subscribe()
     }
 
+    /// How long the leader has been answering this node without a break.
+    pub fn steady_for(&self) -> Duration {
+        self.0.node.steady_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     /// The nodes that are not retired, sorted by id, as of the last heartbeat.
     pub fn members(&self) -> Arc<Vec<Member>> {
         self.0.node.members.list()

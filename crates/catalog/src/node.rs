@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{SetOnce, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -27,6 +27,8 @@ use crate::{
 
 const REMEMBER_INTERVAL: Duration = Duration::from_secs(2);
 const DEAF_AFTER_BEATS: u64 = 3;
+/// A gap between heartbeats that is longer than a change of leader would explain.
+const BREAK: Duration = Duration::from_secs(4);
 
 pub(crate) struct Node {
     pub link: Arc<Link>,
@@ -35,6 +37,8 @@ pub(crate) struct Node {
     pub duties: watch::Sender<Option<Duties>>,
     /// Set if the cluster will not have this node.
     pub refusal: SetOnce<Error>,
+    /// The first and last answers in the latest unbroken run of heartbeats.
+    contact: Mutex<Option<(Instant, Instant)>>,
     office: Office,
     space: Mutex<Space>,
 }
@@ -51,6 +55,7 @@ impl Node {
             members: Members::default(),
             duties: watch::Sender::default(),
             refusal: SetOnce::new(),
+            contact: Mutex::default(),
             office: Office::default(),
             space: Mutex::default(),
         });
@@ -132,6 +137,8 @@ impl Node {
                 continue;
             };
             unanswered = 0;
+            let since = self.steady_since().unwrap_or_else(Instant::now);
+            *self.contact.lock() = Some((since, Instant::now()));
             let (duties, established) = (orders.duties.clone(), orders.established);
             self.obey(orders);
             let interval = beat_interval(self.members.list().len());
@@ -148,6 +155,12 @@ impl Node {
             let pause = if established { interval } else { interval / 4 };
             timeout(pause, self.link.summoned.notified()).await.ok();
         }
+    }
+
+    pub fn steady_since(&self) -> Option<Instant> {
+        let gap = BREAK + beat_interval(self.members.list().len());
+        let contact = self.contact.lock().filter(|(_, last)| last.elapsed() < gap);
+        contact.map(|(since, _)| since)
     }
 
     fn beat(&self, deaf: bool) -> Beat {

@@ -26,6 +26,8 @@ use crate::{
 const ATTEMPTS: u32 = 3;
 /// A job that has had this many coordinators is not passed on again.
 const COORDINATORS: u64 = 16;
+/// How long the catalog must have been up before a keeper's absence can fail a job.
+const REJOIN_TIME: Duration = Duration::from_secs(6);
 
 /// Why a run gave no output.
 pub enum Setback {
@@ -91,8 +93,14 @@ impl Conductor {
             let shards = match self.drive(run, source, &input).await {
                 Ok(shards) => shards,
                 Err(Setback::Failure(error, bricks)) => {
-                    if error.kind == ErrorKind::Unavailable && self.may_be_cut_off() {
-                        return self.resign().await;
+                    if error.kind == ErrorKind::Unavailable {
+                        // A restarted keeper takes no orders until the catalog has let it rejoin.
+                        if self.engine.catalog.steady_for() < REJOIN_TIME {
+                            continue;
+                        }
+                        if self.may_be_cut_off() {
+                            return self.resign().await;
+                        }
                     }
                     return self.fail(error, (run.stage.index == last).then_some(bricks)).await;
                 }
