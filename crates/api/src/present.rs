@@ -135,7 +135,7 @@ mod tests {
         for addr in ["127.0.0.1:7400", "127.8.0.1:1", "[::1]:7400", "localhost:7400"] {
             assert_eq!(node_url(addr), format!("http://{addr}"));
         }
-        for addr in ["192.0.2.1:7400", "node3:7400", "localhost.example:7400", "[2001:db8::1]:1"] {
+        for addr in ["192.0.2.1:7400", "tide:7400", "localhost.example:7400", "[2001:db8::1]:1"] {
             assert_eq!(node_url(addr), format!("https://{addr}"));
         }
     }

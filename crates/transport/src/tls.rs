@@ -211,7 +211,7 @@ mod tests {
     #[test]
     fn an_advertised_address_needs_a_host_and_a_port() {
         assert_eq!(host_of("[::1]:7400").unwrap(), "::1");
-        assert_eq!(host_of("node0:7400").unwrap(), "node0");
-        assert!(["node0", ":7400", "a b:1", "https://a:1"].iter().all(|it| host_of(it).is_err()));
+        assert_eq!(host_of("tide:7400").unwrap(), "tide");
+        assert!(["tide", ":7400", "a b:1", "https://a:1"].iter().all(|it| host_of(it).is_err()));
     }
 }

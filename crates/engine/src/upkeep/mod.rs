@@ -50,18 +50,26 @@ impl Alarms {
     }
 }
 
+/// What this process knows of its shards.
+#[derive(Default)]
+struct Ledger {
+    /// Seen with every brick there and synced.
+    whole: BTreeSet<ShardId>,
+    /// Found damaged. Where there is some there may be more, so every brick is to be read.
+    suspect: BTreeSet<ShardId>,
+}
+
 impl Engine {
     pub(crate) async fn keep_up(self) {
         let mut duties = self.catalog.duties();
-        // The shards that this process has seen whole and synced.
-        let mut whole = BTreeSet::new();
+        let mut ledger = Ledger::default();
         while duties.wait_for(Option::is_some).await.is_ok() {
             let clock = |duties: &Option<halocline_catalog::Duties>| {
                 duties.as_ref().map(|d| (d.incarnation, d.holdings_clock))
             };
             let seen = clock(&duties.borrow());
             let is_done = self
-                .tidy(&mut whole)
+                .tidy(&mut ledger)
                 .await
                 .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
             // Every node asks the one leader, so in a larger cluster each asks less often.
@@ -91,11 +99,13 @@ impl Engine {
     }
 
     /// One pass. False if there is more to do at once.
-    async fn tidy(&self, whole: &mut BTreeSet<ShardId>) -> Result<bool> {
+    async fn tidy(&self, ledger: &mut Ledger) -> Result<bool> {
         let damaged = self.alarms.damaged.lock().clone();
         let holdings = self.catalog.holdings().await?;
         let present = self.sweep(&holdings).await?;
-        whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
+        ledger.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
+        ledger.suspect.extend(&damaged);
+        ledger.suspect.retain(|shard| present.contains(shard));
 
         // Tell the catalog first, so that the group counts as endangered until it is mended.
         let is_lacking = |shard: &ShardId| damaged.contains(shard) || !present.contains(shard);
@@ -114,7 +124,7 @@ impl Engine {
         filling.sort_by_key(|group| group.safe_copies);
         let (deadline, mut filled, mut failure) = (Instant::now() + FILL_SLICE, Vec::new(), None);
         for group in &filling {
-            match self.fill(group, whole, deadline).await {
+            match self.fill(group, ledger, deadline).await {
                 Ok(is_full) => filled.extend(is_full.then_some((group.id, group.epoch))),
                 Err(error) => failure = Some(error),
             }
@@ -167,28 +177,40 @@ impl Engine {
     async fn fill(
         &self,
         group: &HeldGroup,
-        whole: &mut BTreeSet<ShardId>,
+        ledger: &mut Ledger,
         deadline: Instant,
     ) -> Result<bool> {
         let mut failure = None;
         for &(shard, page) in &group.shards {
-            if whole.contains(&shard) {
+            if ledger.whole.contains(&shard) {
                 continue;
             }
             if Instant::now() > deadline {
                 return Ok(false);
             }
-            match self.fill_shard(group, shard, page).await {
-                Ok(()) => drop(whole.insert(shard)),
+            match self.fill_shard(group, shard, page, &mut ledger.suspect).await {
+                Ok(()) => drop(ledger.whole.insert(shard)),
                 Err(error) => failure = Some(error),
             }
         }
         failure.map_or(Ok(true), Err)
     }
 
-    async fn fill_shard(&self, group: &HeldGroup, shard: ShardId, hash: Digest) -> Result<()> {
+    async fn fill_shard(
+        &self,
+        group: &HeldGroup,
+        shard: ShardId,
+        hash: Digest,
+        suspect: &mut BTreeSet<ShardId>,
+    ) -> Result<()> {
         let account = errand(REPAIR_USER);
         let page = self.fetch_page(shard, hash, &group.others, &account).await?;
+        if suspect.remove(&shard) {
+            for &entry in page.0.values().filter(|&&entry| self.store.has(shard, entry)) {
+                // The store forgets a brick that fails, so it is copied below.
+                drop(self.check_brick(shard, entry, &account).await);
+            }
+        }
         let bricks = stream::iter(page.0.values().copied())
             .map(|entry| self.fetch_brick(shard, entry, &group.others, &account));
         // One brick that nobody has must not keep the rest from being copied.
