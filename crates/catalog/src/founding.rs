@@ -49,11 +49,6 @@ impl Node {
         let link = &self.link;
         let needed = link.config.founders as usize;
         let mut pause = PAUSE / 4;
-        link.report(error!(
-            Unavailable,
-            "this node is waiting to reach a cluster through --join, or for {needed} new nodes \
-             to found one"
-        ));
         loop {
             let addresses = if link.founder.initialized() {
                 link.addresses()
@@ -69,6 +64,13 @@ impl Node {
             let unopposed = link.founder.initialized() && !outranked && !link.offered.initialized();
             if unopposed && empty.len() >= needed {
                 return;
+            }
+            if pause == LONGEST_PAUSE {
+                link.report(error!(
+            Unavailable,
+            "this node is waiting to reach a cluster through --join, or for {needed} new nodes \
+             to found one"
+        ));
             }
             sleep(pause).await;
             pause = (pause + PAUSE / 4).min(LONGEST_PAUSE);

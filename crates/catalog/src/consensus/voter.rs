@@ -37,7 +37,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// timeout more. So a leader may be busy for 1.2 s, and is replaced about 1.4 s after it is lost.
 fn raft_config() -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: 150,
+        heartbeat_interval: 250,
         heartbeat_min_interval: Some(100),
         election_timeout_min: 400,
         election_timeout_max: 800,

@@ -26,7 +26,7 @@ const MOST_GREETINGS: usize = 64;
 
 /// The time between a node's heartbeats, which keeps the leader to 500 a second.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
-    Duration::from_millis((2 * nodes as u64).max(400))
+    Duration::from_millis((2 * nodes as u64).max(500))
 }
 
 impl Link {
