@@ -106,8 +106,7 @@ impl Nodes {
 
 pub(super) fn parse(text: &str) -> Result<Url> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    let url =
-        url.ok_or_else(|| error!(Invalid, "{text:?} is not a URL like https://node1:7400"))?;
+    let url = url.ok_or_else(|| error!(Invalid, "{text:?} is not a URL like https://tide:7400"))?;
     ensure!(
         url.scheme() == "https" || is_loopback(&url),
         Invalid,
@@ -141,7 +140,7 @@ mod tests {
 
     #[test]
     fn a_token_never_leaves_the_machine_unencrypted() {
-        assert!(parse("http://node1:7400").unwrap_err().message.contains("use https"));
+        assert!(parse("http://tide:7400").unwrap_err().message.contains("use https"));
         assert!(parse("http://[::1]:7400").is_ok());
         let remote = Nodes::new(["https://a:1"]).unwrap();
         let offered = ["http://b:1", "http://127.0.0.1:1", "https://c:1"].map(String::from);
