@@ -1,0 +1,97 @@
+//! Disks that change, lose or refuse bytes.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use halocline_core::ErrorKind;
+
+use crate::{
+    jobs::{SMALL_BRICKS, cumsum, sea, smooth},
+    lab::{Lab, eventually},
+};
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Damages every file of two nodes, in three ways. Returns what the files held.
+fn damage(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = [1, 4].into_iter().flat_map(|node| lab.files(node));
+    let originals: Vec<_> = files.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+    assert!(originals.len() >= 3);
+    for (turn, (path, bytes)) in originals.iter().enumerate() {
+        match turn % 3 {
+            0 => flip_a_bit(path),
+            1 => fs::write(path, &bytes[..bytes.len() / 2]).unwrap(),
+            _ => fs::remove_file(path).unwrap(),
+        }
+    }
+    originals
+}
+
+async fn wait_until_restored(originals: &[(PathBuf, Vec<u8>)]) {
+    let is_restored = |(path, bytes): &(_, Vec<u8>)| fs::read(path).is_ok_and(|now| now == *bytes);
+    eventually("the files are restored", async || originals.iter().all(is_restored)).await;
+}
+
+#[tokio::test]
+async fn verify_finds_damage_and_has_it_repaired() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    let originals = damage(&lab);
+    let found = lab.verify(&sea).await;
+    assert!(found.copies_damaged > 0 && found.bricks_lost == 0, "{found:?}");
+    assert_eq!(found.copies_good + found.copies_damaged, 3 * found.bricks);
+    wait_until_restored(&originals).await;
+    lab.check_copies(&sea).await;
+}
+
+#[tokio::test]
+async fn the_scrub_finds_damage_that_nobody_reads() {
+    let lab = Lab::start(&format!("--nodes 5 --scrub-interval 2s {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    wait_until_restored(&damage(&lab)).await;
+    lab.check_copies(&sea).await;
+}
+
+#[tokio::test]
+async fn reads_and_jobs_go_round_damaged_copies() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    for (seed, steps) in [(1, cumsum()), (2, smooth(1))] {
+        let sea = lab.put("sea", sea(seed)).await;
+        damage(&lab);
+        let output = lab.compute(&sea, &steps, "out").await;
+        lab.check_copies(&output).await;
+        sea.check_via(&lab.via(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn reuse_never_commits_a_damaged_copy() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    let source_files = lab.files(1);
+    lab.compute(&sea, &cumsum(), "first").await;
+    let mut files = lab.files(1);
+    files.retain(|file| !source_files.contains(file));
+    assert!(!files.is_empty());
+    files.iter().for_each(|file| flip_a_bit(file));
+    lab.check_copies(&lab.compute(&sea, &cumsum(), "second").await).await;
+}
+
+#[tokio::test]
+async fn with_every_copy_damaged_nothing_is_invented() {
+    let lab = Lab::start("--nodes 5").await;
+    let sea = lab.put("sea", sea(1)).await;
+    (0..lab.size()).flat_map(|node| lab.files(node)).for_each(|file| flip_a_bit(&file));
+    let kind = lab.client.read_all(&sea.info).await.unwrap_err().kind;
+    assert!(matches!(kind, ErrorKind::Corrupt | ErrorKind::Unavailable));
+    let job = lab.run(&sea.request(&cumsum(), "heat")).await;
+    assert!(job.error.is_some() && !job.unfinished.is_empty());
+    assert!(lab.verify(&sea).await.bricks_lost > 0);
+}

@@ -1,0 +1,151 @@
+//! Any two nodes may vanish, stall or go back in time.
+
+use std::{fs, os::unix::fs::MetadataExt};
+
+use halocline_core::ErrorKind;
+
+use crate::{
+    jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
+    lab::Lab,
+};
+
+async fn start(flags: &str) -> (Lab, Stored) {
+    let lab = Lab::start(&format!("--nodes 7 {SMALL_BRICKS} {flags}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    (lab, sea)
+}
+
+#[tokio::test]
+async fn every_pair_can_be_erased_right_after_a_commit() {
+    let (mut lab, first) = start("").await;
+    let mut arrays = vec![first];
+    let pairs = (0..7).flat_map(|a| (0..a).map(move |b| [a, b]));
+    for (round, pair) in (2..).zip(pairs) {
+        eprintln!("erasing {pair:?}");
+        let sea = lab.put("sea", sea(round)).await;
+        let heat = lab.commit(&sea, &cumsum(), "heat").await;
+        lab.erase(&pair).await;
+        assert!(lab.verify(&heat).await.copies_unreachable > 0, "they kept nothing");
+        arrays.extend([sea, heat.clone()]);
+        for array in &arrays {
+            lab.check(array).await;
+        }
+        arrays.push(lab.compute(&heat, &smooth(1), "soft").await);
+
+        lab.up("").await;
+        lab.settle().await;
+        // The first upload stays to the end, when none of the disks that took it is left.
+        arrays.drain(1..arrays.len() - 3);
+        for array in &arrays {
+            lab.check_copies(array).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn repair_replaces_lost_keepers_and_voters_by_itself() {
+    let (lab, sea) = start("--dead-after 5s").await;
+    let voters = lab.nodes_where(|node| node.voter).await;
+    lab.erase(&voters[..2]).await;
+    lab.settle_at(5).await;
+    assert_eq!(lab.nodes_where(|node| node.voter).await.len(), 5);
+    lab.check_copies(&sea).await;
+
+    lab.erase(&voters[2..4]).await;
+    lab.check(&sea).await;
+    lab.compute(&sea, &cumsum(), "heat").await;
+}
+
+#[tokio::test]
+async fn a_cluster_grows_and_then_loses_two_of_its_first_nodes() {
+    let (mut lab, old) = start("").await;
+    lab.up("--nodes 10").await;
+    lab.settle().await;
+    let new = lab.put("new", sea(2)).await;
+    assert!((7..10).all(|node| !lab.files(node).is_empty()), "the new nodes keep nothing");
+    lab.erase(&[0, 1]).await;
+    for source in [old, new] {
+        lab.check_copies(&lab.compute(&source, &cumsum(), "heat").await).await;
+    }
+}
+
+#[tokio::test]
+async fn stand_ins_take_the_copies_of_stalled_keepers() {
+    let (lab, sea) = start("").await;
+    let stalled = [lab.leader().await, lab.nodes_where(|node| !node.leader).await[0]];
+    let mut outputs = Vec::new();
+    for (node, steps) in stalled.into_iter().zip([cumsum(), smooth(1)]) {
+        lab.stall(node).await;
+        let output = lab.compute(&sea, &steps, "out").await;
+        assert!(output.count("stand_ins") > 0 && output.count("copy_bytes_sent") > 0);
+        lab.check_copies(&output).await;
+        outputs.push(output);
+    }
+    stalled.into_iter().for_each(|node| lab.resume(node));
+    lab.settle().await;
+    for output in &outputs {
+        output.check_via(&lab.via(stalled[0])).await;
+        lab.check_copies(output).await;
+    }
+}
+
+#[tokio::test]
+async fn a_quick_restart_copies_nothing() {
+    let (mut lab, sea) = start("").await;
+    let files = |lab: &Lab| -> Vec<_> {
+        let paths = (0..lab.size()).flat_map(|node| lab.files(node));
+        let describe = |file: fs::Metadata| (file.ino(), file.modified().unwrap());
+        paths.map(|path| (describe(path.metadata().unwrap()), path)).collect()
+    };
+    let (before, pid) = (files(&lab), lab.cluster.nodes[3].pid);
+    lab.kill(&[3]).await;
+    assert!(lab.verify(&sea).await.copies_unreachable > 0);
+    lab.up("").await;
+    lab.settle().await;
+    assert_ne!(lab.cluster.nodes[3].pid, pid);
+    lab.check_copies(&sea).await;
+    assert_eq!(files(&lab), before);
+}
+
+async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2]) {
+    lab.put("doomed", sea(2)).await;
+    for node in pair {
+        lab.back_up(node).await;
+    }
+    let second = lab.compute(&first, &cumsum(), "sea").await;
+    lab.client.remove("doomed", true).await.unwrap();
+    let newest = pair.map(|node| lab.files(node));
+    lab.roll_back(&pair).await;
+    for (node, files) in pair.into_iter().zip(newest) {
+        assert!(files.iter().any(|file| !file.exists()), "node {node} lost nothing");
+    }
+
+    lab.up("").await;
+    for client in pair.map(|node| lab.via(node)) {
+        assert_eq!(client.array("sea", None).await.unwrap().version, second.info.version);
+        assert_eq!(client.array("doomed", None).await.unwrap_err().kind, ErrorKind::NotFound);
+        second.check_via(&client).await;
+    }
+    lab.settle().await;
+    lab.check_copies(&second).await;
+
+    // Now the cluster has to rely on what they hold.
+    let mut others = lab.nodes_where(|node| node.voter).await;
+    others.retain(|node| !pair.contains(node));
+    lab.erase(&others[..2]).await;
+    assert_eq!(lab.compute(&second, &smooth(1), "sea").await.info.version, 3);
+}
+
+#[tokio::test]
+async fn keepers_return_from_old_copies_of_their_disks() {
+    let (lab, sea) = start("").await;
+    let keepers = lab.nodes_where(|node| !node.voter).await;
+    old_disks_catch_up(lab, sea, [keepers[0], keepers[1]]).await;
+}
+
+#[tokio::test]
+async fn the_leader_and_a_voter_return_from_old_copies_of_their_disks() {
+    let (lab, sea) = start("").await;
+    let pair = [lab.leader().await, lab.nodes_where(|node| node.voter && !node.leader).await[0]];
+    old_disks_catch_up(lab, sea, pair).await;
+}

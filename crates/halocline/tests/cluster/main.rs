@@ -1,0 +1,18 @@
+//! Tests of whole clusters of real processes, through the interface that users have.
+//!
+//! They are written from the docs, and take their answers from `halocline-reference`.
+//! `HALOCLINE_TEST_SEEDS=0..5000` runs the random cases on other seeds.
+
+mod beyond;
+mod bits;
+mod cases;
+mod damage;
+mod faults;
+mod full;
+mod jobs;
+mod lab;
+mod losses;
+mod scale;
+mod takeover;
+mod uploads;
+mod versions;

@@ -1,0 +1,117 @@
+//! Very many chunks cost no more than a few, and very large ones need no more memory.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halocline::{
+    client::{Client, committed, request_id},
+    model::{ArrayInfo, Generate},
+};
+use halocline_core::{DType, Region};
+use halocline_reference::Array;
+use serde_json::json;
+
+use crate::{
+    cases::Cases,
+    jobs::{cumsum, smooth},
+    lab::Lab,
+};
+
+const DIMS: [&str; 3] = ["time", "lat", "lon"];
+
+#[tokio::test]
+async fn two_hundred_thousand_chunks_of_one_cell() {
+    let lab = Lab::start("--nodes 8").await;
+    let (shape, bytes) = ([20_000, 2, 5], 1f32.to_le_bytes().repeat(200_000));
+    let ones = Array::from_bytes(&DIMS, "float32", &shape, &[1; 3], bytes).unwrap();
+    let ones = lab.put("ones", ones).await;
+    let counts = lab.compute(&ones, &cumsum(), "counts").await;
+    assert!(counts.cells.floats().into_iter().eq((0..200_000).map(|i| f64::from(i / 10 + 1))));
+    assert_eq!(counts.count("chunks_computed"), 200_000);
+    assert_eq!(lab.compute(&ones, &smooth(1), "mean").await.cells, ones.cells);
+
+    let noise = lab.put("noise", Cases::new(1).sea(DType::Float64, shape, [1; 3])).await;
+    lab.compute(&noise, &cumsum(), "sums").await;
+    let few =
+        json!([{"op": "isel", "ranges": {"time": {"start": 12_345, "stop": 12_350}}}, cumsum()[0]]);
+    let few = lab.compute(&noise, &few, "few").await;
+    assert_eq!(few.count("chunks_total"), 50);
+    assert!(few.count("bricks_total") <= 2);
+}
+
+#[tokio::test]
+async fn files_syncs_and_messages_do_not_grow_with_chunks() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 128KiB").await;
+    let sea = |chunks| Cases::new(1).sea(DType::Float32, [256, 64, 64], chunks);
+    let (coarse, fine) = (lab.put("a", sea([64, 16, 16])).await, lab.put("b", sea([1; 3])).await);
+    for steps in [cumsum(), smooth(1)] {
+        let few = lab.compute(&coarse, &steps, "few").await;
+        let many = lab.compute(&fine, &steps, "many").await;
+        assert_eq!([few.count("chunks_total"), many.count("chunks_total")], [64, 1 << 20]);
+        for cost in ["files_created", "fsyncs", "messages"] {
+            // The margin is for hedges and stand-ins. There are 16,384 times as many chunks.
+            let (few, many) = (few.count(cost), many.count(cost));
+            assert!(few > 0 && many <= 8 * few, "{cost} grew from {few} to {many}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn jobs_that_together_exceed_the_memory_all_finish() {
+    let lab = Lab::start("--nodes 5 --memory 32MiB --threads 2").await;
+    let sea = Cases::new(1).sea(DType::Float32, [64, 256, 256], [1, 256, 256]);
+    let sea = lab.put("sea", sea).await;
+    let along = |dim| json!([{"op": "cumsum", "dim": dim, "dtype": "float64"}]);
+    let requests = [along("time"), along("lat"), along("lon"), smooth(1), smooth(3), cumsum()];
+    join_all(requests.iter().map(|steps| lab.compute(&sea, steps, "out"))).await;
+    assert_eq!(lab.current("out").await, Ok(6));
+}
+
+/// Eight rows round the middle of every time step.
+async fn middle_rows(lab: &Lab, array: &ArrayInfo) -> Array {
+    let (shape, chunks) = (&array.schema.shape, &array.schema.chunks);
+    let region = Region::of_shape(shape).with(1, shape[1] / 2 - 4..shape[1] / 2 + 4);
+    let bytes = lab.client.read(array, &region).await.unwrap();
+    Array::from_bytes(&DIMS, "float32", &region.shape(), chunks, bytes).unwrap()
+}
+
+/// One node keeps all six chunks, which together are larger than the bound.
+async fn chunks_of_200_mb_fit_in_a_gibibyte(chunks: [u64; 3]) {
+    let lab = Lab::start("--nodes 1 --copies 1").await;
+    let request = Generate {
+        request_id: request_id(),
+        output: "sea".into(),
+        dims: DIMS.map(String::from).to_vec(),
+        shape: vec![6 * chunks[0], chunks[1], chunks[2]],
+        chunks: Some(chunks.to_vec()),
+        dtype: None,
+        seed: 1,
+    };
+    let job = lab.end(lab.client.generate(&request, Duration::ZERO).await.unwrap()).await;
+    let sea = committed(&job).unwrap();
+    assert_eq!(sea.bytes, 6 * 200_000_000);
+    let input = middle_rows(&lab, sea).await;
+    assert!(input.floats().iter().any(|cell| cell.is_finite()), "the rows are all land");
+
+    let inner = |array: Array| array.isel("lat", 1..7).unwrap();
+    for steps in [cumsum(), smooth(1)] {
+        let parsed = serde_json::from_value(steps.clone()).unwrap();
+        let job = lab.run(&Client::request(sea, parsed, "out")).await;
+        let output = inner(middle_rows(&lab, committed(&job).unwrap()).await);
+        assert_eq!(inner(input.apply(&steps).unwrap()).difference(&output.bytes), None);
+        lab.client.remove("out", true).await.unwrap();
+    }
+    let peak = lab.process(0, "VmHWM");
+    assert!(peak.trim_end_matches(" kB").parse::<u64>().unwrap() < 1 << 20, "the peak is {peak}");
+}
+
+#[tokio::test]
+async fn deep_chunks_of_200_mb_fit_in_a_gibibyte() {
+    chunks_of_200_mb_fit_in_a_gibibyte([50, 1000, 1000]).await;
+}
+
+/// Here a chunk's carry is twice the size of the chunk.
+#[tokio::test]
+async fn one_step_chunks_of_200_mb_fit_in_a_gibibyte() {
+    chunks_of_200_mb_fit_in_a_gibibyte([1, 5000, 10_000]).await;
+}
