@@ -1,6 +1,13 @@
 //! Regular grids that start at zero: choosing their boxes, and walking them.
 
-use halocline_core::{Region, copy_cells};
+use halocline_core::{DType, Region, copy_cells};
+
+const DEFAULT_CHUNK_BYTES: u64 = 4 << 20;
+
+/// The chunks of an array that comes with none: as near a cube as it allows, of at most 4 MiB.
+pub fn default_chunks(shape: &[u64], dtype: DType) -> Vec<u64> {
+    join(&vec![1; shape.len()], shape, dtype.size(), DEFAULT_CHUNK_BYTES)
+}
 
 /// The size of a box of cells, or `u64::MAX` if it is larger.
 pub fn bytes(shape: &[u64], size: usize) -> u64 {

@@ -11,6 +11,7 @@ mod numbers;
 mod read;
 mod write;
 
+pub use grid::default_chunks;
 pub use locate::locate;
 pub use read::Source;
 pub use write::{ZarrExport, ZarrItem, ZarrView};

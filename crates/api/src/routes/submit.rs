@@ -17,8 +17,6 @@ use crate::{
     present, synthetic,
 };
 
-const DEFAULT_CHUNK_BYTES: u64 = 4 << 20;
-
 /// Who asks for a job, and where its output goes.
 pub struct Order {
     pub user: User,
@@ -64,14 +62,15 @@ pub fn new_schema(
     shape: &[u64],
     chunks: Option<Vec<u64>>,
 ) -> Result<Schema> {
-    let is_given = chunks.is_some();
-    let mut schema = Schema::new(dims, dtype, shape, chunks.unwrap_or_else(|| shape.to_vec()))?;
-    let most_cells = DEFAULT_CHUNK_BYTES / dtype.size() as u64;
-    while !is_given && schema.chunks.iter().product::<u64>() > most_cells {
-        let longest = schema.chunks.iter_mut().rev().max().expect("an array has a dimension");
-        *longest = longest.next_power_of_two() / 2;
-    }
-    Ok(schema)
+    let chunks = match chunks {
+        Some(chunks) => chunks,
+        None => {
+            // Choosing costs more with every axis, so the shape is checked first.
+            Schema::new(dims.clone(), dtype, shape, shape.to_vec())?;
+            halocline_formats::default_chunks(shape, dtype)
+        }
+    };
+    Schema::new(dims, dtype, shape, chunks)
 }
 
 async fn program(api: &Api, source: &Version, steps: &[Step]) -> Result<Program> {

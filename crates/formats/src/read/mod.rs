@@ -30,9 +30,6 @@ use crate::{
     grid,
 };
 
-/// The chunks given to a variable that is stored in one piece.
-const DEFAULT_CHUNK_BYTES: u64 = 4 << 20;
-
 /// An open variable. Many threads may read it at a time.
 pub struct Source {
     /// Its decoded type, and its stored chunks if it has any.
@@ -73,7 +70,7 @@ impl Source {
         let stored = dataset.file.numbers(variable, decoder.declared)?;
         schema.chunks = match stored.chunks() {
             Some(chunks) => grid::clip(chunks, shape),
-            None => grid::join(&schema.chunks, shape, dtype.size(), DEFAULT_CHUNK_BYTES),
+            None => grid::default_chunks(shape, dtype),
         };
         let labels = Labels { attrs: cf::strip_encoding(&variable.attrs), coords: Vec::new() };
         Ok(Self { schema, labels, path: path.to_owned(), decoder, stored })
