@@ -68,10 +68,10 @@ impl Decoder {
                 _ => None,
             });
         let stored = stored.unwrap_or(declared);
-        let fills = fills(declared, stored, attrs);
+        let single = |name: &str| types.get(name) == Some(&DType::Float32);
+        let fills = fills(declared, stored, attrs, single("missing_value"));
         let (scale, offset) = (factor(attrs, "scale_factor")?, factor(attrs, "add_offset")?);
 
-        let single = |name: &str| types.get(name) == Some(&DType::Float32);
         let has_fill = attrs.contains_key("_FillValue") || attrs.contains_key("missing_value");
         let dtype = match (scale, offset) {
             (None, None) if fills.is_empty() || stored.is_float() => stored,
@@ -141,7 +141,7 @@ impl Decoder {
 }
 
 /// The stored values that mean "missing", apart from NaN.
-fn fills(declared: DType, stored: DType, attrs: &Attrs) -> Vec<f64> {
+fn fills(declared: DType, stored: DType, attrs: &Attrs, missing_is_single: bool) -> Vec<f64> {
     let span = 2f64.powi(8 * stored.size() as i32);
     let resigned = |x: f64| match stored.is_unsigned() {
         _ if stored == declared => x,
@@ -149,8 +149,11 @@ fn fills(declared: DType, stored: DType, attrs: &Attrs) -> Vec<f64> {
         false if x >= span / 2.0 => x - span,
         _ => x,
     };
-    let fills = numbers(attrs, "_FillValue").map(resigned).chain(numbers(attrs, "missing_value"));
-    let mut fills: Vec<_> = fills.filter(|x| !x.is_nan()).map(|x| round(stored, x)).collect();
+    let fills = numbers(attrs, "_FillValue").map(|x| round(stored, resigned(x)));
+    // NumPy 2 compares float32 cells with a float64 `missing_value` in float64.
+    let missing = numbers(attrs, "missing_value");
+    let missing = missing.map(|x| if missing_is_single { round(stored, x) } else { x });
+    let mut fills: Vec<_> = fills.chain(missing).filter(|x| !x.is_nan()).collect();
     fills.dedup();
     fills
 }
