@@ -142,8 +142,8 @@ pub struct Sealed {
     /// reach. Over a stage this sums to zero, unless a total in the tree differs from its brick's.
     pub balance: u128,
     pub stored_bytes: u64,
-    pub bricks_reused: u64,
-    pub chunks_reused: u64,
+    /// The bricks that earlier work had made.
+    pub reused: Vec<BrickId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,6 +162,12 @@ pub struct Report {
     pub bricks_done: u64,
     pub counts: Counts,
     pub longest_wait: Duration,
+}
+
+impl Report {
+    pub fn is_busy(&self) -> bool {
+        self.duties.values().any(|(_, state)| *state == DutyState::Working)
+    }
 }
 
 /// A value in one column's tree.

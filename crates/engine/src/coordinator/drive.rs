@@ -111,6 +111,7 @@ impl Conductor {
             lines,
         };
         let result = driver.run(nodes).await;
+        driver.conductor.node_times = driver.tally.node_times();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::{FinishedShard, Input, Job, Located, Outcome, Stats, Verdict};
+use halocline_catalog::{FinishedShard, Input, Job, Located, Member, Outcome, Stats, Verdict};
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Region, Result, StageId, error};
 use halocline_platform::Share;
 use halocline_store::{Account, Page};
@@ -49,6 +49,8 @@ pub struct Conductor {
     pub reports: BTreeMap<(RunId, NodeId), Report>,
     /// Every node that was given an order.
     pub nodes: BTreeSet<Peer>,
+    /// How long each node took over the latest run, quickest first.
+    pub node_times: Vec<Duration>,
     started: Instant,
     located: Instant,
 }
@@ -75,6 +77,7 @@ impl Conductor {
             tickets: 0,
             reports,
             nodes,
+            node_times: Vec::new(),
             started: now,
             located: now,
         }
@@ -174,18 +177,21 @@ impl Conductor {
         }
     }
 
-    /// Whether nodes that the catalog hears from are silent to this one.
+    /// Whether some node is silent to this one, and no other vouches that it is down.
     fn may_be_cut_off(&self) -> bool {
-        let members = self.engine.catalog.members();
-        let mut asked = members.iter().filter(|it| it.alive && self.nodes.contains(&it.peer));
-        self.job.fence < COORDINATORS
-            && asked.any(|it| self.engine.peers.is_silent(&it.peer, RECHECK))
+        let Self { engine, job, nodes, .. } = self;
+        let is_unconfirmed = |member: &Member| {
+            (member.alive || engine.catalog.leads())
+                && nodes.contains(&member.peer)
+                && engine.peers.is_silent(&member.peer, RECHECK)
+        };
+        job.fence < COORDINATORS && engine.catalog.members().iter().any(is_unconfirmed)
     }
 
     /// Passes the job to any other live node, which may well reach its keepers.
     async fn resign(&self) -> Option<Box<Job>> {
         let Self { engine, job, .. } = self;
-        tracing::warn!(job = %job.id, "live keepers cannot be reached from here; passing the job on");
+        tracing::warn!(job = %job.id, "keepers cannot be reached from here; passing the job on");
         loop {
             let members = engine.catalog.members();
             let others = members.iter().filter(|it| it.alive && it.peer != *engine.me());
@@ -198,8 +204,8 @@ impl Conductor {
         }
     }
 
-    /// Fails the job with these bricks of its output unfinished, or else all of them.
-    async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Option<Box<Job>> {
+    /// The output's chunks that these bricks touch, or else all of them.
+    fn chunks_of(&self, bricks: Option<Vec<BrickId>>) -> Vec<Region> {
         let (layout, output) = (&self.job.submission.layout, &self.job.submission.program.output);
         let cells: Vec<Region> = match bricks {
             Some(bricks) => {
@@ -207,8 +213,12 @@ impl Conductor {
             }
             None => vec![output.region.clone()],
         };
-        let unfinished =
-            Region::coalesce(cells.iter().map(|cells| output.chunks_of(cells)).collect());
+        Region::coalesce(cells.iter().map(|cells| output.chunks_of(cells)).collect())
+    }
+
+    /// Fails the job with these bricks of its output unfinished, or else all of them.
+    async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Option<Box<Job>> {
+        let (output, unfinished) = (&self.job.submission.program.output, self.chunks_of(bricks));
         let mut stats = self.stats(&BTreeMap::new());
         stats.counts.insert(
             "chunks_computed".into(),
@@ -241,12 +251,16 @@ impl Conductor {
         total.merge(&self.account.counts());
         self.reports.values().for_each(|report| total.merge(&report.counts));
         let (layout, output) = (&self.job.submission.layout, &self.job.submission.program.output);
-        let chunks_reused = shards.values().map(|shard| shard.sealed.chunks_reused).sum();
+        let reused: BTreeSet<_> = shards.values().flat_map(|shard| &shard.sealed.reused).collect();
+        let computed = (!reused.is_empty()).then(|| {
+            layout.bricks(&output.region).filter(|brick| !reused.contains(brick)).collect()
+        });
+        let chunks_computed = self.chunks_of(computed).iter().map(Region::cells).sum();
         total.add("chunks_total", output.chunk_count());
-        total.add("chunks_reused", chunks_reused);
-        total.add("chunks_computed", output.chunk_count() - chunks_reused);
+        total.add("chunks_computed", chunks_computed);
+        total.add("chunks_reused", output.chunk_count() - chunks_computed);
         total.add("bricks_total", layout.positions(&output.region).cells());
-        total.add("bricks_reused", shards.values().map(|shard| shard.sealed.bricks_reused).sum());
+        total.add("bricks_reused", reused.len() as u64);
         ALWAYS_COUNTED.iter().for_each(|name| total.add(name, 0));
         let mut counts = total.take();
         let summarise = Duration::from_micros(counts.remove("summarise_us").unwrap_or(0))
@@ -258,6 +272,11 @@ impl Conductor {
             ("summarise", summarise),
             ("exchange", exchange),
             ("apply", self.located.elapsed()),
+            (
+                "median_node",
+                self.node_times.get(self.node_times.len() / 2).copied().unwrap_or_default(),
+            ),
+            ("slowest_node", self.node_times.last().copied().unwrap_or_default()),
             ("total", self.started.elapsed()),
         ];
         Stats {

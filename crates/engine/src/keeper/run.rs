@@ -133,14 +133,14 @@ impl Run {
     }
 
     pub fn is_busy(&self) -> bool {
-        is_busy(&self.news.borrow())
+        self.news.borrow().is_busy()
     }
 
     /// Waits until there is news and nothing left to do, so that receipts travel together.
     pub async fn report(&self, seen: Option<u64>, hold: Duration) -> Report {
         let mut news = self.news.subscribe();
         drop(
-            timeout(hold, news.wait_for(|news| Some(news.revision) != seen && !is_busy(news)))
+            timeout(hold, news.wait_for(|news| Some(news.revision) != seen && !news.is_busy()))
                 .await,
         );
         self.account.merge(&self.exchange.take());
@@ -202,8 +202,4 @@ impl Run {
             inputs,
         ))
     }
-}
-
-fn is_busy(news: &Report) -> bool {
-    news.duties.values().any(|(_, state)| *state == DutyState::Working)
 }

@@ -123,9 +123,7 @@ impl Run {
                     page.0.insert(brick, made.entry);
                     sealed.balance = sealed.balance.wrapping_add(made.balance);
                     sealed.stored_bytes += made.stored_bytes;
-                    sealed.bricks_reused += u64::from(made.reused);
-                    sealed.chunks_reused +=
-                        if made.reused { self.chunks_starting_in(brick) } else { 0 };
+                    sealed.reused.extend(made.reused.then_some(brick));
                 }
                 Err(error) if error.kind == ErrorKind::Invalid => return Err(error.into()),
                 Err(error) => shortfall.get_or_insert_with(|| Shortfall::from(error)).1.push(brick),
@@ -247,20 +245,5 @@ impl Run {
         };
         self.engine.store.blocking(move |store| store.link(from, shard, entry)).await.ok()?;
         Some((entry, brick.stored_bytes(), brick.contents().witness))
-    }
-
-    /// A chunk that is cut into pieces counts with its first.
-    fn chunks_starting_in(&self, brick: BrickId) -> u64 {
-        let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
-        let axes = cells.0.iter().zip(&self.stage.output.0).zip(&self.layout.cuts);
-        axes.map(|((cells, whole), cut)| {
-            let first = if cells.start == whole.start {
-                cells.start / cut.chunk
-            } else {
-                cells.start.div_ceil(cut.chunk)
-            };
-            cells.end.div_ceil(cut.chunk) - first
-        })
-        .product()
     }
 }
