@@ -169,10 +169,11 @@ impl Draft {
         if !packer.has_room() {
             let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));
             let ((full, offset), draft) = (packer.swap(spare), self.file.clone());
-            let write = store
-                .platform
-                .workers
-                .io(move || draft.file.write_at(&full, offset).map(|()| full));
+            let turn = store.write_turns.clone().acquire_owned().await;
+            let write = store.platform.workers.io(move || {
+                let _turn = turn;
+                draft.file.write_at(&full, offset).map(|()| full)
+            });
             self.writing = Some(write.boxed());
         }
         self.packer = Some(packer);

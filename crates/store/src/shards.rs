@@ -6,6 +6,7 @@ use futures::future::try_join;
 use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId};
 use halocline_platform::{Access, Platform};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::{Account, Brick, Entry, Page, buffer::Pool};
 
@@ -19,6 +20,8 @@ pub struct Shared {
     pub(crate) platform: Platform,
     pub(crate) compress: bool,
     pub(crate) buffers: Pool,
+    /// Turns at writing a full buffer. A short queue at the disk keeps small jobs' syncs quick.
+    pub(crate) write_turns: Arc<Semaphore>,
     /// Every brick that is not known to be damaged, by key.
     bricks: Mutex<BTreeSet<(Entry, ShardId)>>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
@@ -43,7 +46,9 @@ impl Store {
         platform.disk.create_dir(ROOT)?;
         platform.disk.sync_dir("")?;
         let (buffers, bricks, on_damage) = (Pool::default(), Mutex::default(), Box::new(on_damage));
-        let store = Self(Arc::new(Shared { platform, compress, buffers, bricks, on_damage }));
+        let write_turns = Arc::new(Semaphore::new((platform.workers.cores() / 4).clamp(2, 8)));
+        let store =
+            Self(Arc::new(Shared { write_turns, platform, compress, buffers, bricks, on_damage }));
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = Entry::from_file_name(&name) {

@@ -26,6 +26,8 @@ use crate::{Engine, node::errand};
 const REPAIR_USER: u64 = 0;
 /// Filling stops for a new snapshot after this long, so that deletions never wait for a long repair.
 const FILL_SLICE: Duration = Duration::from_secs(3);
+/// Shards deleted at once. Each deletion may wait its turn at a busy disk.
+const DELETERS: usize = 8;
 const IDLE_PASS: Duration = Duration::from_secs(120);
 const SHRINK_AFTER: Duration = Duration::from_secs(10);
 
@@ -164,13 +166,17 @@ impl Engine {
             engine
                 .totals
                 .retain(|job| is_live(job) || jobs.contains(&job) || reusable.contains_key(&job));
-            for shard in unwanted {
-                engine.platform.host.reached("sweep.before_delete");
-                store.remove(shard)?;
-            }
-            Ok(kept)
+            Ok((kept, unwanted))
         });
-        sweeping.await
+        let (kept, unwanted) = sweeping.await?;
+        let remove = |shard| self.store.blocking(move |store| store.remove(shard));
+        if !unwanted.is_empty() {
+            self.platform.host.reached("sweep.before_delete");
+        }
+        // All deletions end before the next snapshot is taken, even if one fails.
+        let removed: Vec<_> =
+            stream::iter(unwanted).map(remove).buffer_unordered(DELETERS).collect().await;
+        removed.into_iter().collect::<Result<()>>().map(|()| kept)
     }
 
     /// Copies whatever this node lacks of a group's shards. False if time ran out first.

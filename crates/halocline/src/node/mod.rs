@@ -38,6 +38,9 @@ pub struct Options {
     pub settings: Settings,
 }
 
+/// The default memory grows with the threads, so that each has a brick to work on.
+const THREAD_MEMORY_BYTES: u64 = 64 << 20;
+
 /// Runs a node until the process is told to stop.
 pub fn run(options: &Options) -> Result<()> {
     log_to_stderr()?;
@@ -57,7 +60,7 @@ pub fn run(options: &Options) -> Result<()> {
 
 async fn serve(options: &Options, threads: usize) -> Result<()> {
     let secrets = Arc::new(Secrets::load(&options.secrets)?);
-    let (catalog, engine) = (options.catalog(&secrets)?, options.engine());
+    let (catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let transport = Transport::new(&secrets, &catalog.advertise)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
     let socket = listen(&options.listen).await.with_context(|| {
@@ -66,7 +69,11 @@ async fn serve(options: &Options, threads: usize) -> Result<()> {
     let engine = Engine::start(platform, catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     tracing::info!(listen = options.listen, dir = %options.dir.display(), threads, "node started");
-    Ok(halocline_api::serve(engine, secrets, clients).await?)
+    let catalog = engine.catalog().clone();
+    tokio::select! {
+        served = halocline_api::serve(engine, secrets, clients) => Ok(served?),
+        refusal = catalog.refused() => Err(refusal.into()),
+    }
 }
 
 impl Options {
@@ -88,10 +95,12 @@ impl Options {
         Ok(config)
     }
 
-    fn engine(&self) -> halocline_engine::Settings {
+    fn engine(&self, threads: usize) -> halocline_engine::Settings {
         let (settings, default) = (&self.settings, halocline_engine::Settings::default());
         halocline_engine::Settings {
-            memory_bytes: settings.memory.unwrap_or(default.memory_bytes),
+            memory_bytes: settings
+                .memory
+                .unwrap_or(default.memory_bytes.max(threads as u64 * THREAD_MEMORY_BYTES)),
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
@@ -125,7 +134,7 @@ fn address(text: &str) -> Result<String, &'static str> {
         !host.is_empty() && !host.contains('/') && port.parse::<NonZero<u16>>().is_ok()
     };
     let valid = text.rsplit_once(':').is_some_and(is_valid);
-    valid.then(|| text.to_owned()).ok_or("give HOST:PORT, such as node1:7400")
+    valid.then(|| text.to_owned()).ok_or("give HOST:PORT, such as tide:7400")
 }
 
 fn log_to_stderr() -> Result<()> {
