@@ -1,0 +1,1 @@
+"""Records what many clients see of a cluster, and checks it against the promises."""

@@ -1,0 +1,82 @@
+"""Counts what a history exercised. One that is too thin proves nothing, so it fails."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from history.checker.jobs import owed_reuse
+from history.checker.ledger import Ledger, Violation
+from history.checker.oracle import Oracle
+from history.log import NO_REPLY
+
+_STEPS = ("isel", "cumsum", "cummax", "cummin", "ffill", "bfill", "smooth")
+_LEAST = {
+    **{f"steps checked: {op}": 1 for op in _STEPS},
+    "versions checked": 40,
+    "versions checked: chains": 3,
+    "versions checked: of an earlier output": 3,
+    "versions checked: of their own name": 1,
+    "versions checked: overwrites": 10,
+    "reads checked: cells": 100,
+    "reads checked: zarr_chunk": 5,
+    "calls: open": 100,
+    "calls: cancel": 1,
+    "calls: verify": 10,
+    "removals": 2,
+    "requests: repeated": 5,
+    "resubmits: owed reuse": 1,
+}
+
+
+def count(ledger: Ledger, oracle: Oracle) -> Counter[str]:
+    counts = Counter(_calls(ledger, oracle))
+    counts.update(_jobs(ledger, oracle))
+    counts["removals"] = sum(map(len, ledger.removals.values()))
+    counts["requests: repeated"] = sum(len(calls) > 1 for calls in ledger.attempts.values())
+    return counts
+
+
+def check(counts: Counter[str]) -> Iterator[Violation]:
+    for what, least in _LEAST.items():
+        if counts[what] < least:
+            yield Violation("too-thin", f"{what}: {counts[what]}, and it takes {least}")
+
+
+def _calls(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
+    for call in ledger.calls:
+        if call.op == "fault":
+            yield f"faults: {call.args['kind']}"
+            continue
+        yield f"calls: {call.op}"
+        yield f"replies: {'none' if call.status == NO_REPLY else call.status}"
+        if call.ok and call.op in ("cells", "zarr_chunk") and (key := ledger.subject(call)):
+            yield f"reads {'checked' if oracle.version(key) else 'with no reference'}: {call.op}"
+
+
+def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
+    read = {ledger.subject(call) for call in ledger.calls if call.op == "cells" and call.ok}
+    for number, job in ledger.jobs.items():
+        cause = f" ({job['error']['kind']})" if job["state"] == "failed" and job["error"] else ""
+        yield f"jobs: {job['state']}{cause}"
+        yield from (f"jobs: with {s}" for s in ("hedges", "stand_ins") if job["stats"].get(s))
+        if len({seen["coordinator"] for _, seen in ledger.sightings[number]} - {None}) > 1:
+            yield "jobs: seen to change coordinator"
+        starter = ledger.starters.get(number)
+        if starter and starter.op == "resubmit" and job["result"]:
+            owed = owed_reuse(ledger, starter, job)
+            yield from ["resubmits: owed reuse"] if owed else []
+    for key, commit in ledger.commits.items():
+        if key not in read or not oracle.version(key):
+            continue
+        request = commit.job["request"]
+        steps = [step["op"] for step in request.get("steps", [])]
+        source = ledger.commits.get((request.get("source"), request.get("version")))
+        traits = {
+            "overwrites": key[1] > 1,
+            "chains": sum(op not in ("isel", "sel") for op in steps) > 1,
+            "of their own name": request.get("source") == key[0],
+            "of an earlier output": source and source.job["request"]["kind"] == "derive",
+            "sums of 20,000 chunks": steps and commit.job["stats"]["chunks_total"] >= 20_000,
+        }
+        yield "versions checked"
+        yield from (f"versions checked: {trait}" for trait, has in traits.items() if has)
+        yield from (f"steps checked: {op}" for op in steps)

@@ -1,0 +1,123 @@
+"""Promise 5, and retries: one job for a request, one outcome for a job, and failures explained."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history.checker.ledger import Key, Ledger, Violation, key_of
+from history.checker.oracle import Oracle
+from history.checker.reference import Array
+from history.log import Call, Json
+
+
+def check(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
+    for request, attempts in ledger.attempts.items():
+        yield from _request(request, attempts)
+    yield from _unique(ledger)
+    for number, job in ledger.jobs.items():
+        yield from _outcome(ledger, number)
+        starter = ledger.starters.get(number)
+        if starter is None:
+            yield Violation("request-twice", f"no request's reply names job {number}: {job}")
+            continue
+        yield from _as_asked(ledger, starter, job)
+        if job["state"] == "failed":
+            yield from _failure(job, oracle.outputs.get(number))
+        if starter.op == "resubmit" and job["state"] == "committed":
+            yield from _reuse(ledger, starter, job)
+
+
+def _request(request: str, attempts: list[Call]) -> Iterator[Violation]:
+    if len(jobs := {call.job["id"] for call in attempts if call.job}) > 1:
+        yield Violation("request-twice", f"{request} started jobs {sorted(jobs)}")
+    if done := next((call for call in attempts if call.ok), None):
+        for call in attempts:
+            if call.start > done.end and not (call.ok or call.unknown):
+                yield Violation("outcome-changed", f"{done}, and then {call}")
+    elif attempts[-1].unknown:
+        yield Violation("unsettled", f"no answer, even in the quiet phase: {attempts[-1]}")
+
+
+def _unique(ledger: Ledger) -> Iterator[Violation]:
+    makers: dict[Key, set[int]] = defaultdict(set)
+    for number, sightings in ledger.sightings.items():
+        requests = {call.args["request_id"] for call, _ in sightings if "request_id" in call.args}
+        if len(requests) > 1:
+            yield Violation("number-reused", f"job {number} answers {sorted(requests)}")
+        for _, job in sightings:
+            if job["result"]:
+                makers[key_of(job["result"])].add(number)
+    for key, jobs in makers.items():
+        if len(jobs) > 1:
+            yield Violation("number-reused", f"{key} was committed by jobs {sorted(jobs)}")
+
+
+def _outcome(ledger: Ledger, number: int) -> Iterator[Violation]:
+    def outcome(job: Json) -> tuple[str, Key | None]:
+        return job["state"], job["result"] and key_of(job["result"])
+
+    first, ended = ledger.ending(number)
+    if ended["state"] == "running":
+        yield Violation("unsettled", f"job {number} never ended: {ended}")
+    if (ended["state"] == "committed") != bool(ended["result"]):
+        yield Violation("outcome-changed", f"job {number}'s state and result disagree: {ended}")
+    for call, job in ledger.sightings[number]:
+        overlaps = job["state"] == "running" and call.start <= first.end
+        if outcome(job) != outcome(ended) and not overlaps:
+            evidence = f"job {number} was {outcome(ended)} in {first}, but {outcome(job)} in {call}"
+            yield Violation("outcome-changed", evidence)
+            return
+
+
+def _as_asked(ledger: Ledger, starter: Call, job: Json) -> Iterator[Violation]:
+    asked = starter.args
+    if starter.op == "resubmit":
+        parent = ledger.jobs[asked["id"]]
+        asked = {**parent["request"], "output": parent["output"]}
+    got = {**job["request"], "output": (job["result"] or {}).get("name", job["output"])}
+    if any(
+        got.get(field) != asked[field] for field in asked.keys() & {"output", "source", "version"}
+    ):
+        yield Violation("wrong-request", f"{starter} became {job}")
+
+
+def _failure(job: Json, output: Array | None) -> Iterator[Violation]:
+    boxes = job["unfinished"]
+    if not (job["error"] and boxes):
+        yield Violation("unexplained-failure", f"it lacks a cause or unfinished chunks: {job}")
+    elif output:
+        sides = zip(output.cells.shape, output.chunks, output.origin, strict=True)
+        counts = [math.ceil((origin % chunk + length) / chunk) for length, chunk, origin in sides]
+        if not all(0 <= a < b <= n for box in boxes for (a, b), n in zip(box, counts, strict=True)):
+            yield Violation("unexplained-failure", f"there are only {counts} chunks: {job}")
+
+
+def finished_chunks(job: Json) -> int:
+    """How many chunks a job that has ended says that it finished."""
+    if job["state"] != "committed" and not job["unfinished"]:
+        return 0
+    boxes = (itertools.product(*(range(*side) for side in box)) for box in job["unfinished"])
+    total: int = job["stats"].get("chunks_total", 0)
+    return max(total - len(set(itertools.chain(*boxes))), 0)
+
+
+def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
+    """The chunks that were known to be finished before a resubmit, and that no purge has freed."""
+    seen, parent = ledger.ending(resubmit.args["id"])
+    request = ledger.original(parent["id"])
+    if request is None or not request.args.get("reuse", True):
+        return 0
+    sent, ended = ledger.first_sent(request), ledger.ending(job["id"])[0].end
+    purged = any(
+        r.purge and r.end >= sent and r.start <= ended for r in ledger.removals[job["output"]]
+    )
+    return 0 if purged or seen.end > ledger.first_sent(resubmit) else finished_chunks(parent)
+
+
+def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:
+    owed, reused = owed_reuse(ledger, resubmit, job), job["stats"]["chunks_reused"]
+    # A fault may put finished work out of reach, so all of it is owed only in peace.
+    in_peace = ledger.starters[resubmit.args["id"]].quiet
+    if reused < (owed if in_peace else min(owed, 1)):
+        yield Violation("no-reuse", f"job {job['id']} reused {reused} of {owed} chunks: {resubmit}")

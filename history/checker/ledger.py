@@ -1,0 +1,113 @@
+"""A history, indexed by request, job and version."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from history.log import STARTS_JOB, Call, Json
+
+Key = tuple[str, int]
+"""A name and a version number."""
+
+
+@dataclass(frozen=True)
+class Violation:
+    rule: str
+    evidence: str
+
+
+@dataclass(frozen=True)
+class Commit:
+    """A version, and the span of time within which it must have appeared."""
+
+    job: Json
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Removal:
+    name: str
+    purge: bool
+    start: float
+    end: float
+
+
+def key_of(array: Json) -> Key:
+    return array["name"], array["version"]
+
+
+class Ledger:
+    def __init__(self, calls: list[Call]) -> None:
+        self.calls = sorted(calls, key=lambda call: call.end)
+        self.attempts: dict[str, list[Call]] = defaultdict(list)
+        """The calls that carried each request id."""
+        self.sightings: dict[int, list[tuple[Call, Json]]] = defaultdict(list)
+        self.starters: dict[int, Call] = {}
+        """For each job, the first reply to its request that named it."""
+        self.grants: dict[str, Key] = {}
+        self._finish_sent: dict[int, float] = {}
+        outputs = [call.args["output"] for call in calls if "output" in call.args]
+        self.prefix = outputs[0].split("-")[0] + "-" if outputs else ""
+        for call in self.calls:
+            self._index(call)
+        self.jobs = {job: self.ending(job)[1] for job in self.sightings}
+        self.commits = {
+            key_of(job["result"]): self._commit(job) for job in self.jobs.values() if job["result"]
+        }
+        self.removals: dict[str, list[Removal]] = defaultdict(list)
+        for attempts in self.attempts.values():
+            if done := next((call for call in attempts if call.op == "delete" and call.ok), None):
+                name, purge = done.args["name"], done.args["purge"] == "true"
+                self.removals[name].append(Removal(name, purge, self.first_sent(done), done.end))
+
+    def ours(self, name: str) -> bool:
+        """Others may use the cluster too, under other names."""
+        return name.startswith(self.prefix)
+
+    def first_sent(self, call: Call) -> float:
+        return min(attempt.start for attempt in self.attempts[call.args["request_id"]])
+
+    def ending(self, job: int) -> tuple[Call, Json]:
+        """The first sighting of a job's outcome, or the last one if it never ended."""
+        seen = self.sightings[job]
+        return next((pair for pair in seen if pair[1]["state"] != "running"), seen[-1])
+
+    def original(self, job: int) -> Call | None:
+        """The request that said what a job is to compute, looking through resubmits."""
+        call = self.starters.get(job)
+        return self.original(call.args["id"]) if call and call.op == "resubmit" else call
+
+    def subject(self, call: Call) -> Key | None:
+        """The one version that a call asks for, if it does."""
+        if "path" in call.args:
+            return self.grants[call.args["path"]]
+        if "version" in call.args:
+            return call.args.get("name") or call.args["source"], call.args["version"]
+        return None
+
+    def maybe_purged(self, key: Key, by: float) -> bool:
+        commit = self.commits.get(key)
+        born = commit.start if commit else 0.0
+        return any(r.purge and r.start <= by and r.end >= born for r in self.removals[key[0]])
+
+    def surely_purged(self, key: Key, by: float) -> bool:
+        born = self.commits[key].end
+        return any(r.purge and r.start > born and r.end < by for r in self.removals[key[0]])
+
+    def _index(self, call: Call) -> None:
+        if "request_id" in call.args:
+            self.attempts[call.args["request_id"]].append(call)
+        if (job := call.job) and self.ours(job["output"]):
+            self.sightings[job["id"]].append((call, job))
+            if call.op in STARTS_JOB:
+                self.starters.setdefault(job["id"], call)
+        if call.op == "url" and call.ok:
+            self.grants[call.reply["path"]] = key_of(call.args)
+        if call.op == "finish":
+            upload = call.args["id"]
+            self._finish_sent[upload] = min(call.start, self._finish_sent.get(upload, call.start))
+
+    def _commit(self, job: Json) -> Commit:
+        starter = self.starters.get(job["id"])
+        start = self._finish_sent.get(job["id"], self.first_sent(starter) if starter else 0.0)
+        return Commit(job, start, self.ending(job["id"])[0].end)

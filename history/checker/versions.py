@@ -1,0 +1,88 @@
+"""Promise 3: a version exists from its commit until it is purged, and at no other time."""
+
+import math
+from collections.abc import Iterator
+
+from history.checker.ledger import Key, Ledger, Violation, key_of
+from history.log import Call, Json, is_whole
+
+_FIXED = ("dims", "shape", "dtype", "chunks", "grid_origin", "made_by", "created_ms")
+
+
+def check(ledger: Ledger) -> Iterator[Violation]:
+    status: Json | None = None
+    read_back: set[Key | None] = set()
+    verified: set[Key | None] = set()
+    for call in ledger.calls:
+        key = ledger.subject(call)
+        if call.ok:
+            yield from _shown(ledger, call)
+        elif not call.unknown and (rule := _wrongly_refused(ledger, call, key)):
+            yield Violation(rule, str(call))
+        if call.op == "versions" and call.status in (200, 404):
+            yield from _listed(ledger, call)
+        if call.op == "status" and call.ok:
+            status = call.reply
+        if call.op == "cells" and call.ok and call.quiet:
+            read_back.add(key)
+        if call.op == "verify" and call.ok:
+            verified.add(key)
+            yield from _copies(call, status)
+    survivors = read_back & verified
+    for key, commit in ledger.commits.items():
+        if key not in survivors and not ledger.maybe_purged(key, math.inf):
+            yield Violation("lost", f"{key}, of job {commit.job['id']}, is unreadable at the end")
+
+
+def _shown(ledger: Ledger, call: Call) -> Iterator[Violation]:
+    """Only a committed job makes a version, which never changes and does not outlive a purge."""
+    arrays: list[Json] = []
+    if call.op in ("open", "list", "versions"):
+        arrays = [call.reply] if call.op == "open" else call.reply
+    elif call.op in ("cells", "url"):
+        arrays = [call.args]
+    for array in (array for array in arrays if ledger.ours(array["name"])):
+        key = key_of(array)
+        commit = ledger.commits.get(key)
+        if commit is None or call.end < commit.start:
+            yield Violation("uncommitted-visible", f"no job had committed {key}: {call}")
+        elif ledger.surely_purged(key, call.start):
+            yield Violation("purged-visible", f"{key} had been purged: {call}")
+        elif any(array[field] != commit.job["result"][field] for field in array.keys() & _FIXED):
+            yield Violation("number-reused", f"{commit.job['result']} became {array}: {call}")
+
+
+def _listed(ledger: Ledger, call: Call) -> Iterator[Violation]:
+    listed = {key_of(array) for array in call.reply} if call.ok else set()
+    for key, commit in ledger.commits.items():
+        due = key[0] == call.args["name"] and commit.end < call.start
+        if due and key not in listed and not ledger.maybe_purged(key, call.end):
+            yield Violation("lost", f"{key} is left out of {call}")
+
+
+def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
+    """The rule that a refusal breaks, if any. Those of a bare name are judged in `names`."""
+    job = ledger.jobs.get(call.args.get("id", -1))
+    if job and call.op == "resubmit":
+        key = job["request"].get("source"), job["request"].get("version")
+    if key:
+        if call.status == 410:
+            return None if ledger.maybe_purged(key, call.end) else "lost"
+        if call.status == 404:
+            return "chunk-404" if call.op == "zarr_chunk" else "lost"
+    elif call.op in ("part", "finish"):
+        if call.status in (400, 409) and job and job["state"] != "running":
+            return None
+    elif job and call.status == 404:
+        return "lost"
+    elif call.status == 404 or (call.op == "submit" and call.status in (400, 410)):
+        return None  # The name may have moved to an array that the steps do not fit.
+    return "unexpected-error"
+
+
+def _copies(call: Call, status: Json | None) -> Iterator[Violation]:
+    found = call.reply
+    if found["bricks_lost"]:
+        yield Violation("lost", f"{found}: {call}")
+    elif status and is_whole(status) and found["copies_good"] < found["bricks"] * status["copies"]:
+        yield Violation("not-repaired", f"status says that repair is done, but {found}: {call}")

@@ -1,0 +1,1 @@
+"""Runs the recorder on a local cluster while its nodes fail."""

@@ -1,0 +1,109 @@
+"""A cluster made by `halocline up`, and the ways to hurt its nodes."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from history.log import Json
+from history.recorder.wire import Wire
+
+_SETTINGS = ["--brick-bytes", "1KiB", "--dead-after", "6s", "--threads", "1"]
+
+
+class FaultError(Exception):
+    """A fault did not fire, or the cluster did not recover from it."""
+
+
+def wait_until(condition: Callable[[], object], seconds: float, what: str) -> None:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise FaultError(f"waited {seconds:.0f} s for {what}")
+        time.sleep(0.1)
+
+
+class Cluster:
+    def __init__(self, binary: str, folder: Path) -> None:
+        self._binary = binary
+        self.folder = folder
+
+    def command(self, *args: str) -> None:
+        argv = [self._binary, *args, "--dir", str(self.folder)]
+        done = subprocess.run(argv, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise FaultError(f"{' '.join(argv)} failed: {done.stderr.strip()}")
+
+    def wire(self) -> Wire:
+        manifest = self._manifest()
+        return Wire([node["url"] for node in manifest["nodes"]], manifest["token"])
+
+    def kill(self, nodes: list[int]) -> None:
+        self._signal(nodes, signal.SIGKILL, lambda state: state is None)
+
+    def pause(self, nodes: list[int]) -> None:
+        self._signal(nodes, signal.SIGSTOP, lambda state: state == "T")
+
+    def resume(self, nodes: list[int]) -> None:
+        self._signal(nodes, signal.SIGCONT, lambda state: state not in ("T", None))
+
+    def data(self, node: int) -> Path:
+        return Path(self._manifest()["nodes"][node]["dir"])
+
+    def copy(self, node: int, to: Path) -> None:
+        """Copies a node's folder as it is at one instant."""
+        self.pause([node])
+        shutil.copytree(self.data(node), to)
+        self.resume([node])
+
+    def _signal(self, nodes: list[int], number: int, fired: Callable[[str | None], bool]) -> None:
+        pids = [self._manifest()["nodes"][node]["pid"] for node in nodes]
+        for node, pid in zip(nodes, pids, strict=True):
+            # A node that has died may have left its pid to a stranger.
+            if str(self.folder) not in _ps(pid, "args"):
+                raise FaultError(f"node {node} has died by itself; see its log in {self.folder}")
+        for pid in pids:
+            os.kill(pid, number)
+        wait_until(lambda: all(fired(_state(pid)) for pid in pids), 60, f"signal {number} to act")
+
+    def _manifest(self) -> Json:
+        manifest: Json = json.loads((self.folder / "cluster.json").read_text())
+        return manifest
+
+
+@contextmanager
+def running(binary: str, folder: Path, nodes: int) -> Iterator[Cluster]:
+    cluster = Cluster(binary, folder.resolve())
+    try:
+        cluster.command("up", "--nodes", str(nodes), "--port", str(_free_ports(nodes)), *_SETTINGS)
+        yield cluster
+    finally:
+        cluster.command("down")
+
+
+def _free_ports(count: int) -> int:
+    """Below those that `up` and the kernel hand out, so none is taken while its node is down."""
+    for first in random.sample(range(10_000, 19_000, count), 50):
+        with suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+    raise FaultError(f"found no {count} free ports in a row")
+
+
+def _ps(pid: int, column: str) -> str:
+    argv = ["ps", "-ww", "-o", f"{column}=", "-p", str(pid)]
+    return subprocess.run(argv, capture_output=True, text=True, check=False).stdout.strip()
+
+
+def _state(pid: int) -> str | None:
+    """The first letter of a process's state, or None once its last thread has gone."""
+    state = _ps(pid, "stat")
+    return None if not state or (state[0] == "Z" and "l" not in state) else state[0]

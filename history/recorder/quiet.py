@@ -1,0 +1,79 @@
+"""The last phase: settle every doubt, then read back all that should still exist."""
+
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from history.log import Call, Json, is_whole
+from history.recorder import inputs
+from history.recorder.client import Client
+
+_Item = TypeVar("_Item")
+_THREADS = 8
+
+
+def run(client: Client, patience: float) -> None:
+    """Each step may retry for `patience` seconds. What is still in doubt then fails the check."""
+    shared, memory = client.shared, client.memory
+    shared.quiet = True
+
+    def each(action: Callable[[_Item], object], items: Iterable[_Item]) -> None:
+        shared.deadline = shared.now() + patience
+        with ThreadPoolExecutor(_THREADS) as pool:
+            list(pool.map(action, list(items)))
+
+    def repeat(call: Call) -> None:
+        client.call(call.op, call.args, call.cells)
+
+    def end(job: Json) -> None:
+        if job["state"] == "running" and job["request"]["kind"] == "upload":
+            client.call("cancel", {"id": job["id"]})
+        # Asking about ended jobs too shows whether the faults have changed their outcomes.
+        client.await_end({**job, "state": "running"})
+
+    def read_name(name: str) -> None:
+        client.call("open", {"name": name})
+        client.call("versions", {"name": name})
+
+    def read_version(key: tuple[str, int]) -> None:
+        args = {"name": key[0], "version": key[1]}
+        if client.call("cells", args).ok:
+            client.call("verify", args)
+
+    each(_await_repair, [client])
+    each(repeat, memory.unsettled.values())
+    each(_find_unknown_jobs, [client])
+    each(end, memory.jobs.values())
+    each(_await_repair, [client])
+    each(_resubmit_in_peace, [client])
+    each(read_name, {job["output"] for job in memory.jobs.values()})
+    each(read_version, memory.arrays)
+    client.call("list", {})
+
+
+def _await_repair(client: Client) -> None:
+    while not client.shared.expired():
+        status = client.call("status", {})
+        if status.ok and is_whole(status.reply):
+            return
+        time.sleep(0.5)
+
+
+def _find_unknown_jobs(client: Client) -> None:
+    """Looks for jobs that no reply has named, such as a second one for one request id."""
+    known = set(client.memory.jobs)
+    newest = client.call("jobs", {"limit": 1})
+    if known and newest.ok and newest.reply:
+        for job in set(range(min(known), newest.reply[0]["id"] + 1)) - known:
+            client.call("job", {"id": job, "wait": 0})
+
+
+def _resubmit_in_peace(client: Client) -> None:
+    """With no faults and no rivals, a second run of a job has nothing to compute."""
+    schema = {**inputs.schema(client.rng), "dtype": "float64"}
+    upload = client.put(client.memory.fresh("array"), schema)
+    if upload and upload["result"]:
+        steps = [{"op": "cumsum", "dim": "t"}]
+        if job := client.submit(upload["result"], steps, client.memory.fresh("array"), reuse=True):
+            client.follow(client.request("resubmit", {"id": job["id"], "wait": 1}))
