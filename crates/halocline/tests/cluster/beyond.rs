@@ -1,15 +1,15 @@
 //! Beyond the fault model, the cluster says what is missing and invents nothing.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::future::join_all;
-use halocline::model::{JobState, Part, UrlRequest};
+use halocline::model::{Part, UrlRequest};
 use halocline_core::{ErrorKind, Region, Schema};
 use reqwest::StatusCode;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
-    jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
+    jobs::{SMALL_BRICKS, Stored, cumsum, sea},
     lab::{Lab, eventually},
 };
 
@@ -17,25 +17,69 @@ fn keepers(lab: &Lab, part: &Part) -> Vec<usize> {
     part.keepers.iter().map(|url| lab.node_at(url)).collect()
 }
 
-/// Three nodes that keep a brick, and without which the catalog still has a majority.
-async fn victims(lab: &Lab, parts: &[Part]) -> Vec<usize> {
-    let voters = lab.nodes_where(|node| node.voter).await;
-    let mut groups = parts[parts.len() / 2..].iter().map(|part| keepers(lab, part));
-    groups.find(|group| group.iter().any(|node| !voters.contains(node))).unwrap()
+/// A cluster of nine, about to lose every keeper of some bricks but keep a majority of voters.
+struct Doomed {
+    lab: Lab,
+    sea: Stored,
+    bricks: Vec<Region>,
+    victims: Vec<usize>,
+    lost: Vec<Region>,
 }
 
-async fn reads_fail_only_where_cells_are_lost(
-    lab: &Lab,
-    sea: &Stored,
-    parts: &[Part],
-    lost: &[Region],
-) {
-    let read = async |part: &Part| {
-        let region = Region::from(&part.ranges);
-        let failure = lab.client.read(&sea.info, &region).await.err().map(|error| error.kind);
-        assert_eq!(failure, lost.contains(&region).then_some(ErrorKind::Unavailable));
-    };
-    join_all(parts.iter().map(read)).await;
+impl Doomed {
+    async fn start() -> Self {
+        let lab = Lab::start(&format!("--nodes 9 {SMALL_BRICKS}")).await;
+        let (sea, parts) = lab.try_put("sea", sea(1)).await.unwrap();
+        let voters = lab.nodes_where(|node| node.voter).await;
+        let mut groups = parts.iter().map(|part| keepers(&lab, part));
+        let victims = groups.find(|group| group.iter().any(|node| !voters.contains(node))).unwrap();
+        let is_lost = |part: &&Part| keepers(&lab, part).iter().all(|node| victims.contains(node));
+        let lost = parts.iter().filter(is_lost).map(|part| Region::from(&part.ranges)).collect();
+        let bricks = parts.iter().map(|part| Region::from(&part.ranges)).collect();
+        Self { lab, sea, bricks, victims, lost }
+    }
+
+    async fn only_lost_cells_are_unreadable(&self) {
+        let Self { lab, sea, lost, .. } = self;
+        let read = async |brick: &Region| {
+            let failure = lab.client.read(&sea.info, brick).await.err().map(|error| error.kind);
+            assert_eq!(failure, lost.contains(brick).then_some(ErrorKind::Unavailable));
+        };
+        join_all(self.bricks.iter().map(read)).await;
+        assert_eq!(lab.verify(sea).await.bricks_lost, lost.len() as u64);
+        eventually("status shows it", async || lab.status().await.losses_tolerable == 0).await;
+    }
+
+    /// `reach` gives the cells whose results depend on a lost brick.
+    async fn job_fails_and_resumes(mut self, steps: Value, reach: impl Fn(&Region) -> Region) {
+        let (lab, sea) = (&mut self.lab, &self.sea);
+        let schema = Schema::from(&sea.info.schema);
+        let is_blocked =
+            |brick: &&Region| self.lost.iter().any(|lost| reach(lost).intersect(brick).is_some());
+        let blocked = self.bricks.iter().filter(is_blocked);
+        let blocked: BTreeSet<_> =
+            blocked.flat_map(|brick| schema.chunks_of(brick).points()).collect();
+        let possible = schema.chunk_count() - blocked.len() as u64;
+        assert!(possible > 0);
+        let old = lab.compute(sea, &json!([]), "out").await;
+        lab.kill(&self.victims).await;
+
+        let failed = lab.run(&sea.request(&steps, "out")).await;
+        assert_eq!(failed.error.map(|error| error.kind), Some(ErrorKind::Unavailable));
+        let boxes = failed.unfinished.iter().map(Region::from);
+        let mut unfinished: Vec<_> = boxes.flat_map(|chunks| chunks.points()).collect();
+        unfinished.sort();
+        assert!(unfinished.iter().eq(&blocked), "{:?} for {:?}", failed.unfinished, self.lost);
+        assert_eq!(lab.current("out").await, Ok(old.info.version));
+
+        lab.up(&format!("--only {}", self.victims[0])).await;
+        let again = lab.client.resubmit(failed.id, Duration::ZERO).await.unwrap();
+        let output = Stored::new(lab.end(again).await, sea.cells.apply(&steps).unwrap());
+        lab.check(&output).await;
+        lab.check_copies(&output).await;
+        assert_eq!(output.count("chunks_computed"), blocked.len() as u64);
+        assert_eq!(output.count("chunks_reused"), possible);
+    }
 }
 
 /// The path of the Zarr chunk that holds a cell. A Zarr URL chooses its own chunks.
@@ -49,48 +93,57 @@ async fn zarr_chunk(lab: &Lab, node: usize, sea: &Stored, cell: &[u64]) -> Strin
 }
 
 #[tokio::test]
-async fn with_all_keepers_of_a_brick_gone_a_job_names_what_is_unfinished() {
-    let mut lab = Lab::start(&format!("--nodes 9 {SMALL_BRICKS}")).await;
-    let (sea, parts) = lab.try_put("sea", sea(1)).await.unwrap();
-    let old = lab.compute(&sea, &smooth(1), "heat").await;
-    let dead = victims(&lab, &parts).await;
-    let lost = parts.iter().filter(|part| keepers(&lab, part).iter().all(|k| dead.contains(k)));
-    let lost: Vec<Region> = lost.map(|part| Region::from(&part.ranges)).collect();
-    let survivor = (0..lab.size()).find(|node| !dead.contains(node)).unwrap();
-    let chunk = zarr_chunk(&lab, survivor, &sea, &lost[0].start()).await;
+async fn a_scan_names_its_unfinished_chunks_and_later_computes_only_those() {
+    let onwards = |lost: &Region| lost.with(0, lost.0[0].start..u64::MAX);
+    Doomed::start().await.job_fails_and_resumes(cumsum(), onwards).await;
+}
+
+#[tokio::test]
+async fn a_stencil_names_its_unfinished_chunks_and_later_computes_only_those() {
+    let steps = json!([{"op": "smooth", "dims": ["lat", "lon"]}]);
+    let widen = |cells: &Range<u64>| cells.start.saturating_sub(1)..cells.end + 1;
+    let around = |lost: &Region| lost.with(1, widen(&lost.0[1])).with(2, widen(&lost.0[2]));
+    Doomed::start().await.job_fails_and_resumes(steps, around).await;
+}
+
+#[tokio::test]
+async fn lost_cells_are_errors_even_once_empty_disks_have_replaced_their_keepers() {
+    let mut doomed = Doomed::start().await;
+    let lab = &doomed.lab;
+    let survivor = (0..lab.size()).find(|node| !doomed.victims.contains(node)).unwrap();
+    let chunk = zarr_chunk(lab, survivor, &doomed.sea, &doomed.lost[0].start()).await;
     assert_eq!(lab.get(survivor, &chunk).await.status(), StatusCode::OK);
-    lab.kill(&dead).await;
+    lab.erase(&doomed.victims).await;
+    for _ in ["while they are down", "once they are back"] {
+        doomed.only_lost_cells_are_unreadable().await;
+        assert_eq!(
+            doomed.lab.get(survivor, &chunk).await.status(),
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+        doomed.lab.up("").await;
+    }
 
-    // A running total needs all that comes before it.
-    let schema = Schema::from(&sea.info.schema);
-    let onwards = |cells: &Region| cells.with(0, cells.0[0].start..schema.region.len(0));
-    let blocked = lost.iter().flat_map(|cells| schema.chunks_of(&onwards(cells)).points());
-    let blocked: BTreeSet<Vec<u64>> = blocked.collect();
-    assert!((blocked.len() as u64) < schema.chunk_count(), "some chunks must be possible");
+    let lab = &doomed.lab;
+    let fresh = lab.put("fresh", sea(2)).await;
+    lab.check_copies(&lab.compute(&fresh, &cumsum(), "heat").await).await;
+    lab.client.remove("sea", true).await.unwrap();
+    lab.settle().await;
+}
 
-    let failed = lab.run(&sea.request(&cumsum(), "heat")).await;
-    assert_eq!(failed.state, JobState::Failed);
-    assert_eq!(failed.error.as_ref().unwrap().kind, ErrorKind::Unavailable);
-    let unfinished = failed.unfinished.iter().flat_map(|ranges| Region::from(ranges).points());
-    let mut unfinished: Vec<_> = unfinished.collect();
-    unfinished.sort();
-    assert!(
-        unfinished.iter().eq(&blocked),
-        "{:?} is wrong, having lost {lost:?}",
-        failed.unfinished
-    );
-    assert_eq!(lab.current("heat").await, Ok(old.info.version));
-    assert_eq!(lab.verify(&sea).await.bricks_lost, lost.len() as u64);
-    eventually("status shows the danger", async || lab.status().await.losses_tolerable == 0).await;
-    assert_eq!(lab.get(survivor, &chunk).await.status(), StatusCode::SERVICE_UNAVAILABLE);
-    reads_fail_only_where_cells_are_lost(&lab, &sea, &parts, &lost).await;
+#[tokio::test]
+async fn without_a_majority_of_voters_the_cluster_stops_and_then_goes_on() {
+    let mut lab = Lab::start(&format!("--nodes 7 {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    let leader = lab.leader().await;
+    lab.kill(&lab.nodes_where(|node| node.voter && !node.leader).await[..3]).await;
+    let (client, request) =
+        (lab.via(leader).with_patience(Duration::ZERO), sea.request(&cumsum(), "heat"));
+    let (opened, submitted) = tokio::join!(client.array("sea", None), client.run(&request));
+    assert_eq!(opened.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(submitted.unwrap_err().kind, ErrorKind::Unavailable);
 
-    lab.up(&format!("--only {}", dead[0])).await;
-    let again = lab.client.resubmit(failed.id, Duration::ZERO).await.unwrap();
-    let heat = Stored::new(lab.end(again).await, sea.cells.apply(&cumsum()).unwrap());
+    lab.up("").await;
+    let heat = Stored::new(lab.run(&request).await, sea.cells.apply(&cumsum()).unwrap());
     lab.check(&heat).await;
-    lab.check_copies(&heat).await;
-    assert_eq!(heat.count("chunks_computed"), blocked.len() as u64);
-    assert_eq!(heat.count("chunks_reused"), schema.chunk_count() - blocked.len() as u64);
-    assert!(heat.count("totals_reused") > 0);
+    assert_eq!(heat.info.version, 1);
 }

@@ -65,6 +65,13 @@ async fn thirteen_nodes_with_other_bricks_and_no_compression() {
 }
 
 #[tokio::test]
+async fn two_of_eight_nodes_dead() {
+    let lab = Lab::start("--nodes 8 --brick-bytes 700").await;
+    lab.kill(&[1, 6]).await;
+    random_cases(&lab, 0..22, 2000).await;
+}
+
+#[tokio::test]
 async fn bricks_of_a_cell_or_two() {
     random_cases(&Lab::start("--nodes 6 --brick-bytes 8").await, 100..122, 120).await;
 }

@@ -107,7 +107,7 @@ async fn a_quick_restart_copies_nothing() {
     assert_eq!(files(&lab), before);
 }
 
-async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2]) {
+async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2], blackout: bool) {
     lab.put("doomed", sea(2)).await;
     for node in pair {
         lab.back_up(node).await;
@@ -116,6 +116,9 @@ async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2]) {
     lab.client.remove("doomed", true).await.unwrap();
     let newest = pair.map(|node| lab.files(node));
     lab.roll_back(&pair).await;
+    if blackout {
+        lab.kill(&(0..7).filter(|node| !pair.contains(node)).collect::<Vec<_>>()).await;
+    }
     for (node, files) in pair.into_iter().zip(newest) {
         assert!(files.iter().any(|file| !file.exists()), "node {node} lost nothing");
     }
@@ -140,12 +143,33 @@ async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2]) {
 async fn keepers_return_from_old_copies_of_their_disks() {
     let (lab, sea) = start("").await;
     let keepers = lab.nodes_where(|node| !node.voter).await;
-    old_disks_catch_up(lab, sea, [keepers[0], keepers[1]]).await;
+    old_disks_catch_up(lab, sea, [keepers[0], keepers[1]], false).await;
 }
 
 #[tokio::test]
 async fn the_leader_and_a_voter_return_from_old_copies_of_their_disks() {
-    let (lab, sea) = start("").await;
-    let pair = [lab.leader().await, lab.nodes_where(|node| node.voter && !node.leader).await[0]];
-    old_disks_catch_up(lab, sea, pair).await;
+    for blackout in [false, true] {
+        let (lab, sea) = start("").await;
+        let voter = lab.nodes_where(|node| node.voter && !node.leader).await[0];
+        let pair = [lab.leader().await, voter];
+        old_disks_catch_up(lab, sea, pair, blackout).await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_were_given_up_for_dead_come_back() {
+    let (mut lab, sea) = start("--dead-after 5s").await;
+    let voters = lab.nodes_where(|node| node.voter).await;
+    lab.stall(voters[0]).await;
+    lab.kill(&[voters[1]]).await;
+    lab.settle_at(5).await;
+    let newer = lab.compute(&sea, &cumsum(), "sea").await;
+
+    lab.resume(voters[0]);
+    assert_eq!(lab.via(voters[0]).array("sea", None).await.unwrap().version, 2);
+    lab.up("").await;
+    lab.settle().await;
+    lab.check_copies(&sea).await;
+    lab.erase(&voters[2..4]).await;
+    lab.compute(&newer, &smooth(1), "soft").await;
 }
