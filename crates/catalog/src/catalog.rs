@@ -72,6 +72,11 @@ impl Catalog {
         self.0.node.duties.subscribe()
     }
 
+    /// Whether this node is the last leader that it has heard of.
+    pub fn leads(&self) -> bool {
+        self.0.node.link.leader().is_some_and(|leader| leader.peer == *self.me())
+    }
+
     /// How long the leader has been answering this node without a break.
     pub fn steady_for(&self) -> Duration {
         self.0.node.steady_since().map_or(Duration::ZERO, |since| since.elapsed())

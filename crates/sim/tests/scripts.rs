@@ -151,6 +151,19 @@ fn a_commit_survives_a_blackout_that_erases_any_two_nodes() {
     }
 }
 
+#[test]
+fn a_blackout_at_any_moment_of_the_founding_is_survived() {
+    for moment in 0..120 {
+        let cluster = Cluster::new(Setup { nodes: 5 + moment % 5, ..Setup::new(moment as u64) });
+        cluster.run(async {
+            cluster.sleep(Duration::from_millis(8 * moment as u64)).await;
+            cluster.machines.iter().for_each(Machine::power_cut);
+            (0..cluster.machines.len()).for_each(|node| cluster.boot(node));
+            repaired(&Client::new(&cluster, Rng::with_seed(1))).await;
+        });
+    }
+}
+
 /// Answers as the engine would, and lets a test see or change each reply.
 struct Tap<F>(Engine, F);
 

@@ -3,7 +3,13 @@
 //! A frame is a length, a hash and a record. Each hash covers the one before it, so whatever lies
 //! beyond a torn write can never be taken for a record. Every call blocks.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+    },
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use halocline_core::{Digest, Result};
@@ -58,8 +64,12 @@ impl LogFile {
         }
         let zeros = || vec![0; GROWTH_BYTES];
         let size_before = self.size;
-        while self.is_cramped() && self.file.write_at(&zeros(), self.size).is_ok() {
-            self.size += GROWTH_BYTES as u64;
+        while self.is_cramped() {
+            match self.file.write_at(&zeros(), self.size) {
+                Ok(()) => self.size += GROWTH_BYTES as u64,
+                Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => break,
+                Err(cause) => return Err(cause),
+            }
         }
         if bytes.is_empty() && self.size == size_before { Ok(()) } else { self.file.sync() }
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use halocline_core::{Peer, Result};
+use halocline_core::{Error, ErrorKind, Peer, Result};
 use tokio::{
     select,
     sync::watch,
@@ -13,7 +13,10 @@ use tokio::{
 use super::{Message, Position, Voter, log_file, machine, network::MESSAGE_TIME};
 use crate::{
     files,
-    link::{Link, wire::Refusal},
+    link::{
+        Link,
+        wire::{Errand, Refusal},
+    },
 };
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -83,7 +86,12 @@ impl Seat {
 
     /// Runs a voter until it fails or is no longer wanted.
     async fn serve(&self, wanted: &mut watch::Receiver<bool>) -> Result<()> {
-        let (voter, files) = Voter::open(&self.link).await?;
+        let (voter, files) = match Voter::open(&self.link).await {
+            Err(damage) if damage.kind == ErrorKind::Corrupt => {
+                return self.start_afresh(damage).await;
+            }
+            opened => opened?,
+        };
         let voter = Arc::new(voter);
         self.voter.send_replace(Some(voter.clone()));
         let catch_up = async {
@@ -102,7 +110,19 @@ impl Seat {
         drop(voter);
         files.released().await;
         ending?;
+        self.erase().await
+    }
 
+    /// Gives up damaged files once a leader has shown that the catalog lives without them. That is
+    /// no worse than an old disk, which every start allows for.
+    async fn start_afresh(&self, damage: Error) -> Result<()> {
+        let barrier = self.link.ask::<Position>(Errand::Barrier, 2 * MESSAGE_TIME).await;
+        barrier.map_err(|_| damage)?;
+        tracing::warn!("this node's copy of the catalog is damaged, and will be fetched again");
+        self.erase().await
+    }
+
+    async fn erase(&self) -> Result<()> {
         self.link.clear_trouble();
         // Without its log, only its memory can tell a rolled-back voter that times have changed.
         self.link.save_memory().await?;

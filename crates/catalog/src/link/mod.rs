@@ -24,6 +24,7 @@ use wire::{Envelope, Greeting, Leader, Refusal, Reply, Request};
 use crate::{
     Config,
     codec::{decode, encode},
+    config::VOTERS,
     consensus::Position,
 };
 
@@ -98,13 +99,13 @@ impl Link {
 
     /// The error for a call that ran out of time.
     pub fn unavailable(&self, cause: &str) -> Error {
-        let trouble = self.trouble.lock().clone();
-        trouble.unwrap_or_else(|| {
-            error!(
+        match &*self.trouble.lock() {
+            Some(trouble) => error!(Unavailable, "{trouble}"),
+            None => error!(
                 Unavailable,
                 "the catalog is not answering ({cause}); check that its nodes are up"
-            )
-        })
+            ),
+        }
     }
 
     pub fn witness(&self, position: Option<Position>) {
@@ -132,14 +133,19 @@ impl Link {
 
     pub fn greeting(&self) -> Greeting {
         let memory = self.memory.lock();
-        let contacts = if memory.voters.is_empty() { &self.config.seeds } else { &memory.voters };
+        let mut contacts = memory.voters.clone();
+        if contacts.len() < VOTERS {
+            // After a power cut during the founding, each voter must find five nodes.
+            contacts.extend_from_slice(&self.config.seeds);
+            contacts.extend(memory.addresses.iter().take(2 * VOTERS).cloned());
+        }
         Greeting {
             from: self.me.clone(),
             cluster: self.cluster.get().copied(),
             founder: self.founder.initialized(),
             seated: *self.seated.borrow(),
             leader: self.leader(),
-            contacts: contacts.clone(),
+            contacts,
             seen: memory.seen,
         }
     }
