@@ -117,6 +117,11 @@ impl Log {
         self.written_bytes.load(Relaxed)
     }
 
+    /// Whether a write has failed, after which the log must be opened again.
+    pub fn is_broken(&self) -> bool {
+        self.writes.is_closed()
+    }
+
     /// See [`LogFile::is_cramped`].
     pub fn is_cramped(&self) -> bool {
         self.cramped.load(Relaxed)

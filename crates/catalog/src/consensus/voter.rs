@@ -207,7 +207,8 @@ impl Voter {
             if let Err(fatal) = self.raft.metrics().borrow_watched().running_state.clone() {
                 return stopped(fatal);
             }
-            if self.is_cramped()
+            // Raft does not hear of a failed write that was not its own.
+            if (self.is_cramped() || self.log.is_broken())
                 && let Err(cause) = self.log.flush().await
             {
                 return stopped(cause);
