@@ -3,18 +3,20 @@
 //! The node that receives a brick stores it, and has the brick's keepers copy it. Once all are in,
 //! the upload is coordinated and committed like any other job.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use halocline_catalog::{Input, Job, JobState};
 use halocline_core::{
-    BrickId, Digest, JobId, Op, Peer, Placement, Region, Result, StageId, copy_cells, ensure, error,
+    BrickId, Digest, Error, ErrorKind, JobId, Op, Peer, Placement, Region, Result, StageId,
+    copy_cells, ensure, error,
 };
 use halocline_store::{Entry, Page};
 
 use crate::{
     Engine,
+    coordinator::Brief,
     keeper::TileByTile,
     node::{errand, user_number},
     wire::Take,
@@ -35,9 +37,12 @@ pub struct Part {
 }
 
 impl Engine {
-    /// The parts that a client must send.
+    /// The parts that a client must send: none, once the upload has ended.
     pub async fn upload_parts(&self, job: JobId) -> Result<Vec<Part>> {
         let job = self.catalog.job(job).await?;
+        if job.state != JobState::Running {
+            return Ok(Vec::new());
+        }
         let (placement, layout, whole) =
             (placement(&job)?, &job.submission.layout, &job.submission.program.output.region);
         let part = |brick| Part {
@@ -69,13 +74,15 @@ impl Engine {
         });
         let (entry, _, _) = self
             .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)
-            .await?;
+            .await
+            .map_err(lost_part)?;
 
         let take = Take { user: account.share.user, shard, entry, from: self.me().clone() };
         let copies =
             join_all(keepers.iter().map(|keeper| self.peers.call(keeper, &take, None))).await;
         // One keeper is enough for now. The rest, or stand-ins, copy it before the commit.
-        copies.into_iter().reduce(Result::or).expect("a shard has keepers").map(|()| entry.hash)
+        let kept = copies.into_iter().reduce(Result::or).expect("a shard has keepers");
+        kept.map(|()| entry.hash).map_err(lost_part)
     }
 
     pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
@@ -108,9 +115,18 @@ impl Engine {
                 .insert(brick, Entry { key: KEY, hash });
         }
         // No other node could take over without the hashes, so the client waits here for the end.
-        let mut news = self.coordinate(self.catalog.claim(job).await?, Arc::new(pages));
+        let mut news =
+            self.coordinate(self.catalog.claim(job).await?, Brief { pages, located: None });
         let ended = news.wait_for(|(_, ended)| ended.is_some()).await;
         ended.map(drop).map_err(|_| error!(Unavailable, "another node has taken over upload {job}"))
+    }
+}
+
+/// Whatever befell a part, its client still has it.
+pub(crate) fn lost_part(cause: Error) -> Error {
+    match cause.kind {
+        ErrorKind::Full => cause,
+        _ => error!(Unavailable, "part of the upload could not be kept ({cause}); send it again"),
     }
 }
 

@@ -60,8 +60,8 @@ calls! {
         hold: Duration,
     } -> Option<Report>;
 
-    /// Tells a keeper that a job has ended.
-    Control Release { job: JobId } -> ();
+    /// Tells a keeper that a job has ended, and whether it may hold copies that were not committed.
+    Control Release { job: JobId, has_leftovers: bool } -> ();
 
     /// Waits up to `hold` for a job to end, at its coordinator.
     Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);

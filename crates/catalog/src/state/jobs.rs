@@ -135,7 +135,9 @@ impl State {
         if let Input::Version { cells, .. } = job.submission.input {
             self.discard_if_unused(cells);
         }
-        self.holdings_clock += 1;
+        // Most jobs commit all that they wrote, and need not send every node looking for leftovers.
+        let is_plain = stages == 0 && job.fence == 1;
+        self.holdings_clock += u64::from(!is_plain);
 
         self.ended.push_back(id);
         if self.ended.len() > HISTORY

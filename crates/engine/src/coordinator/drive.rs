@@ -74,8 +74,9 @@ impl Conductor {
             bricks_total: layout.positions(&stage.output).cells(),
         };
         self.news.send_modify(|(old, _)| *old = progress);
-        let first_duty =
-            |shard| self.pages.get(&shard).map_or(Duty::Compute, |page| Duty::Gather(page.clone()));
+        let first_duty = |shard| {
+            self.brief.pages.get(&shard).map_or(Duty::Compute, |page| Duty::Gather(page.clone()))
+        };
         let shards = layout
             .shards(&stage.output)
             .into_iter()
@@ -162,6 +163,10 @@ impl Driver<'_> {
         match heard {
             Heard::Report(report) => {
                 line.seen = Some(report.revision);
+                if !report.is_busy() {
+                    // From now on the order only shows that it is alive, and a small job will not need that.
+                    pause = TICK;
+                }
                 self.conductor.engine.platform.host.reached("job.report_heard");
                 let result = self.tally.report(peer.id, &report, Instant::now());
                 self.conductor.reports.insert((self.run, peer.id), report);

@@ -2,23 +2,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use halocline_catalog::{FinishedShard, Input, Job, Located, Member, Outcome, Stats, Verdict};
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Region, Result, StageId, error};
 use halocline_platform::Share;
-use halocline_store::{Account, Page};
+use halocline_store::Account;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use super::{News, RECHECK, tally::Finished};
+use super::{Brief, News, RECHECK, tally::Finished};
 use crate::{
     Engine,
     node::user_number,
+    upload::lost_part,
     wire::{Release, Report, RunId},
 };
 
@@ -40,8 +40,7 @@ pub enum Setback {
 pub struct Conductor {
     pub engine: Engine,
     pub job: Job,
-    /// An upload's pages.
-    pub pages: Arc<BTreeMap<u32, Page>>,
+    pub brief: Brief,
     pub news: watch::Sender<News>,
     pub account: Account,
     pub tickets: u64,
@@ -56,12 +55,7 @@ pub struct Conductor {
 }
 
 impl Conductor {
-    pub fn new(
-        engine: Engine,
-        job: Job,
-        pages: Arc<BTreeMap<u32, Page>>,
-        news: watch::Sender<News>,
-    ) -> Self {
+    pub fn new(engine: Engine, job: Job, brief: Brief, news: watch::Sender<News>) -> Self {
         let account = Account::new(Share {
             user: user_number(&job.submission.user),
             job: job.id.0,
@@ -71,7 +65,7 @@ impl Conductor {
         Self {
             engine,
             job,
-            pages,
+            brief,
             news,
             account,
             tickets: 0,
@@ -159,7 +153,7 @@ impl Conductor {
     }
 
     /// The stage that the job reads, and where the shards are that it reads or makes.
-    async fn locate(&self) -> Result<(Option<StageId>, Located)> {
+    async fn locate(&mut self) -> Result<(Option<StageId>, Located)> {
         let submission = &self.job.submission;
         let cells = match &submission.input {
             Input::Fresh(placement) => {
@@ -167,10 +161,11 @@ impl Conductor {
             }
             Input::Version { cells, .. } => *cells,
         };
-        let shards: Vec<u32> =
-            submission.layout.shards(&submission.program.stages[0].reads()).into_iter().collect();
+        if let Some(located) = self.brief.located.take() {
+            return Ok((Some(cells), located));
+        }
         loop {
-            match self.engine.catalog.locate(cells, Some(shards.clone())).await {
+            match self.engine.locate_source(cells, submission).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => sleep(RECHECK).await,
                 located => return Ok((Some(cells), located?)),
             }
@@ -218,6 +213,7 @@ impl Conductor {
 
     /// Fails the job with these bricks of its output unfinished, or else all of them.
     async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Option<Box<Job>> {
+        let error = if self.brief.pages.is_empty() { error } else { lost_part(error) };
         let (output, unfinished) = (&self.job.submission.program.output, self.chunks_of(bricks));
         let mut stats = self.stats(&BTreeMap::new());
         stats.counts.insert(
@@ -290,8 +286,10 @@ impl Conductor {
 
     /// Lets the keepers drop what they hold in memory. Any that misses this does so when its lease ends.
     pub fn release(self) {
+        let has_leftovers = self.account.counts().get("stand_ins").is_some_and(|&count| count > 0);
         for peer in self.nodes {
-            let (peers, call) = (self.engine.peers.clone(), Release { job: self.job.id });
+            let (peers, call) =
+                (self.engine.peers.clone(), Release { job: self.job.id, has_leftovers });
             tokio::spawn(async move { timeout(4 * RECHECK, peers.send(&peer, call, None)).await });
         }
     }

@@ -8,9 +8,9 @@ mod job;
 mod submit;
 mod tally;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use halocline_catalog::{Job, JobState};
+use halocline_catalog::{Job, JobState, Located};
 use halocline_core::{JobId, Op, Result, error};
 use halocline_store::Page;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,15 @@ pub struct Progress {
 /// A job's progress, and its record once it has ended.
 type News = (Progress, Option<Box<Job>>);
 
+/// What the node that took a request has in hand, and a successor would not.
+#[derive(Default)]
+pub struct Brief {
+    /// An upload's pages.
+    pub pages: BTreeMap<u32, Page>,
+    /// Where the source is, if that was asked while the job was being recorded.
+    pub located: Option<Located>,
+}
+
 /// This node's post as one job's coordinator.
 pub struct Post {
     fence: u64,
@@ -48,12 +57,8 @@ pub struct Post {
 }
 
 impl Engine {
-    /// Coordinates a job, unless this node already does. An upload comes with its `pages`.
-    pub(crate) fn coordinate(
-        &self,
-        job: Job,
-        pages: Arc<BTreeMap<u32, Page>>,
-    ) -> watch::Receiver<News> {
+    /// Coordinates a job, unless this node already does.
+    pub(crate) fn coordinate(&self, job: Job, brief: Brief) -> watch::Receiver<News> {
         let (id, fence) = (job.id, job.fence);
         let mut posts = self.posts.lock();
         if let Some(post) = posts.get(&id).filter(|post| post.fence >= fence) {
@@ -63,7 +68,7 @@ impl Engine {
         posts.insert(id, Post { fence, news: news.clone() });
         let engine = self.clone();
         tokio::spawn(async move {
-            let mut conductor = job::Conductor::new(engine.clone(), job, pages, sender.clone());
+            let mut conductor = job::Conductor::new(engine.clone(), job, brief, sender.clone());
             let ended = tokio::select! {
                 biased;
                 ended = conductor.run() => ended,
@@ -114,7 +119,7 @@ impl Engine {
             let mut is_settled = true;
             for id in jobs.into_keys() {
                 match self.catalog.job(id).await {
-                    Ok(job) => self.take_up(job),
+                    Ok(job) => self.take_up(job, None),
                     Err(_) => is_settled = false,
                 }
             }
@@ -127,13 +132,13 @@ impl Engine {
     }
 
     /// Starts on a job if it is running here. An upload waits for its client.
-    fn take_up(&self, job: Job) {
+    fn take_up(&self, job: Job, located: Option<Located>) {
         let is_here = job.coordinator.as_ref().is_some_and(|peer| peer.id == self.me().id);
         if is_here
             && job.state == JobState::Running
             && job.submission.program.stages[0].op != Op::Upload
         {
-            self.coordinate(job, Arc::default());
+            self.coordinate(job, Brief { located, ..Brief::default() });
         }
     }
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use halocline_catalog::{Input, Job, LabelsRef, Submission, Version};
+use halocline_catalog::{Input, Job, LabelsRef, Located, Submission, Version};
 use halocline_core::{
-    Labels, Layout, Op, Peer, Placement, Program, Result, Schema, check_name, ensure, limits,
+    Labels, Layout, Op, Peer, Placement, Program, Result, Schema, StageId, check_name, ensure,
+    limits,
 };
 
 use crate::{
@@ -78,10 +79,22 @@ impl Engine {
             labels,
             reuse,
         };
-        let job = self.catalog.submit(submission).await?;
+        // Asking where the source is while the job is being recorded saves a small job two round trips.
+        let locating = async {
+            let Input::Version { cells, .. } = submission.input else { return None };
+            self.locate_source(cells, &submission).await.ok()
+        };
+        let (job, located) = futures::join!(self.catalog.submit(submission.clone()), locating);
+        let job = job?;
         self.platform.host.reached("job.submitted");
-        self.take_up(job.clone());
+        self.take_up(job.clone(), located.filter(|_| job.submission == submission));
         Ok(job)
+    }
+
+    /// Where the shards are that a job's first stage reads.
+    pub(super) async fn locate_source(&self, cells: StageId, job: &Submission) -> Result<Located> {
+        let shards = job.layout.shards(&job.program.stages[0].reads());
+        self.catalog.locate(cells, Some(shards.into_iter().collect())).await
     }
 
     async fn place(&self, user: &str, schema: Schema) -> Result<(Layout, Placement)> {

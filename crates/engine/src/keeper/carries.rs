@@ -50,6 +50,22 @@ fn block(term: Term) -> Option<Subtree> {
     Some(node.ancestor(node.level.next_multiple_of(BLOCK_LEVELS)))
 }
 
+/// The terms that a term combines, the earlier first.
+fn operands(column: &Column, term: Term) -> [Option<Term>; 2] {
+    let total = |subtree: Subtree| match subtree.level {
+        0 => Term::Brick(column.last_brick(subtree)),
+        _ => Term::Total(subtree),
+    };
+    match term {
+        Term::Brick(_) => [None, None],
+        Term::Total(subtree) => column.children(subtree).map(|child| child.map(total)),
+        Term::Carry(subtree) => {
+            let [parent, sibling] = column.carry_terms(subtree);
+            [parent.map(Term::Carry), sibling.map(total)]
+        }
+    }
+}
+
 impl Engine {
     pub(crate) async fn serve_face(
         &self,
@@ -132,6 +148,11 @@ impl Run {
         here: Option<Subtree>,
         account: &Account,
     ) -> Result<Face> {
+        // A term with one operand is that operand, so go straight to it.
+        let mut term = term;
+        while let [Some(only), None] | [None, Some(only)] = operands(column, term) {
+            term = only;
+        }
         let (owners, patience) = match (term, block(term)) {
             (Term::Brick(brick), _) => (self.keepers(brick), PATIENCE),
             (_, Some(top)) if Some(top) != here => {
@@ -159,24 +180,15 @@ impl Run {
                 return Err(error!(Invalid, "this stage is not a scan"));
             };
             let column = run.column(scan, column);
-            let total = |subtree: Subtree| match subtree.level {
-                0 => Term::Brick(column.last_brick(subtree)),
-                _ => Term::Total(subtree),
-            };
             let terms = match term {
                 Term::Brick(brick) => return run.summarise(scan, brick).await.map(Answer::Face),
-                Term::Total(subtree) => column.children(subtree).map(|child| child.map(total)),
-                Term::Carry(subtree) => {
-                    let [parent, sibling] = column.carry_terms(subtree);
-                    [parent.map(Term::Carry), sibling.map(total)]
-                }
+                _ => operands(&column, term),
             };
             match run.ask_both(&column, terms, block(term), &run.exchange).await? {
                 [Some(earlier), Some(later)] => {
                     Ok(Answer::Face(run.combine(scan, earlier, later).await))
                 }
-                [Some(only), None] | [None, Some(only)] => Ok(Answer::Face(only)),
-                [None, None] => Err(error!(Invalid, "the job reads nothing of {term:?}")),
+                _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
             }
         };
         let answer = self.engine.runs.memo.get(

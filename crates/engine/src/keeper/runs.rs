@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use halocline_core::{BrickId, JobId, Result, error};
+use halocline_core::{BrickId, Result, error};
 use tokio::{sync::watch, time::timeout};
 
 use super::{halos::Rim, run::Run};
@@ -61,15 +61,13 @@ impl Runs {
         }
     }
 
-    fn stop_job(&self, job: JobId) {
-        self.stop(|id| id.stage.job == job);
-    }
-
-    fn stop(&self, which: impl Fn(&RunId) -> bool) {
+    /// Stops some runs, and says whether any was still working.
+    fn stop(&self, which: impl Fn(&RunId) -> bool) -> bool {
         let mut stopped = Vec::new();
         self.table.send_modify(|table| stopped.extend(table.extract_if(.., |id, _| which(id))));
         stopped.iter().for_each(|(_, run)| run.stop.cancel());
         self.memo.retain(|(id, _)| !which(id));
+        stopped.iter().any(|(_, run)| run.is_busy())
     }
 }
 
@@ -109,11 +107,9 @@ impl Engine {
         Ok(run)
     }
 
-    pub(crate) async fn release(&self, Release { job }: Release) -> Result<()> {
-        let was_busy =
-            self.runs.table.borrow().iter().any(|(id, run)| id.stage.job == job && run.is_busy());
-        self.runs.stop_job(job);
-        if was_busy {
+    pub(crate) async fn release(&self, Release { job, has_leftovers }: Release) -> Result<()> {
+        let was_busy = self.runs.stop(|id| id.stage.job == job);
+        if was_busy || has_leftovers {
             self.alarms.leftovers();
         }
         Ok(())

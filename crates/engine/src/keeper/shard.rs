@@ -45,22 +45,12 @@ impl From<Error> for Shortfall {
     }
 }
 
-fn lost_part(cause: Error) -> Error {
-    match cause.kind {
-        ErrorKind::Full => cause,
-        _ => error!(Unavailable, "no keeper can give part of the upload ({cause}); send it again"),
-    }
-}
-
 impl Run {
     pub async fn make_shard(self: &Arc<Self>, index: u32, duty: Duty) -> DutyState {
         let shard = self.id.stage.shard(index);
         let sealed = match duty {
             Duty::Compute => self.compute_shard(shard).await,
-            Duty::Gather(page) => {
-                let gathered = self.gather_shard(shard, &page, &self.keepers_of(index)).await;
-                gathered.map_err(|Shortfall(cause, bricks)| Shortfall(lost_part(cause), bricks))
-            }
+            Duty::Gather(page) => self.gather_shard(shard, &page, &self.keepers_of(index)).await,
             Duty::Copy { sealed, from } => {
                 match self.engine.fetch_page(shard, sealed.page, &from, &self.account).await {
                     Ok(page) => self.gather_shard(shard, &page, &from).await.map(|_| sealed),
