@@ -8,13 +8,14 @@ from pathlib import Path
 
 from history.checker.report import check
 from history.faults.cluster import FaultError, running
-from history.faults.nemesis import KINDS, Nemesis
+from history.faults.nemesis import KINDS, SLOW_KINDS, Nemesis
 from history.log import load
 from history.recorder.run import Load, record
 from history.recorder.wire import Wire
 
 _LOAD_HELP = {
     "seconds": "how long the load lasts",
+    "commits": "the load goes on until there have been this many",
     "writers": "clients that upload, submit, cancel and delete",
     "readers": "clients that read",
     "seed": "seeds the requests and the faults",
@@ -35,7 +36,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--dir", required=True, type=Path, help="a new folder for it all")
     faults.add_argument("--binary", default=os.environ.get("HALOCLINE_BIN", "halocline"))
     faults.add_argument("--nodes", type=int, default=7)
-    faults.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    faults.add_argument("--kinds", nargs="+", choices=KINDS + SLOW_KINDS, default=KINDS)
     for command in (recorder, faults):
         for field in fields(Load):
             text = f"{_LOAD_HELP[field.name]} (default {field.default})"
@@ -60,7 +61,7 @@ def main() -> int:
     args.dir.mkdir(parents=True)
     path = args.dir / "history.jsonl"
     with running(args.binary, args.dir / "cluster", args.nodes) as cluster:
-        record(cluster.wire(), path, work, [Nemesis(cluster, work.seed, args.kinds, work.patience)])
+        record(cluster.wire(), path, work, [Nemesis(cluster, args.kinds, work)])
     return _check(path)
 
 

@@ -33,8 +33,8 @@ def _request(request: str, attempts: list[Call]) -> Iterator[Violation]:
         yield Violation("request-twice", f"{request} started jobs {sorted(jobs)}")
     if done := next((call for call in attempts if call.ok), None):
         for call in attempts:
-            if call.start > done.end and not (call.ok or call.unknown):
-                yield Violation("outcome-changed", f"{done}, and then {call}")
+            if not (call.ok or call.unknown):
+                yield Violation("outcome-changed", f"one request got both {done} and {call}")
     elif attempts[-1].unknown:
         yield Violation("unsettled", f"no answer, even in the quiet phase: {attempts[-1]}")
 
@@ -86,6 +86,8 @@ def _failure(job: Json, output: Array | None) -> Iterator[Violation]:
     boxes = job["unfinished"]
     if not (job["error"] and boxes):
         yield Violation("unexplained-failure", f"it lacks a cause or unfinished chunks: {job}")
+    elif output and job["error"]["kind"] == "invalid":
+        yield Violation("unexplained-failure", f"the reference finds nothing invalid in {job}")
     elif output:
         sides = zip(output.cells.shape, output.chunks, output.origin, strict=True)
         counts = [math.ceil((origin % chunk + length) / chunk) for length, chunk, origin in sides]

@@ -96,7 +96,8 @@ def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
         ]
     for call in ledger.calls:
         seen: dict[str, int | None] = {}
-        start = call.start
+        # A retry is given the outcome of whichever attempt arrived first.
+        start = ledger.first_sent(call) if "request_id" in call.args else call.start
         if call.op == "list" and call.ok:
             listed = {array["name"]: array["version"] for array in call.reply}
             seen = {name: listed.get(name) for name in [*found, *filter(ledger.ours, listed)]}
@@ -106,8 +107,8 @@ def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
                 seen = {name: None}
             elif call.ok and call.op == "open":
                 seen = {name: call.reply["version"]}
-            elif call.job:  # The source was chosen when the first attempt arrived.
-                seen, start = {name: call.job["request"]["version"]}, ledger.first_sent(call)
+            elif call.job:
+                seen = {name: call.job["request"]["version"]}
         for name, number in seen.items():
             via = f"by {call.op} at {call.node}"
             found[name].append(Operation("read", start, call.end, number, via))

@@ -48,6 +48,11 @@ class Cluster:
     def kill(self, nodes: list[int]) -> None:
         self._signal(nodes, signal.SIGKILL, lambda state: state is None)
 
+    def erase(self, nodes: list[int]) -> None:
+        self.kill(nodes)
+        for node in nodes:
+            shutil.rmtree(self.data(node))
+
     def pause(self, nodes: list[int]) -> None:
         self._signal(nodes, signal.SIGSTOP, lambda state: state == "T")
 
@@ -57,11 +62,13 @@ class Cluster:
     def data(self, node: int) -> Path:
         return Path(self._manifest()["nodes"][node]["dir"])
 
-    def copy(self, node: int, to: Path) -> None:
+    def copy(self, node: int) -> Path:
         """Copies a node's folder as it is at one instant."""
         self.pause([node])
-        shutil.copytree(self.data(node), to)
+        copy = self.folder / f"old{node}"
+        shutil.copytree(self.data(node), copy)
         self.resume([node])
+        return copy
 
     def _signal(self, nodes: list[int], number: int, fired: Callable[[str | None], bool]) -> None:
         pids = [self._manifest()["nodes"][node]["pid"] for node in nodes]

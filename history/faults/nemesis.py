@@ -5,89 +5,90 @@ import random
 import shutil
 import time
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 from history.faults.cluster import Cluster, FaultError, wait_until
 from history.log import Call, Json, is_whole
+from history.recorder.run import Load
 from history.recorder.session import Session, Shared
 
 KINDS = ("kill", "pause", "erase", "roll-back", "kill-all")
+"""Each hurts one node or two, but for `kill-all`, which loses no disk."""
+SLOW_KINDS = ("erase-in-repair", "black-out")
+"""The first takes a second disk during the repair of one. The second is beyond the fault model."""
+
 _TARGETS = ("leader", "coordinator", "any")
 _OUTAGES = (0.0, 1.0, 4.0, 9.0)  # The longest outlasts --dead-after.
+_BLACK_OUT_SECONDS = 45  # Long enough for jobs to give up.
 
 
 class Nemesis:
-    """Hurts at most two nodes at a time, but for `kill-all`, which loses no disk."""
-
-    def __init__(self, cluster: Cluster, seed: int, kinds: Sequence[str], patience: float) -> None:
+    def __init__(self, cluster: Cluster, kinds: Sequence[str], load: Load) -> None:
         self._cluster = cluster
         self._urls = cluster.wire().urls
-        self._rng = random.Random(seed)
+        self._rng = random.Random(load.seed)
         self._kinds = self._rng.sample(kinds, len(kinds))
-        self._patience = patience
+        self._load = load
 
     def __call__(self, shared: Shared) -> None:
-        """Keeps the load going until every kind of fault has fired, and then to the deadline."""
+        """Goes on until every kind of fault has fired, and the load's time is up."""
         session = Session(shared, random.Random(0))
-        deadline, shared.deadline = shared.deadline, float("inf")
-        try:
-            plan = zip(itertools.cycle(self._kinds), itertools.cycle(_TARGETS))
-            for fired, (kind, target) in enumerate(plan):
-                time.sleep(self._rng.uniform(1, 3))
-                if fired >= len(self._kinds) and shared.now() > deadline:
-                    return
-                self._strike(session, kind, target)
-                self._await_repair(session)
-        finally:
-            shared.deadline = 0
-
-    def _strike(self, session: Session, kind: str, target: str) -> None:
-        cluster, rng = self._cluster, self._rng
-        outage, count = rng.choice(_OUTAGES), rng.choice([1, 2, 2])
-        nodes = rng.sample(range(len(self._urls)), len(self._urls))
-        if kind != "kill-all":
-            first = self._find(session, target, nodes[0])
-            nodes = [first, *(node for node in nodes if node != first)][:count]
-        if kind == "roll-back":
-            for node in nodes:
-                cluster.copy(node, self._old_copy(node))
-            time.sleep(3)  # For commits that the copies will lack.
-        start = session.shared.now()
-        (cluster.pause if kind == "pause" else cluster.kill)(nodes)
-        for node in nodes if kind in ("erase", "roll-back") else []:
-            shutil.rmtree(cluster.data(node))
-            if kind == "roll-back":
-                self._old_copy(node).rename(cluster.data(node))
-        time.sleep(max(outage, 1.0) if kind == "pause" else outage)
-        try:
-            if kind == "pause":
-                cluster.resume(nodes)
-            else:
-                cluster.command("up")
-        finally:
+        for fired, kind in enumerate(itertools.cycle(self._kinds)):
+            if fired >= len(self._kinds) and shared.now() > self._load.seconds:
+                return
+            time.sleep(self._rng.uniform(1, 3))
+            # The shift each round pairs every kind with every target.
+            target = _TARGETS[sum(divmod(fired, len(self._kinds))) % len(_TARGETS)]
+            nodes = self._victims(session, kind, target)
+            start = shared.now()
+            self._strike(session, kind, nodes)
             args = {"kind": kind, "target": target, "nodes": nodes}
-            session.shared.log.add(Call("fault", args, start, session.shared.now(), status=200))
+            shared.log.add(Call("fault", args, start, shared.now(), status=200))
+            self._await_status(session, self._repaired)
 
-    def _old_copy(self, node: int) -> Path:
-        return self._cluster.folder / f"old{node}"
+    def _strike(self, session: Session, kind: str, nodes: list[int]) -> None:
+        cluster, outage = self._cluster, self._rng.choice(_OUTAGES)
+        match kind:
+            case "pause":
+                cluster.pause(nodes)
+                time.sleep(max(outage, 1.0))
+                cluster.resume(nodes)
+                return
+            case "erase":
+                cluster.erase(nodes)
+            case "erase-in-repair":
+                cluster.erase(nodes[:1])
+                self._await_status(session, lambda status: status["groups_filling"] > 0)
+                cluster.erase(nodes[1:])
+            case "roll-back":
+                copies = [cluster.copy(node) for node in nodes]
+                time.sleep(3)  # For commits that the copies will lack.
+                cluster.erase(nodes)
+                for node, copy in zip(nodes, copies, strict=True):
+                    shutil.move(copy, cluster.data(node))
+            case _:
+                cluster.kill(nodes)
+        time.sleep(_BLACK_OUT_SECONDS if kind == "black-out" else outage)
+        cluster.command("up")
 
-    def _find(self, session: Session, target: str, otherwise: int) -> int:
-        urls: list[str] = []
-        if target == "leader":
-            urls = [node["url"] for node in self._status(session)["nodes"] if node["leader"]]
-        elif target == "coordinator" and (jobs := session.attempt("jobs", {"limit": 20})).ok:
-            urls = [job["coordinator"] for job in jobs.reply if job["state"] == "running"]
-        return next((self._urls.index(url) for url in urls if url), otherwise)
+    def _victims(self, session: Session, kind: str, target: str) -> list[int]:
+        urls, count = self._rng.sample(self._urls, len(self._urls)), self._rng.choice([1, 2, 2])
+        members = self._await_status(session, lambda _: True)["nodes"]
+        if kind == "black-out":  # As many as can go while the catalog keeps its majority.
+            voters = [node["url"] for node in members if node["voter"]]
+            urls = [url for url in urls if url not in voters] + voters[: len(voters) // 2]
+        elif kind != "kill-all":
+            wanted = []
+            if target == "leader":
+                wanted = [node["url"] for node in members if node["leader"]]
+            elif target == "coordinator" and (jobs := session.attempt("jobs", {"limit": 20})).ok:
+                wanted = [job["coordinator"] for job in jobs.reply if job["state"] == "running"]
+            urls.sort(key=lambda url: url not in wanted)
+            urls = urls[: 2 if kind == "erase-in-repair" else count]
+        return [self._urls.index(url) for url in urls]
 
-    def _status(self, session: Session) -> Json:
-        return self._await_status(session, lambda _: True)
-
-    def _await_repair(self, session: Session) -> None:
-        def repaired(status: Json) -> bool:
-            alive = {node["url"] for node in status["nodes"] if node["alive"]}
-            return is_whole(status) and alive == set(self._urls)
-
-        self._await_status(session, repaired)
+    def _repaired(self, status: Json) -> bool:
+        alive = {node["url"] for node in status["nodes"] if node["alive"]}
+        return is_whole(status) and alive == set(self._urls)
 
     def _await_status(self, session: Session, good: Callable[[Json], bool]) -> Json:
         last: Json = {}
@@ -98,7 +99,7 @@ class Nemesis:
             return call.ok and good(last)
 
         try:
-            wait_until(poll, self._patience, "the cluster to recover")
+            wait_until(poll, self._load.patience, "the cluster to recover")
         except FaultError as error:
             raise FaultError(f"{error}; its last status was {last}") from None
         return last

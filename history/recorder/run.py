@@ -1,7 +1,9 @@
 """One recording: the load, then the quiet phase."""
 
+import math
 import random
 import secrets
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -19,6 +21,7 @@ from history.recorder.wire import Wire
 @dataclass(frozen=True)
 class Load:
     seconds: float = 60
+    commits: int = 200
     writers: int = 8
     readers: int = 6
     seed: int = 0
@@ -28,12 +31,12 @@ class Load:
 def record(
     wire: Wire, path: Path, load: Load, alongside: Sequence[Callable[[Shared], None]] = ()
 ) -> None:
-    """Writes a history to `path`. The quiet phase also waits for all that runs `alongside`."""
+    """Writes a history to `path`. The load goes on for as long as anything runs `alongside`."""
     # The prefix is not seeded, so that recordings on one cluster never share a name.
     memory = Memory(f"h{secrets.token_hex(3)}")
     rng = random.Random(load.seed)
     with closing(Log(path)) as log:
-        shared = Shared(wire, log, memory.observe, load.seconds)
+        shared = Shared(wire, log, memory.observe, deadline=math.inf)
 
         def client() -> Client:
             return Client(shared, memory, random.Random(rng.getrandbits(64)))
@@ -42,8 +45,20 @@ def record(
         tasks += [client().read_until_deadline for _ in range(load.readers)]
         tasks.append(client().sum_a_long_axis)
         with ThreadPoolExecutor(len(tasks) + len(alongside)) as pool:
-            running = [pool.submit(task) for task in tasks]
-            running += [pool.submit(task, shared) for task in alongside]
-            for future in running:
+            clients = [pool.submit(task) for task in tasks]
+            try:
+                for future in [pool.submit(task, shared) for task in alongside]:
+                    future.result()
+                _await_enough(shared, memory, load)
+            finally:
+                shared.deadline = 0
+            for future in clients:
                 future.result()
         quiet.run(client(), load.patience)
+
+
+def _await_enough(shared: Shared, memory: Memory, load: Load) -> None:
+    time.sleep(max(load.seconds - shared.now(), 0))
+    limit = shared.now() + load.patience
+    while len(memory.arrays) < load.commits and shared.now() < limit:
+        time.sleep(0.1)
