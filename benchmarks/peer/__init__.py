@@ -1,0 +1,1 @@
+"""Dask on Zarr, doing the jobs that `halocline bench` times."""
