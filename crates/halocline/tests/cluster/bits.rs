@@ -2,9 +2,13 @@
 
 use std::{ops::Range, panic::AssertUnwindSafe};
 
-use futures::{FutureExt, StreamExt, future, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{self, join_all},
+    stream,
+};
 use halocline::model::JobState;
-use halocline_core::{DType, ErrorKind, Region};
+use halocline_core::{DType, ErrorKind, Region, limits};
 use halocline_reference::{Array, Error};
 use serde_json::json;
 
@@ -31,7 +35,7 @@ async fn random_cases(lab: &Lab, default_seeds: Range<u64>, cells: u64) {
     assert!(failed.is_empty(), "seeds {failed:?} failed");
 }
 
-/// Four jobs. The first and third read an upload, and the others the output before them.
+/// Two random jobs on an upload, another on the output of each, and then a delicate sum.
 async fn random_case(lab: &Lab, seed: u64, cells: u64) {
     let (mut cases, turn) = (Cases::new(seed), seed as usize / 2);
     let dtypes = if seed.is_multiple_of(2) { &DType::ALL[..] } else { &DType::ALL[9..] };
@@ -51,6 +55,8 @@ async fn random_case(lab: &Lab, seed: u64, cells: u64) {
             }
         }
     }
+    let (array, steps) = cases.delicate_sum(cells);
+    lab.compute(&lab.put(&input, array).await, &steps, &output).await;
 }
 
 #[tokio::test]
@@ -118,6 +124,29 @@ async fn margins_wrap_round_short_axes_many_times() {
             lab.compute(&sea, &smooth(passes), "soft").await;
         }
     }
+}
+
+#[tokio::test]
+async fn arguments_at_their_limits() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 200").await;
+    let cells = Cases::new(1).sea(DType::Float64, [9, 12, 8], [1; 3]).bytes;
+    let dims = ["a", "time", "b", "c", "d", "e", "lat", "lon"];
+    let (shape, vast) = ([3, 3, 1, 2, 2, 1, 6, 4], limits::AXIS_CELLS);
+    let chunks = [1, vast, vast, 1, vast - 1, 1, 4, vast];
+    let array = Array::from_bytes(&dims, "float64", &shape, &chunks, cells).unwrap();
+    let sea = lab.put("sea", array).await;
+    let weighted =
+        |weight: f64| json!([{"op": "smooth", "dims": ["a", "d"], "center_weight": weight}]);
+    let last = json!({"op": "isel", "ranges": {"time": {"start": -1, "stop": i64::MAX}}});
+    let requests = [
+        weighted(f64::MAX),
+        weighted(5e-324),
+        smooth(limits::PASSES),
+        json!([{"op": "bfill", "dim": "lat", "limit": u64::MAX}]),
+        json!([{"op": "cumsum", "dim": "lon", "reverse": true}, last, cumsum()[0]]),
+        json!(vec![&cumsum()[0]; limits::STEPS]),
+    ];
+    join_all(requests.iter().map(|steps| lab.compute(&sea, steps, "out"))).await;
 }
 
 #[tokio::test]

@@ -54,6 +54,23 @@ impl Cases {
         Array::from_bytes(&dims, &dtype.to_string(), &shape, &chunks, bytes).unwrap()
     }
 
+    /// A sum whose bits show its order: float64 along the longest axis, with no infinity to hide
+    /// the rounding, from a selection that starts anywhere in the grid.
+    pub fn delicate_sum(&mut self, cells: u64) -> (Array, Value) {
+        let mut array = self.array(DType::Float64, cells);
+        array.bytes = self.floats(DType::Float64, array.shape.iter().product(), 0.05, 0.0);
+        let axis = (0..array.shape.len()).max_by_key(|&axis| array.shape[axis]).unwrap();
+        let (dim, len) = (&array.dims[axis], array.shape[axis]);
+        let long = self.0.u64(1..=len.div_ceil(4));
+        array.chunks[axis] = self.pick(&[1, 2, 3, long]);
+        let range = json!({"start": self.0.u64(..=len / 3), "stop": len - self.0.u64(..=len / 8)});
+        let steps = json!([
+            {"op": "isel", "ranges": {dim: range}},
+            {"op": "cumsum", "dim": dim, "reverse": self.0.bool()},
+        ]);
+        (array, steps)
+    }
+
     fn cells(&mut self, dtype: DType, count: u64) -> Vec<u8> {
         if dtype.is_float() {
             // One infinity hides the rounding of all that follows it, so most arrays have few.

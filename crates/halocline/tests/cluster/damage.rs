@@ -95,3 +95,22 @@ async fn with_every_copy_damaged_nothing_is_invented() {
     assert!(job.error.is_some() && !job.unfinished.is_empty());
     assert!(lab.verify(&sea).await.bricks_lost > 0);
 }
+
+#[tokio::test]
+async fn voters_with_damaged_catalogs_catch_up() {
+    let mut lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let heat = lab.compute(&lab.put("sea", sea(1)).await, &cumsum(), "heat").await;
+    lab.kill(&[0, 1]).await;
+    let log = |node: usize| lab.cluster.nodes[node].dir.join("catalog/log");
+    let mut bytes = fs::read(log(0)).unwrap();
+    // The log ends in spare room, which is all zeros.
+    let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+    bytes[middle] ^= 1;
+    fs::write(log(0), bytes).unwrap();
+    fs::remove_file(log(1)).unwrap();
+
+    lab.up("").await;
+    lab.settle().await;
+    lab.erase(&[2, 3]).await;
+    assert_eq!(lab.compute(&heat, &smooth(1), "heat").await.info.version, 2);
+}

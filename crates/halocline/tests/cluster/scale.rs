@@ -9,7 +9,7 @@ use halocline::{
 };
 use halocline_core::{DType, Region};
 use halocline_reference::Array;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     cases::Cases,
@@ -75,9 +75,8 @@ async fn middle_rows(lab: &Lab, array: &ArrayInfo) -> Array {
     Array::from_bytes(&DIMS, "float32", &region.shape(), chunks, bytes).unwrap()
 }
 
-/// One node keeps all six chunks, which together are larger than the bound.
-async fn chunks_of_200_mb_fit_in_a_gibibyte(chunks: [u64; 3]) {
-    let lab = Lab::start("--nodes 1 --copies 1").await;
+/// Six chunks of 200 MB, which together are larger than the bound on memory.
+async fn generate(lab: &Lab, chunks: [u64; 3]) -> ArrayInfo {
     let request = Generate {
         request_id: request_id(),
         output: "sea".into(),
@@ -90,19 +89,32 @@ async fn chunks_of_200_mb_fit_in_a_gibibyte(chunks: [u64; 3]) {
     let job = lab.end(lab.client.generate(&request, Duration::ZERO).await.unwrap()).await;
     let sea = committed(&job).unwrap();
     assert_eq!(sea.bytes, 6 * 200_000_000);
-    let input = middle_rows(&lab, sea).await;
-    assert!(input.floats().iter().any(|cell| cell.is_finite()), "the rows are all land");
+    sea.clone()
+}
 
-    let inner = |array: Array| array.isel("lat", 1..7).unwrap();
-    for steps in [cumsum(), smooth(1)] {
-        let parsed = serde_json::from_value(steps.clone()).unwrap();
-        let job = lab.run(&Client::request(sea, parsed, "out")).await;
-        let output = inner(middle_rows(&lab, committed(&job).unwrap()).await);
-        assert_eq!(inner(input.apply(&steps).unwrap()).difference(&output.bytes), None);
-        lab.client.remove("out", true).await.unwrap();
-    }
+/// Runs a job that reaches at most three rows, checks its middle rows, and frees its output.
+async fn run_large(lab: &Lab, sea: &ArrayInfo, steps: Value) {
+    let input = middle_rows(lab, sea).await;
+    assert!(input.floats().iter().any(|cell| cell.is_finite()), "the rows are all land");
+    let (name, parsed) = (request_id(), serde_json::from_value(steps.clone()).unwrap());
+    let job = lab.run(&Client::request(sea, parsed, &name)).await;
+    let inner = |rows: Array| rows.isel("lat", 3..5).unwrap();
+    let output = inner(middle_rows(lab, committed(&job).unwrap()).await);
+    assert_eq!(inner(input.apply(&steps).unwrap()).difference(&output.bytes), None);
+    lab.client.remove(&name, true).await.unwrap();
+}
+
+fn check_peak_memory(lab: &Lab) {
     let peak = lab.process(0, "VmHWM");
     assert!(peak.trim_end_matches(" kB").parse::<u64>().unwrap() < 1 << 20, "the peak is {peak}");
+}
+
+async fn chunks_of_200_mb_fit_in_a_gibibyte(chunks: [u64; 3]) {
+    let lab = Lab::start("--nodes 1 --copies 1").await;
+    let sea = generate(&lab, chunks).await;
+    run_large(&lab, &sea, cumsum()).await;
+    run_large(&lab, &sea, smooth(1)).await;
+    check_peak_memory(&lab);
 }
 
 #[tokio::test]

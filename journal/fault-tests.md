@@ -1,0 +1,61 @@
+# Testing from the outside
+
+## The problem
+
+"Bit for bit" means nothing if the expected bits come from the code under test, or from someone who has just read
+it. So `crates/reference`, `docs/operations.md` and `crates/halocline/tests/cluster` were written from the design's
+definitions and the HTTP docs, without opening the kernels, the store or the engine. The reference depends on no other
+crate here. It parses the JSON steps itself, and evaluates the tree of totals by literal recursion, at a cost of
+`n log n` additions.
+
+Clusters are never compared with each other. Each is compared with the reference on the same seeds, which proves the
+same thing and says which one is wrong.
+
+## Random cases were weaker than they looked
+
+The first generator drew types, shapes, grids and chains evenly, and everything passed. To see what that was worth, ten
+mistakes were planted, one at a time, in a copy of the reference, and the jobs whose bits changed were counted. These
+are the 44 seeds that the 5-node and 13-node tests share:
+
+| Planted mistake | Of 176 jobs | Of 220, with delicate sums |
+|---|---|---|
+| The tree is aligned at the selection, not at chunk 0 | **0** | 31 |
+| Carries form a chain, not a tree | 1 | 39 |
+| Chunks start at the selection | **0** | 18 |
+| A total of zero counts as missing | 4 | 4 |
+| The later of +0.0 and -0.0 wins | 3 | 3 |
+| A fill reaches one cell too far | 3 | 3 |
+| Two taps are swapped | 22 | 22 |
+| Fused multiply-add | 7 | 7 |
+| Multiplying by a reciprocal | 29 | 29 |
+| A stencil's sum starts from -0.0 | 4 | 4 |
+
+The order of the sum, which is the heart of the design, was barely tested. Rounding to float32 hides it, so does one
+infinity, and an axis of a few chunks has only one possible order. Every case now ends with a sum that is built to show
+its order (`Cases::delicate_sum`).
+
+## Landing a fault without a clock
+
+- **Mid-job.** A small job ends before a signal arrives, and a large one is slow on two cores. So the job is a chain of
+  24 stages on a tiny array. The fault lands once its first file appears, and the test then checks that the job ended
+  after the fault, and under another coordinator if that was the victim.
+- **Mid-upload.** The client's progress callback sends the signal after a given number of parts.
+- **Choosing victims.** An upload's parts name their keepers, and `status` names the voters. That is enough to work out,
+  from outside, exactly which chunks a job cannot finish.
+- **Waiting** is always for a condition. The one deadline only turns a hang into a failure.
+- **Two cores.** A semaphore lets one cluster run for every four cores.
+- **A full disk** needs a small tmpfs, and so the right to mount. Without it, that test says so and checks nothing.
+
+## What they found
+
+| Bug | Seen as |
+|---|---|
+| A job that only selected kept its source's NaN payloads | Random cases, whose inputs have NaNs of every sign and payload |
+| Reuse trusted a brick without reading it | After bit flips in an earlier output on one node, a new job committed with 19 of its 96 copies damaged |
+| Repair after `verify` restored a shard's page but not its bricks | 39 of 96 copies stayed damaged, while `status` said that two losses could be survived |
+| With 32 threads, memory outgrew its setting | Three smoothings and three exports at once peaked at 1,488 MiB with a setting of 512 MiB |
+
+## A wrong guess
+
+One test expected 200 from the Zarr URL for a healthy brick's chunk while another brick was lost. A Zarr URL chooses
+its own chunks, and one of them may span both bricks, so 503 was right. The test now reads the grid from the metadata.
