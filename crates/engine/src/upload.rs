@@ -82,6 +82,14 @@ impl Engine {
             join_all(keepers.iter().map(|keeper| self.peers.call(keeper, &take, None))).await;
         // One keeper is enough for now. The rest, or stand-ins, copy it before the commit.
         let kept = copies.into_iter().reduce(Result::or).expect("a shard has keepers");
+        if kept.is_err() {
+            let members = self.catalog.fresh_members().await?;
+            ensure!(
+                members.iter().any(|member| keepers.contains(&member.peer)),
+                Conflict,
+                "every keeper of part {part} has left the cluster; start the upload again"
+            );
+        }
         kept.map(|()| entry.hash).map_err(lost_part)
     }
 

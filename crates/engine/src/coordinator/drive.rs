@@ -94,7 +94,7 @@ impl Conductor {
             }
         }
         let (user, reuse, nodes) = (
-            self.account.share.user,
+            self.costs.account.share.user,
             submission.reuse && run.attempt == 0,
             input.placement.nodes(),
         );
@@ -112,9 +112,9 @@ impl Conductor {
             lines,
         };
         let result = driver.run(nodes).await;
-        driver.conductor.node_times = driver.tally.node_times();
+        driver.conductor.costs.node_times = driver.tally.node_times();
         driver.conductor.tickets = driver.tally.last_ticket();
-        driver.conductor.account.add("stand_ins", driver.tally.stand_ins());
+        driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {
             Halt::Stuck(error, shards) => {
                 let mut bricks = spec.layout.deal(&spec.stage.output);
@@ -169,7 +169,7 @@ impl Driver<'_> {
                 }
                 self.conductor.engine.platform.host.reached("job.report_heard");
                 let result = self.tally.report(peer.id, &report, Instant::now());
-                self.conductor.reports.insert((self.run, peer.id), report);
+                self.conductor.costs.reports.insert((self.run, peer.id), report);
                 result?;
             }
             Heard::Forgotten => {
@@ -204,7 +204,7 @@ impl Driver<'_> {
         };
         self.conductor.nodes.insert(peer.clone());
         let (peers, account) =
-            (self.conductor.engine.peers.clone(), self.conductor.account.clone());
+            (self.conductor.engine.peers.clone(), self.conductor.costs.account.clone());
         let (peer, patience) = (peer.clone(), self.patience);
         let (exchange, handle) = abortable(async move {
             if !pause.is_zero() {

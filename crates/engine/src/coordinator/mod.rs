@@ -3,6 +3,7 @@
 //! It keeps nothing that matters: the job is in the catalog, and the work is on the keepers. A
 //! node that takes over sends the same orders, and the keepers answer with what they have done.
 
+mod costs;
 mod drive;
 mod job;
 mod submit;

@@ -1,0 +1,110 @@
+//! Adding up what a job cost, from its nodes' reports.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use halocline_catalog::{Stats, Submission};
+use halocline_core::{BrickId, NodeId, Region};
+use halocline_store::Account;
+use tokio::time::Instant;
+
+use crate::wire::{Report, RunId};
+
+/// The counts that every job's stats have, even at zero.
+const ALWAYS_COUNTED: [&str; 14] = [
+    "bytes_read",
+    "bytes_written",
+    "bytes_sent",
+    "carry_bytes_sent",
+    "halo_bytes_sent",
+    "copy_bytes_sent",
+    "totals_computed",
+    "totals_reused",
+    "messages",
+    "files_created",
+    "fsyncs",
+    "hedges",
+    "stand_ins",
+    "disagreements",
+];
+
+pub struct Costs {
+    /// The coordinator's own.
+    pub account: Account,
+    /// Each node's last report of each run.
+    pub reports: BTreeMap<(RunId, NodeId), Report>,
+    /// How long each node took over the latest run, quickest first.
+    pub node_times: Vec<Duration>,
+    started: Instant,
+    pub located: Instant,
+}
+
+impl Costs {
+    pub fn new(account: Account) -> Self {
+        let now = Instant::now();
+        Self {
+            account,
+            reports: BTreeMap::new(),
+            node_times: Vec::new(),
+            started: now,
+            located: now,
+        }
+    }
+
+    /// The stats of a job that committed, having reused these bricks.
+    pub fn of_commit(&self, job: &Submission, reused: &BTreeSet<BrickId>) -> Stats {
+        let output = &job.program.output;
+        let computed = match reused.is_empty() {
+            true => output.chunk_count(),
+            false => {
+                let bricks =
+                    job.layout.bricks(&output.region).filter(|brick| !reused.contains(brick));
+                chunks_of(job, bricks).iter().map(Region::cells).sum()
+            }
+        };
+        self.stats(job, [computed, output.chunk_count() - computed, reused.len() as u64])
+    }
+
+    /// The stats of a job that failed. All the chunks that it finished count as computed.
+    pub fn of_failure(&self, job: &Submission, unfinished: &[Region]) -> Stats {
+        let unfinished: u64 = unfinished.iter().map(Region::cells).sum();
+        self.stats(job, [job.program.output.chunk_count() - unfinished, 0, 0])
+    }
+
+    fn stats(&self, job: &Submission, [computed, reused, bricks_reused]: [u64; 3]) -> Stats {
+        let (total, output) = (Account::new(self.account.share), &job.program.output);
+        total.merge(&self.account.counts());
+        self.reports.values().for_each(|report| total.merge(&report.counts));
+        total.add("chunks_total", output.chunk_count());
+        total.add("chunks_computed", computed);
+        total.add("chunks_reused", reused);
+        total.add("bricks_total", job.layout.positions(&output.region).cells());
+        total.add("bricks_reused", bricks_reused);
+        ALWAYS_COUNTED.iter().for_each(|name| total.add(name, 0));
+        let mut counts = total.take();
+
+        let summarise = Duration::from_micros(counts.remove("summarise_us").unwrap_or(0));
+        let times = &self.node_times;
+        let phases = [
+            ("locate", Some(self.located - self.started)),
+            ("summarise", summarise.checked_div(times.len() as u32)),
+            ("exchange", self.reports.values().map(|report| report.longest_wait).max()),
+            ("apply", Some(self.located.elapsed())),
+            ("median_node", times.get(times.len() / 2).copied()),
+            ("slowest_node", times.last().copied()),
+            ("total", Some(self.started.elapsed())),
+        ];
+        let seconds =
+            phases.map(|(name, time)| (name.into(), time.unwrap_or_default().as_secs_f64()));
+        Stats { counts, seconds: seconds.into() }
+    }
+}
+
+/// The chunks of a job's output that these bricks touch.
+pub fn chunks_of(job: &Submission, bricks: impl IntoIterator<Item = BrickId>) -> Vec<Region> {
+    let output = &job.program.output;
+    let cells = bricks.into_iter().filter_map(|brick| job.layout.clip(brick, &output.region));
+    Region::coalesce(cells.map(|cells| output.chunks_of(&cells)).collect())
+}
