@@ -24,6 +24,8 @@ def check(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
         yield from _as_asked(ledger, starter, job)
         if job["state"] == "failed":
             yield from _failure(job, oracle.outputs.get(number))
+            if job["error"] and not _has_cause(ledger, oracle, starter, job):
+                yield Violation("unexplained-failure", f"nothing in the history caused {job}")
         if starter.op == "resubmit" and job["state"] == "committed":
             yield from _reuse(ledger, starter, job)
 
@@ -86,8 +88,6 @@ def _failure(job: Json, output: Array | None) -> Iterator[Violation]:
     boxes = job["unfinished"]
     if not (job["error"] and boxes):
         yield Violation("unexplained-failure", f"it lacks a cause or unfinished chunks: {job}")
-    elif output and job["error"]["kind"] == "invalid":
-        yield Violation("unexplained-failure", f"the reference finds nothing invalid in {job}")
     elif output:
         sides = zip(output.cells.shape, output.chunks, output.origin, strict=True)
         counts = [math.ceil((origin % chunk + length) / chunk) for length, chunk, origin in sides]
@@ -95,7 +95,25 @@ def _failure(job: Json, output: Array | None) -> Iterator[Violation]:
             yield Violation("unexplained-failure", f"there are only {counts} chunks: {job}")
 
 
-def finished_chunks(job: Json) -> int:
+def _has_cause(ledger: Ledger, oracle: Oracle, starter: Call, job: Json) -> bool:
+    """Faults may fail any job, but an overflow or a conflict must have really happened."""
+    kind, name, request = job["error"]["kind"], job["output"], job["request"]
+    if kind == "invalid":
+        return job["id"] not in oracle.outputs
+    if kind != "conflict":
+        return kind in ("unavailable", "full", "corrupt")
+    since, ended = ledger.first_sent(starter), ledger.ending(job["id"])[0].end
+    if request.get("source") == name and (source := ledger.commits.get((name, request["version"]))):
+        later = (
+            c for key, c in ledger.commits.items() if key[0] == name and key[1] > request["version"]
+        )
+        if any(commit.start <= ended for commit in later):
+            return True
+        since = min(since, source.start)
+    return any(r.end >= since and r.start <= ended for r in ledger.removals[name])
+
+
+def _finished_chunks(job: Json) -> int:
     """How many chunks a job that has ended says that it finished."""
     if job["state"] != "committed" and not job["unfinished"]:
         return 0
@@ -114,7 +132,7 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
     purged = any(
         r.purge and r.end >= sent and r.start <= ended for r in ledger.removals[job["output"]]
     )
-    return 0 if purged or seen.end > ledger.first_sent(resubmit) else finished_chunks(parent)
+    return 0 if purged or seen.end > ledger.first_sent(resubmit) else _finished_chunks(parent)
 
 
 def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:

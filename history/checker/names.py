@@ -21,6 +21,8 @@ class Operation:
     version: int | None = None
     """The version committed or read. None for a read that found no array."""
     via: str = ""
+    replaces: int | None = None
+    """For a job that writes the name that it reads, the version that must still be current."""
 
     def __str__(self) -> str:
         return f"[{self.start:.3f}, {self.end:.3f}] {self.kind} {self.version} {self.via}".strip()
@@ -75,7 +77,8 @@ def _reachable(
             continue
         seen.add(state)
         waiting = open_now - early
-        if count < len(commits) and (commit := commits[count]) in waiting:
+        commit = commits[count] if count < len(commits) else None
+        if commit and commit in waiting and commit.replaces in (None, current):
             frontier.append(_State(count + 1, commit.version, early | {commit}))
         # A purge also succeeds on a removed name, whose old versions it drops.
         for kind in ("purge",) if current is None else ("purge", "delete"):
@@ -88,8 +91,9 @@ def _reachable(
 def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
     found: dict[str, list[Operation]] = defaultdict(list)
     for (name, version), commit in ledger.commits.items():
-        via = f"by job {commit.job['id']}"
-        found[name].append(Operation("commit", commit.start, commit.end, version, via))
+        via, request = f"by job {commit.job['id']}", commit.job["request"]
+        replaces = request["version"] if request.get("source") == name else None
+        found[name].append(Operation("commit", commit.start, commit.end, version, via, replaces))
     for name, removals in ledger.removals.items():
         found[name] += [
             Operation("purge" if r.purge else "delete", r.start, r.end) for r in removals

@@ -41,3 +41,9 @@ def test_the_search_agrees_with_brute_force() -> None:
         assert (first_impossible(operations) is None) == possible, list(map(str, operations))
         verdicts[possible] += 1
     assert min(verdicts[True], verdicts[False]) > 50
+
+
+def test_two_jobs_cannot_both_replace_the_version_that_they_read() -> None:
+    first, second = Operation("commit", 0, 1, 1), Operation("commit", 2, 4, 2, replaces=1)
+    lost_update = Operation("commit", 3, 5, 3, replaces=1)
+    assert first_impossible([first, second, lost_update]) is lost_update

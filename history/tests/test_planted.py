@@ -153,6 +153,13 @@ def test_a_failure_with_no_unfinished_chunks(calls: list[Call]) -> None:
     assert broken(calls) == {"unexplained-failure"}
 
 
+def test_a_conflict_with_no_rival(calls: list[Call]) -> None:
+    for job in sightings(calls, SEA, "cancelled"):
+        error = {"kind": "conflict", "message": "?"}
+        job.update(state="failed", error=error, unfinished=[[[0, 4], [0, 2], [0, 2]]])
+    assert broken(calls) == {"unexplained-failure"}
+
+
 def test_a_resubmit_that_reuses_nothing(calls: list[Call]) -> None:
     for job in sightings(calls, last(calls, "resubmit").reply["output"], "committed"):
         job["stats"]["chunks_reused"] = 0
