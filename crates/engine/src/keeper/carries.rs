@@ -18,6 +18,7 @@ use halocline_store::{Account, Counts};
 use tokio::time::Instant;
 
 use super::{
+    claims::Claim,
     run::Run,
     runs::{Answer, Question},
     scan::{ScanPass, hash},
@@ -230,6 +231,7 @@ impl Run {
             &cells,
             &(source.entry.hash, seed.as_ref().map(|seed| hash(&seed.lanes))),
         );
+        let claim = self.claim(key).await;
         let lanes = match self.stored_total(key).await {
             Some(lanes) => lanes,
             None => {
@@ -253,7 +255,7 @@ impl Run {
                 lanes
             }
         };
-        self.store_total(key, lanes.clone());
+        self.store_total(key, lanes.clone(), claim);
         // Only a brick that is part of the output has keepers who will confirm its total.
         let is_output = cells.intersect(&self.stage.output).is_some();
         Ok(Face { proof: if is_output { proof(brick, hash(&lanes)) } else { 0 }, lanes })
@@ -271,13 +273,13 @@ impl Run {
     }
 
     /// Stores a total in the background. One that was reused is stored again, to outlive its first job.
-    fn store_total(&self, key: Digest, lanes: Vec<Bytes>) {
+    fn store_total(&self, key: Digest, lanes: Vec<Bytes>, claim: Option<Claim>) {
         if lanes.iter().map(Bytes::len).sum::<usize>() <= STORED_TOTAL_BYTES {
             let (engine, job, account) =
                 (self.engine.clone(), self.id.stage.job, self.exchange.clone());
             self.engine.workers().spawn_io(Box::new(move || {
                 let bytes = postcard::to_stdvec(&lanes).expect("plain data always serialises");
-                drop(engine.totals.put(job, key, &bytes, &account));
+                drop((engine.totals.put(job, key, &bytes, &account), claim));
             }));
         }
     }

@@ -10,6 +10,7 @@
 
 mod brick;
 mod carries;
+mod claims;
 mod halos;
 mod run;
 mod runs;

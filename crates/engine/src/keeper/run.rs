@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use halocline_core::{
     BrickId, Digest, Layout, Peer, Placement, Region, Result, ShardId, Stage, StageId, error,
 };
@@ -14,7 +15,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::shard::Made;
+use super::{claims::Claim, shard::Made};
 use crate::{
     Engine,
     budget::Budget,
@@ -187,6 +188,11 @@ impl Run {
         self.layout
             .clip(brick, &self.reads)
             .ok_or_else(|| error!(Invalid, "the job does not read brick {brick}"))
+    }
+
+    /// Waits for any other job that is making this key here, unless earlier work is to be ignored.
+    pub async fn claim(&self, key: Digest) -> Option<Claim> {
+        OptionFuture::from(self.reuse.then(|| self.engine.runs.claims.claim(key))).await
     }
 
     /// The key of a result: the hash of all that it depends on.

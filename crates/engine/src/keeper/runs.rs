@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use halocline_core::{BrickId, Result, error};
 use tokio::{sync::watch, time::timeout};
 
-use super::{halos::Rim, run::Run};
+use super::{claims::Claims, halos::Rim, run::Run};
 use crate::{
     Engine,
     memo::{Memo, Weigh},
@@ -42,11 +42,16 @@ impl Weigh for Answer {
 pub struct Runs {
     table: watch::Sender<BTreeMap<RunId, Arc<Run>>>,
     pub(super) memo: Memo<(RunId, Question), Answer>,
+    pub(super) claims: Claims,
 }
 
 impl Runs {
     pub fn new(memo_bytes: u64) -> Self {
-        Self { table: watch::Sender::default(), memo: Memo::new(memo_bytes) }
+        Self {
+            table: watch::Sender::default(),
+            memo: Memo::new(memo_bytes),
+            claims: Claims::default(),
+        }
     }
 
     pub fn is_idle(&self) -> bool {

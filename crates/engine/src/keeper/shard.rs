@@ -159,6 +159,7 @@ impl Run {
             false
         });
 
+        let _claim = self.claim(key).await;
         let found = self.reuse_brick(shard, key).await;
         let (entry, stored_bytes, witness) = match found {
             Some(found) => found,

@@ -121,6 +121,27 @@ async fn work_is_reused_through_another_node_and_after_a_full_restart() {
 }
 
 #[tokio::test]
+async fn identical_jobs_in_flight_share_their_work() {
+    let lab = start().await;
+    let sea = lab.put("sea", sea(1)).await;
+    let run = async |node: usize| {
+        let request = sea.request(&cumsum(), &format!("heat{node}"));
+        lab.end(lab.via(node).submit(&request, Duration::ZERO).await.unwrap()).await
+    };
+    let jobs = futures::future::join_all((0..4).map(run)).await;
+    let alone = halocline::model::Submit { reuse: false, ..sea.request(&cumsum(), "alone") };
+    let expected = lab.compute(&sea, &cumsum(), "expected").await.cells;
+    let alone = Stored::new(lab.run(&alone).await, expected.clone()).count("bytes_written");
+    let mut together = 0;
+    for job in jobs {
+        let output = Stored::new(job, expected.clone());
+        lab.check(&output).await;
+        together += output.count("bytes_written");
+    }
+    assert!(together < 2 * alone, "four jobs wrote {together} bytes, and one writes {alone}");
+}
+
+#[tokio::test]
 async fn reuse_never_confuses_jobs_that_differ_a_little() {
     let lab = start().await;
     let sum = |name: &str, value| json!([{"op": "cumsum", "dim": "time", name: value}]);
