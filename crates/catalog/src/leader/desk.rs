@@ -104,7 +104,7 @@ impl Desk {
         let cramped =
             voters.iter().filter(|&&id| liveness.live(id).is_some_and(|beat| beat.cramped));
         ensure!(
-            !self.voter.is_cramped() && 2 * cramped.count() < voters.len(),
+            2 * cramped.count() < voters.len(),
             Full,
             "the catalog's disks are full; free space with `halocline rm --purge`"
         );
@@ -140,6 +140,7 @@ impl Desk {
             Query::Versions { name } => encode(&state.versions(&name).collect::<Vec<_>>()),
             Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
             Query::Job(id) => encode(state.job(id)?),
+            Query::Requested { user, request_id } => encode(&state.requested(&user, &request_id)),
             Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),
             Query::Holdings => encode(&state.holdings(node, self.liveness.lock().silent())),
         })
