@@ -213,6 +213,11 @@ impl Catalog {
         self.read(Query::Job(job)).await
     }
 
+    /// The job that a user's request id started, if there is one.
+    pub async fn requested(&self, user: &str, request_id: &str) -> Result<Option<Job>> {
+        self.read(Query::Requested { user: user.into(), request_id: request_id.into() }).await
+    }
+
     /// The latest jobs, newest first.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
         self.read(Query::Jobs { limit }).await

@@ -19,7 +19,7 @@ use crate::{
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const USUAL_LIST: usize = 100;
-pub const LONGEST_LIST: usize = 1000;
+const LONGEST_LIST: usize = 1000;
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -8,7 +8,7 @@ use halocline_core::{
 };
 use halocline_engine::{Request, Work};
 
-use super::jobs::{LONGEST_LIST, Wait};
+use super::jobs::Wait;
 use crate::{
     Api, blocking,
     extract::{Path, Payload, Query},
@@ -39,10 +39,7 @@ impl Order {
             }
             // A retry may find that its source has changed or gone since its first try.
             Err(error) if error.kind != ErrorKind::Unavailable => {
-                let is_first = |job: &catalog::Job| {
-                    job.submission.request_id == request_id && job.submission.user == user
-                };
-                api.catalog().jobs(LONGEST_LIST).await?.into_iter().find(is_first).ok_or(error)
+                api.catalog().requested(&user, &request_id).await?.ok_or(error)
             }
             Err(error) => Err(error),
         }

@@ -74,6 +74,7 @@ pub(crate) enum Query {
     Job(JobId),
     Jobs { limit: usize },
     Holdings,
+    Requested { user: String, request_id: String },
 }
 
 /// A node's heartbeat.

@@ -31,11 +31,19 @@ impl Submission {
     }
 
     fn request(&self) -> Digest {
-        Digest::of_value(&(&self.user, &self.request_id))
+        request(&self.user, &self.request_id)
     }
 }
 
+fn request(user: &str, request_id: &str) -> Digest {
+    Digest::of_value(&(user, request_id))
+}
+
 impl State {
+    pub fn requested(&self, user: &str, request_id: &str) -> Option<&Arc<Job>> {
+        self.submissions.get(&request(user, request_id)).map(|id| &self.jobs[id])
+    }
+
     pub(super) fn submit(
         &mut self,
         submission: Submission,
@@ -43,8 +51,8 @@ impl State {
         incarnation: u64,
         wall_ms: u64,
     ) -> Result<Arc<Job>> {
-        if let Some(first) = self.submissions.get(&submission.request()) {
-            return Ok(self.jobs[first].clone());
+        if let Some(first) = self.requested(&submission.user, &submission.request_id) {
+            return Ok(first.clone());
         }
         self.admit(&submission, node)?;
         self.last_job += 1;
