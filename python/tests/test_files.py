@@ -161,7 +161,7 @@ PACKINGS: list[tuple[str, Options]] = [
     ("i4", {"scale_factor": f4(0.01), "add_offset": f4(273.15)}),
     ("i4", {"scale_factor": f4(0.01)}),
     ("i2", {"scale_factor": f4(0.01), "add_offset": f8(273.15)}),
-    ("u1", {"add_offset": f4(0.1), "missing_value": np.uint8([3, 4])}),
+    ("u1", {"add_offset": f4(0.1), "missing_value": np.array([3, 4], np.uint8)}),
     ("i1", {"_Unsigned": "true", "_FillValue": -1}),
     ("i2", {"_Unsigned": "true"}),
     ("u2", {"_Unsigned": "false", "scale_factor": f8(0.3)}),
