@@ -126,6 +126,7 @@ impl<'a> Client<'a> {
         };
         if let Err(cause) = sent.await {
             assert_eq!(cause.kind, ErrorKind::Conflict, "{cause}");
+            self.cancel(&job).await;
         }
         job
     }

@@ -17,6 +17,7 @@ use futures::{
     future::{BoxFuture, join},
 };
 use halocline_catalog::{Job, JobState, Version};
+use halocline_core::Digest;
 use halocline_engine::Engine;
 use halocline_platform::{
     Channel, Handler,
@@ -149,6 +150,50 @@ fn a_commit_survives_a_blackout_that_erases_any_two_nodes() {
             derive(client, &output, &chain()).await;
         });
     }
+}
+
+/// The catalog's voters, with its leader first.
+async fn voters(cluster: &Cluster) -> Vec<usize> {
+    let mut nodes =
+        cluster.ask(0, async |engine| engine.catalog().status().await).await.unwrap().nodes;
+    nodes.retain(|node| node.voter);
+    nodes.sort_by_key(|node| !node.leader);
+    let index = |addr: &str| cluster.machines.iter().position(|machine| machine.addr() == addr);
+    nodes.iter().filter_map(|node| index(&node.peer.addr)).collect()
+}
+
+fn cut_off(cluster: &Cluster, nodes: &[usize]) {
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..7).partition(|node| nodes.contains(node));
+    let addrs = |side: Vec<usize>| {
+        Vec::from_iter(side.into_iter().map(|node| cluster.machines[node].addr()))
+    };
+    cluster.net.heal();
+    cluster.net.partition(&addrs(inside), &addrs(outside));
+}
+
+#[test]
+fn a_write_survives_when_two_of_the_three_voters_that_hold_it_roll_back() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let voters = voters(&cluster).await;
+        let images = [0, 1].map(|at| (voters[at], cluster.machines[voters[at]].drive().snapshot()));
+        cut_off(&cluster, &voters[3..]);
+        let write = cluster.ask(voters[0], async |engine| {
+            engine.catalog().add_token("new", Digest::of(b"token")).await
+        });
+        write.await.unwrap();
+        cut_off(&cluster, &voters[2..3]);
+        for (node, image) in images {
+            cluster.machines[node].drive().roll_back(image);
+            cluster.boot(node);
+        }
+        cluster.sleep(5 * SECOND).await;
+        cluster.net.heal();
+        derive(client, &source, &chain()).await;
+        let user =
+            cluster.ask(voters[4], async |engine| engine.catalog().authenticate("token").await);
+        assert_eq!(user.await.unwrap().name, "new");
+    });
 }
 
 #[test]

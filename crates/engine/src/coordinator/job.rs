@@ -96,7 +96,9 @@ impl Conductor {
                         if self.engine.catalog.steady_for() < REJOIN_TIME {
                             continue;
                         }
-                        if self.may_be_cut_off() {
+                        // Nobody repairs an earlier stage's output, but an heir makes it again.
+                        let may_do_better = run.stage.index > 0 || self.may_be_cut_off();
+                        if may_do_better && self.job.fence < COORDINATORS {
                             return self.resign().await;
                         }
                     }
