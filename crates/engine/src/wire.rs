@@ -128,6 +128,8 @@ pub type Ticket = (u64, u64);
 pub enum Duty {
     /// By making it from its own copy of the source.
     Compute,
+    /// By making it from nothing, which any node can do.
+    Generate,
     /// By collecting these uploaded bricks from the shard's keepers.
     Gather(Page),
     /// By copying it from nodes that have finished it.

@@ -197,6 +197,25 @@ fn a_write_survives_when_two_of_the_three_voters_that_hold_it_roll_back() {
 }
 
 #[test]
+fn other_nodes_generate_what_unreachable_keepers_cannot() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        // All but three voters go, after the job's keepers have been chosen.
+        let (voters, machines) = (voters(&cluster).await, cluster.machines.clone());
+        let doomed = Vec::from_iter((0..7).filter(|node| !voters[..3].contains(node)));
+        let victims = doomed.clone();
+        on_reached(&cluster, move |_, step| {
+            if step == "job.submitted" {
+                victims.iter().for_each(|&node| machines[node].crash());
+            }
+        });
+        let (_, job) = committed(client, client.generate("b", 1).await).await;
+        assert!(job.stats.counts["stand_ins"] > 0);
+        doomed.into_iter().for_each(|node| cluster.boot(node));
+    });
+}
+
+#[test]
 fn a_blackout_at_any_moment_of_the_founding_is_survived() {
     for moment in 0..120 {
         let cluster = Cluster::new(Setup { nodes: 5 + moment % 5, ..Setup::new(moment as u64) });

@@ -74,8 +74,10 @@ impl Conductor {
             bricks_total: layout.positions(&stage.output).cells(),
         };
         self.news.send_modify(|(old, _)| *old = progress);
-        let first_duty = |shard| {
-            self.brief.pages.get(&shard).map_or(Duty::Compute, |page| Duty::Gather(page.clone()))
+        let first_duty = |shard| match self.brief.pages.get(&shard) {
+            Some(page) => Duty::Gather(page.clone()),
+            None if source.is_none() => Duty::Generate,
+            None => Duty::Compute,
         };
         let shards = layout
             .shards(&stage.output)

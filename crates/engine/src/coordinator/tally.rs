@@ -338,18 +338,19 @@ impl Tally {
             Some((_, sealed)) if from.len() + hopeful < self.copies => {
                 Duty::Copy { sealed: sealed.clone(), from }
             }
-            // Only a keeper can make the first copy.
+            // Only a keeper can make the first copy of what has a source.
             None if hopeful == 0 => shard.first_duty.clone(),
             _ => return None,
         };
-        let has_room = is_copy(&duty) && shard.attempts.len() < shard.keepers.len() + STAND_INS;
+        let is_for_anyone = is_copy(&duty) || duty == Duty::Generate;
+        let has_room = is_for_anyone && shard.attempts.len() < shard.keepers.len() + STAND_INS;
         let outsiders = members.iter().filter(|member| {
             member.alive && (has_room || shard.attempts.contains_key(&member.peer.id))
         });
         let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
-        let keepers = shard.keepers.iter().filter(|peer| !is_copy(&duty) || is_member(peer));
+        let keepers = shard.keepers.iter().filter(|peer| !is_for_anyone || is_member(peer));
         let candidates =
-            keepers.chain(outsiders.map(|member| &member.peer).filter(|_| is_copy(&duty)));
+            keepers.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
         let ranked = candidates.filter(|peer| !self.is_down(peer.id)).filter_map(|peer| {
             let has_failed = match shard.attempts.get(&peer.id) {
                 None => false,
@@ -375,9 +376,17 @@ impl Tally {
 
     /// The most telling reason why the open shards are open.
     fn cause(&self) -> Error {
-        let open = || self.open.iter().map(|index| (*index, &self.shards[index]));
-        if let Some((_, shard)) = open().find(|(index, _)| self.live(*index).next().is_none()) {
-            let keepers: Vec<_> = shard.keepers.iter().map(|keeper| keeper.addr.as_str()).collect();
+        let open = || self.open.iter().map(|index| &self.shards[index]);
+        let absent = |shard: &Shard| -> Vec<_> {
+            shard
+                .keepers
+                .iter()
+                .filter(|it| self.is_down(it.id))
+                .map(|it| it.addr.clone())
+                .collect()
+        };
+        // A keeper that has only just been given a lost shard answers, and has nothing.
+        if let Some(keepers) = open().map(absent).find(|it| it.len() >= self.copies) {
             let keepers = keepers.join(", ");
             return error!(
                 Unavailable,
@@ -385,7 +394,7 @@ impl Tally {
             );
         }
         let failures = open()
-            .flat_map(|(_, shard)| shard.attempts.values())
+            .flat_map(|shard| shard.attempts.values())
             .filter_map(|attempt| attempt.failure.as_ref());
         let error =
             failures.map(|(error, _)| error).min_by_key(|error| error.kind != ErrorKind::Full);

@@ -49,7 +49,7 @@ impl Run {
     pub async fn make_shard(self: &Arc<Self>, index: u32, duty: Duty) -> DutyState {
         let shard = self.id.stage.shard(index);
         let sealed = match duty {
-            Duty::Compute => self.compute_shard(shard).await,
+            Duty::Compute | Duty::Generate => self.compute_shard(shard).await,
             Duty::Gather(page) => self.gather_shard(shard, &page, &self.keepers_of(index)).await,
             Duty::Copy { sealed, from } => {
                 match self.engine.fetch_page(shard, sealed.page, &from, &self.account).await {
@@ -66,10 +66,16 @@ impl Run {
     }
 
     async fn compute_shard(self: &Arc<Self>, shard: ShardId) -> Result<Sealed, Shortfall> {
-        let bricks =
-            self.bricks.get_or_init(|| self.list_bricks()).await.get(&shard.index).cloned();
-        let bricks = bricks
-            .ok_or_else(|| error!(Unavailable, "this node does not keep shard {}", shard.index))?;
+        let is_kept = |run: &Self, shard| run.keepers_of(shard).contains(run.engine.me());
+        let kept = self.bricks.get_or_init(|| self.list_bricks(is_kept)).await;
+        let bricks = match kept.get(&shard.index) {
+            Some(bricks) => bricks.clone(),
+            // It stands in for the shard's keepers, or has become one since the run began.
+            None => {
+                let listed = self.list_bricks(move |_, index| index == shard.index).await;
+                listed.into_values().flatten().collect()
+            }
+        };
         let window = self.engine.workers().cores() + 3;
         self.seal(shard, bricks, window, |brick| Box::pin(self.make_brick(shard, brick))).await
     }
@@ -126,11 +132,14 @@ impl Run {
         Ok(Sealed { page: page.hash(), ..sealed })
     }
 
-    async fn list_bricks(self: &Arc<Self>) -> BTreeMap<u32, Vec<BrickId>> {
+    async fn list_bricks(
+        self: &Arc<Self>,
+        is_wanted: impl Fn(&Self, u32) -> bool + Send + 'static,
+    ) -> BTreeMap<u32, Vec<BrickId>> {
         let run = self.clone();
         let listing = self.engine.workers().compute(self.exchange.share, move || {
             let mut shards = run.layout.deal(&run.stage.output);
-            shards.retain(|&shard, _| run.keepers_of(shard).contains(run.engine.me()));
+            shards.retain(|&shard, _| is_wanted(&run, shard));
             if matches!(run.stage.op, Op::Scan(Scan { reverse: true, .. })) {
                 shards.values_mut().for_each(|bricks| bricks.reverse());
             }
