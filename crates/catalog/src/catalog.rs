@@ -213,9 +213,9 @@ impl Catalog {
         self.read(Query::Job(job)).await
     }
 
-    /// The job that a user's request id started, if there is one.
-    pub async fn requested(&self, user: &str, request_id: &str) -> Result<Option<Job>> {
-        self.read(Query::Requested { user: user.into(), request_id: request_id.into() }).await
+    /// Makes `error` a request's outcome for good, and gives it back, unless it already has another.
+    pub async fn refuse(&self, user: &str, request_id: &str, error: Error) -> Result<Job> {
+        self.write(Change::Refuse { user: user.into(), request_id: request_id.into(), error }).await
     }
 
     /// The latest jobs, newest first.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
 use futures::future::try_join;
-use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId};
+use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, error};
 use halocline_platform::{Access, Platform};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -205,7 +205,13 @@ impl Store {
 }
 
 fn missing(cause: io::Error) -> Error {
-    halocline_core::error!(Unavailable, "this keeper cannot open its copy: {cause}")
+    match cause.kind() {
+        io::ErrorKind::NotFound => error!(
+            Unavailable,
+            "a keeper has no copy yet; `halocline status` shows nodes that are down"
+        ),
+        _ => error!(Unavailable, "a keeper cannot open its copy: {cause}"),
+    }
 }
 
 fn folder(shard: ShardId) -> String {

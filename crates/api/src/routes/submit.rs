@@ -31,17 +31,18 @@ impl Order {
         let Self { user: User { name: user, .. }, request_id, output, reuse } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
-        match prepared {
-            Ok((origin, work)) => {
-                let description = present::description(&origin);
-                let request = Request { request_id, user, output, description, reuse, work };
-                api.engine.submit(request).await
+        let submitting = async {
+            let (origin, work) = prepared?;
+            let (user, request_id) = (user.clone(), request_id.clone());
+            let description = present::description(&origin);
+            api.engine.submit(Request { request_id, user, output, description, reuse, work }).await
+        };
+        match submitting.await {
+            // Another try at this request may have got through already, or may yet arrive.
+            Err(error) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Full) => {
+                api.catalog().refuse(&user, &request_id, error).await
             }
-            // A retry may find that its source has changed or gone since its first try.
-            Err(error) if error.kind != ErrorKind::Unavailable => {
-                api.catalog().requested(&user, &request_id).await?.ok_or(error)
-            }
-            Err(error) => Err(error),
+            outcome => outcome,
         }
     }
 }

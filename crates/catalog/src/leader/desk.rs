@@ -140,7 +140,6 @@ impl Desk {
             Query::Versions { name } => encode(&state.versions(&name).collect::<Vec<_>>()),
             Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
             Query::Job(id) => encode(state.job(id)?),
-            Query::Requested { user, request_id } => encode(&state.requested(&user, &request_id)),
             Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),
             Query::Holdings => encode(&state.holdings(node, self.liveness.lock().silent())),
         })

@@ -74,7 +74,6 @@ pub(crate) enum Query {
     Job(JobId),
     Jobs { limit: usize },
     Holdings,
-    Requested { user: String, request_id: String },
 }
 
 /// A node's heartbeat.

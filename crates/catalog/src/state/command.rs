@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Digest, JobId, NodeId, Peer, ShardId};
+use halocline_core::{Digest, Error, JobId, NodeId, Peer, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::Retention;
@@ -56,6 +56,12 @@ pub(crate) enum Change {
         submission: Box<Submission>,
         node: NodeId,
         incarnation: u64,
+    },
+    /// Settles a request that starts no job, so that a late copy of it cannot start one.
+    Refuse {
+        user: String,
+        request_id: String,
+        error: Error,
     },
     /// Makes `node` the coordinator, if the job's fence is still `fence`.
     Assign {

@@ -40,8 +40,23 @@ fn request(user: &str, request_id: &str) -> Digest {
 }
 
 impl State {
-    pub fn requested(&self, user: &str, request_id: &str) -> Option<&Arc<Job>> {
-        self.submissions.get(&request(user, request_id)).map(|id| &self.jobs[id])
+    /// How a request was first answered, if it has been.
+    fn outcome(&self, request: Digest) -> Option<Result<Arc<Job>>> {
+        let job = self.submissions.get(&request).map(|id| Ok(self.jobs[id].clone()));
+        job.or_else(|| self.refusals.get(request).cloned().map(Err))
+    }
+
+    pub(super) fn refuse(
+        &mut self,
+        user: &str,
+        request_id: &str,
+        error: Error,
+    ) -> Result<Arc<Job>> {
+        let request = request(user, request_id);
+        self.outcome(request).unwrap_or_else(|| {
+            self.refusals.insert(request, error.clone());
+            Err(error)
+        })
     }
 
     pub(super) fn submit(
@@ -51,8 +66,8 @@ impl State {
         incarnation: u64,
         wall_ms: u64,
     ) -> Result<Arc<Job>> {
-        if let Some(first) = self.requested(&submission.user, &submission.request_id) {
-            return Ok(first.clone());
+        if let Some(first) = self.outcome(submission.request()) {
+            return first;
         }
         self.admit(&submission, node)?;
         self.last_job += 1;

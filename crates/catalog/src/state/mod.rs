@@ -22,7 +22,7 @@ use std::{
 };
 
 pub(crate) use command::{Applied, Change, Command};
-use halocline_core::{Digest, JobId, NodeId, Result, StageId, check_name, error};
+use halocline_core::{Digest, Error, JobId, NodeId, Result, StageId, check_name, error};
 pub(crate) use nodes::RosterUpdate;
 use serde::{Deserialize, Serialize};
 pub(crate) use tidy::Retention;
@@ -61,6 +61,7 @@ pub(crate) struct State {
     last_job: u64,
     jobs: BTreeMap<JobId, Arc<Job>>,
     submissions: BTreeMap<Digest, JobId>,
+    refusals: recent::Recent<Error>,
     running: BTreeMap<JobId, jobs::Running>,
     /// Oldest first.
     ended: VecDeque<JobId>,
@@ -76,6 +77,9 @@ impl State {
             }
             Change::Submit { submission, node, incarnation } => {
                 return self.submit(*submission, node, incarnation, wall_ms).map(Applied::Job);
+            }
+            Change::Refuse { user, request_id, error } => {
+                return self.refuse(&user, &request_id, error).map(Applied::Job);
             }
             Change::Assign { job, fence, node } => {
                 return self.assign(job, fence, node).map(Applied::Job);

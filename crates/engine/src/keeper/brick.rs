@@ -16,6 +16,11 @@ pub trait Producer: Send + 'static {
     /// Does about one tile's work, and adds at most one tile. False once nothing is left.
     fn advance(&mut self, packer: &mut Packer) -> Result<bool>;
 
+    /// About the most memory that it will hold.
+    fn memory_bytes(&self) -> u64 {
+        PRODUCER_BYTES
+    }
+
     /// See [`halocline_store::Contents::witness`].
     fn witness(&self) -> Digest {
         Digest::default()
@@ -86,7 +91,8 @@ impl Engine {
         account: &Account,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(Entry, u64, Digest)> {
-        let _memory = self.memory.buffers.reserve(Draft::memory_bytes() + PRODUCER_BYTES).await;
+        let _memory =
+            self.memory.buffers.reserve(Draft::memory_bytes() + producer.memory_bytes()).await;
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
         let mut more = true;
         while more {

@@ -83,6 +83,16 @@ impl StencilPass {
 }
 
 impl Producer for StencilPass {
+    fn memory_bytes(&self) -> u64 {
+        // The rows of source tiles that one row of windows can touch.
+        let ([rows, columns], margin) = (self.smooth.axes, u64::from(self.smooth.passes));
+        let tiling = &self.source.contents().tiling;
+        let tile = tiling.tile(&tiling.positions().start());
+        let height = (3 * tile.len(rows) + 2 * margin).min(tiling.region.len(rows));
+        let band = tile.with(rows, 0..height).with(columns, tiling.region.0[columns].clone());
+        super::brick::PRODUCER_BYTES + band.cells() * self.stage.input.size() as u64
+    }
+
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
         let (dtype, size) = (self.stage.input, self.stage.input.size());
         if let Some((region, parcel)) = self.packed_halo.pop() {

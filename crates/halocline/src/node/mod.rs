@@ -68,7 +68,8 @@ async fn serve(options: &Options, threads: usize) -> Result<()> {
     })?;
     let engine = Engine::start(platform, catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
-    tracing::info!(listen = options.listen, dir = %options.dir.display(), threads, "node started");
+    let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
+    tracing::info!(listen = options.listen, %dir, threads, ?simd, "node started");
     let catalog = engine.catalog().clone();
     tokio::select! {
         served = halocline_api::serve(engine, secrets, clients) => Ok(served?),
