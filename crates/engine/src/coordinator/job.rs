@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::{FinishedShard, Input, Job, Located, Member, Outcome, Stats, Verdict};
+use halocline_catalog::{
+    FinishedShard, Input, Job, JobState, Located, Member, Outcome, Stats, Verdict,
+};
 use halocline_core::{BrickId, Error, ErrorKind, Peer, Result, StageId, error};
 use halocline_platform::Share;
 use halocline_store::Account;
@@ -199,10 +201,15 @@ impl Conductor {
         }
     }
 
-    /// Lets the keepers drop what they hold in memory. Any that misses this does so when its lease ends.
-    pub fn release(self) {
+    /// Stops the keepers, and lets them drop what they hold in memory. Any that is not told does so
+    /// when its lease ends, which is soon enough after a quick commit.
+    pub fn release(self, state: &JobState) {
         let has_leftovers =
             self.costs.account.counts().get("stand_ins").is_some_and(|&count| count > 0);
+        let is_quick = self.costs.located.elapsed() < RECHECK;
+        if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
+            return;
+        }
         for peer in self.nodes {
             let (peers, call) =
                 (self.engine.peers.clone(), Release { job: self.job.id, has_leftovers });

@@ -76,8 +76,8 @@ impl Engine {
                 ended = engine.dismissal(id, fence) => ended,
             };
             if let Some(job) = ended {
+                conductor.release(&job.state);
                 sender.send_modify(|(_, ended)| *ended = Some(job));
-                conductor.release();
             }
             engine.posts.lock().retain(|&job, post| (job, post.fence) != (id, fence));
         });

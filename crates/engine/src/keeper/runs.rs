@@ -102,8 +102,9 @@ impl Engine {
         if Arc::ptr_eq(&run, &new) {
             tokio::spawn(new.stop.clone().run_until_cancelled_owned(async move {
                 while timeout(LEASE, new.asked.notified()).await.is_ok() {}
-                new.engine.runs.stop(|other| *other == id);
-                new.engine.alarms.leftovers();
+                if new.engine.runs.stop(|other| *other == id) {
+                    new.engine.alarms.leftovers();
+                }
             }));
         } else {
             // A new coordinator may know of newer keepers.

@@ -27,6 +27,21 @@ fn a_repeated_submit_or_commit_changes_nothing() {
 }
 
 #[test]
+fn a_request_keeps_whichever_outcome_came_first() {
+    let mut state = State::with_nodes(3);
+    let (early, late) = (creation("early", "a"), creation("late", "a"));
+    let refuse = |request: &crate::Submission| Change::Refuse {
+        user: request.user.clone(),
+        request_id: request.request_id.clone(),
+        error: halocline_core::error!(NotFound, "no source"),
+    };
+    let job = state.start(early.clone()).unwrap();
+    assert_eq!(state.run(refuse(&early)), Ok(super::Applied::Job(job)));
+    assert_eq!(kind(state.run(refuse(&late))), Some(NotFound));
+    assert_eq!(kind(state.start(late)), Some(NotFound));
+}
+
+#[test]
 fn a_commit_needs_current_receipts_from_three_nodes() {
     let mut state = State::with_nodes(4);
     let job = state.start(creation("r", "a")).unwrap();
