@@ -18,6 +18,7 @@ mod peers;
 mod read;
 mod serve;
 mod transfer;
+mod trial;
 mod upkeep;
 mod upload;
 mod wire;

@@ -73,7 +73,15 @@ impl Engine {
             Ok(())
         });
         let (entry, _, _) = self
-            .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)
+            .write_brick(
+                |_| {},
+                shard,
+                KEY,
+                (schema.dtype, tiling),
+                Box::new(tiles),
+                &account,
+                None,
+            )
             .await
             .map_err(lost_part)?;
 

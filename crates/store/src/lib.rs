@@ -17,6 +17,7 @@ mod draft;
 mod page;
 mod shards;
 mod totals;
+mod trial;
 
 pub use account::{Account, Counts};
 pub use brick::{Brick, Contents};

@@ -190,7 +190,8 @@ impl Store {
         self.buffers.clear();
     }
 
-    pub(crate) fn create_shard(&self, shard: ShardId) -> Result<String> {
+    /// Makes a shard's folder.
+    pub fn create_shard(&self, shard: ShardId) -> Result<String> {
         let folder = folder(shard);
         self.platform.disk.create_dir(&folder)?;
         Ok(folder)

@@ -11,7 +11,9 @@
 mod brick;
 mod carries;
 mod claims;
+mod eager;
 mod halos;
+mod push;
 mod run;
 mod runs;
 mod scan;
@@ -20,3 +22,4 @@ mod stencil;
 
 pub use brick::TileByTile;
 pub use runs::Runs;
+pub use shard::Made;

@@ -166,6 +166,7 @@ impl Engine {
             engine
                 .totals
                 .retain(|job| is_live(job) || jobs.contains(&job) || reusable.contains_key(&job));
+            store.retain_trials(|job| is_live(job) || jobs.contains(&job));
             Ok((kept, unwanted))
         });
         let (kept, unwanted) = sweeping.await?;
