@@ -78,11 +78,6 @@ pub struct Layout {
 impl Layout {
     /// Chooses bricks of at most `brick_bytes` with the least surface, since only surfaces travel.
     pub fn choose(schema: &Schema, brick_bytes: u64, shards: u32) -> Self {
-        Self::weighted(schema, brick_bytes, shards, 8.0)
-    }
-
-    /// As [`Layout::choose`], with bricks `length` times as long in time as they are wide.
-    pub fn weighted(schema: &Schema, brick_bytes: u64, shards: u32, length: f64) -> Self {
         let (shape, time_axis) = (schema.region.shape(), schema.time_axis());
         let axes = 0..shape.len();
         // Scans mostly follow time, and stencils the last two of the other axes.
@@ -103,7 +98,7 @@ impl Layout {
         let extents = |cuts: &[Cut]| -> Vec<u64> {
             cuts.iter().zip(&shape).map(|(cut, &len)| cut.brick.min(len)).collect()
         };
-        let brick_weights = weights(length, 0.125);
+        let brick_weights = weights(8.0, 0.125);
         let brick_cells = (brick_bytes / schema.dtype.size() as u64).max(1);
         while let Some(axis) = axis_to_halve(&extents(&cuts), &brick_weights, brick_cells) {
             cuts[axis] = cuts[axis].halved();

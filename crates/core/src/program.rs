@@ -40,13 +40,6 @@ pub enum Op {
     },
     /// The source's cells, unchanged.
     Copy,
-    /// Another version's cells, in a new layout.
-    Gather {
-        /// Its name.
-        name: String,
-        /// Its number.
-        number: u64,
-    },
     /// A scan.
     Scan(Scan),
     /// The 5-point mean.
@@ -111,7 +104,7 @@ impl Stage {
     /// The smallest box of input that its output depends on.
     pub fn reads(&self) -> Region {
         match self.op {
-            Op::Upload | Op::Generate { .. } | Op::Gather { .. } | Op::Copy => self.output.clone(),
+            Op::Upload | Op::Generate { .. } | Op::Copy => self.output.clone(),
             Op::Scan(Scan { axis, reverse, .. }) => {
                 let (whole, wanted) = (&self.domain.0[axis], &self.output.0[axis]);
                 self.output.with(

@@ -18,7 +18,6 @@ mod peers;
 mod read;
 mod serve;
 mod transfer;
-mod trial;
 mod upkeep;
 mod upload;
 mod wire;

@@ -44,11 +44,6 @@ impl Engine {
 
     pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<Parcel>> {
         let GetTiles { user, shard, brick, cells, tiles } = call;
-        if let Named::InPage { page, brick } = brick
-            && self.runs.fragmented.lock().contains(&shard.stage)
-        {
-            self.rebuild(shard, page, brick).await?;
-        }
         let _memory = self.memory.replies.reserve(BATCH_BYTES).await;
         let (store, account, compress) = (self.store.clone(), errand(user), self.settings.compress);
         let packing = self.workers().compute(account.share, move || {

@@ -73,15 +73,7 @@ impl Engine {
             Ok(())
         });
         let (entry, _, _) = self
-            .write_brick(
-                |_| {},
-                shard,
-                KEY,
-                (schema.dtype, tiling),
-                Box::new(tiles),
-                &account,
-                None,
-            )
+            .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)
             .await
             .map_err(lost_part)?;
 

@@ -13,7 +13,7 @@ use halocline_platform::Channel;
 use halocline_store::{Buffer, Contents, Counts, Entry, Page};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Progress, keeper::Made, trial::Trial};
+use crate::Progress;
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -67,23 +67,13 @@ calls! {
     Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
 
     /// Asks for one of a scan's totals or carries.
-    Bulk GetFace { run: RunId, column: BrickId, term: Term, slice: Option<u32> } -> (Face, Counts), "carry_bytes_sent";
+    Bulk GetFace { run: RunId, column: BrickId, term: Term } -> (Face, Counts), "carry_bytes_sent";
 
     /// Asks for cells at the edge of a brick of a stencil's source.
     Bulk GetHalo { run: RunId, brick: BrickId, cells: Region } -> (Parcel, Counts), "halo_bytes_sent";
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
-
-    /// Pushes part of a copy or of a fragment.
-    Bulk PutPiece { job: JobId, name: String, offset: u64, bytes: Bytes } -> ();
-
-    Bulk EndFragment { job: JobId, name: String, size: u64 } -> ();
-
-    Bulk GetFragment { job: JobId, name: String } -> (u64, Bytes);
-
-    /// Tells a keeper that another has made one of its bricks, and perhaps pushed a copy.
-    Bulk EndBrick { run: RunId, brick: BrickId, made: Made, copy: Option<String> } -> ();
 
     Bulk GetContents { shard: ShardId, entry: Entry } -> Contents;
 
@@ -112,7 +102,6 @@ pub struct RunId {
 /// What every node needs to know about a run.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Spec {
-    pub trial: Trial,
     pub user: u64,
     pub reuse: bool,
     pub stage: Stage,

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use futures::{FutureExt, SinkExt, channel::mpsc::Sender, future::BoxFuture};
+use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{DType, Digest, Result, ShardId, TILE_CELLS, Tiling, ensure};
 use halocline_kernels::tile;
 use halocline_platform::{Access, DIRECT_ALIGN, File};
@@ -16,13 +16,10 @@ fn buffer_bytes() -> usize {
     WRITE_BYTES + tile::bound(TILE_CELLS as usize * size_of::<f64>())
 }
 
-type Observer = Box<dyn FnMut(&[u64], &[u8]) + Send>;
-
 /// Collects a brick's tiles, in any order. It does no I/O.
 pub struct Packer {
     index: Index,
     compress: bool,
-    observer: Option<Observer>,
     buffer: Buffer,
     /// The place in the file of the buffer's first byte.
     offset: u64,
@@ -37,7 +34,6 @@ impl Packer {
 
     /// Adds the tile at this position.
     pub fn add(&mut self, position: &[u64], cells: &[u8]) {
-        self.observer.iter_mut().for_each(|observer| observer(position, cells));
         let Contents { dtype, tiling, .. } = &self.index.contents;
         let shape = tiling.tile(position).shape();
         let len = tile::encode(*dtype, &shape, cells, self.compress, &mut self.buffer[self.len..]);
@@ -94,9 +90,6 @@ pub struct Draft {
     packer: Option<Packer>,
     /// The write in flight, which gives its buffer back.
     writing: Option<BoxFuture<'static, io::Result<Buffer>>>,
-    /// Where the file's bytes also go, in order.
-    tee: Option<Sender<Vec<u8>>>,
-    is_local: bool,
 }
 
 struct DraftFile {
@@ -156,40 +149,11 @@ impl Draft {
         let packer = Packer {
             index: Index { contents, extents: vec![0..0; count] },
             compress: store.compress,
-            observer: None,
             buffer: store.buffers.take(buffer_bytes()),
             offset: 0,
             len: 0,
         };
-        Ok(Self {
-            file,
-            account: account.clone(),
-            packer: Some(packer),
-            writing: None,
-            tee: None,
-            is_local: true,
-        })
-    }
-
-    /// Stores its tiles as they are.
-    pub fn uncompressed(&mut self) {
-        self.packer.iter_mut().for_each(|packer| packer.compress = false);
-    }
-
-    /// Shows each tile's position and cells to `observer`, while they are in the cache.
-    pub fn observe(&mut self, observer: Observer) {
-        self.packer.as_mut().expect("the draft is new").observer = Some(observer);
-    }
-
-    /// Sends the file's bytes on as they are made, and writes them here only if `is_local`.
-    pub fn tee(&mut self, tee: Sender<Vec<u8>>, is_local: bool) {
-        (self.tee, self.is_local) = (Some(tee), is_local);
-    }
-
-    async fn pass_on(&mut self, bytes: &[u8]) {
-        if let Some(tee) = &mut self.tee {
-            drop(tee.feed(bytes.to_vec()).await);
-        }
+        Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
     }
 
     /// Runs `work`, which adds tiles while there is room, on a computing thread.
@@ -205,11 +169,10 @@ impl Draft {
         if !packer.has_room() {
             let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));
             let ((full, offset), draft) = (packer.swap(spare), self.file.clone());
-            self.pass_on(&full).await;
-            let (turn, is_local) = (store.write_turns.clone().acquire_owned().await, self.is_local);
+            let turn = store.write_turns.clone().acquire_owned().await;
             let write = store.platform.workers.io(move || {
                 let _turn = turn;
-                if is_local { draft.file.write_at(&full, offset).map(|()| full) } else { Ok(full) }
+                draft.file.write_at(&full, offset).map(|()| full)
             });
             self.writing = Some(write.boxed());
         }
@@ -230,16 +193,9 @@ impl Draft {
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         packer.index.contents.witness = witness;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
-        let (tail, offset) = packer.end();
-        self.pass_on(&tail).await;
-        self.tee = None;
-        if !self.is_local {
-            let size = offset + tail.len() as u64;
-            store.buffers.give(tail);
-            return Ok((entry, size));
-        }
         let size = store.blocking(move |store| {
             store.platform.host.reached("brick.half_written");
+            let (tail, offset) = packer.end();
             draft.file.write_at(&tail, offset)?;
             let size = offset + tail.len() as u64;
             store.buffers.give(tail);

@@ -17,7 +17,6 @@ mod draft;
 mod page;
 mod shards;
 mod totals;
-mod trial;
 
 pub use account::{Account, Counts};
 pub use brick::{Brick, Contents};

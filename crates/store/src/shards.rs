@@ -190,8 +190,7 @@ impl Store {
         self.buffers.clear();
     }
 
-    /// Makes a shard's folder.
-    pub fn create_shard(&self, shard: ShardId) -> Result<String> {
+    pub(crate) fn create_shard(&self, shard: ShardId) -> Result<String> {
         let folder = folder(shard);
         self.platform.disk.create_dir(&folder)?;
         Ok(folder)

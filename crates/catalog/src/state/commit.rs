@@ -65,7 +65,7 @@ impl State {
         let copies = self.copies as usize;
         for (index, shard) in shards {
             ensure!(
-                shard.receipts.len() >= copies && keepers(shard).len() == shard.receipts.len(),
+                shard.receipts.len() == copies && keepers(shard).len() == copies,
                 Invalid,
                 "shard {index} needs receipts from exactly {copies} different nodes"
             );

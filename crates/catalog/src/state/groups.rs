@@ -44,7 +44,7 @@ impl Group {
     }
 
     pub fn is_settled(&self, copies: u32) -> bool {
-        self.with(Standing::Settled).count() >= copies as usize
+        self.with(Standing::Settled).count() == copies as usize
     }
 }
 

@@ -74,13 +74,6 @@ impl Conductor {
             bricks_total: layout.positions(&stage.output).cells(),
         };
         self.news.send_modify(|(old, _)| *old = progress);
-        let trial = crate::trial::Trial(submission.output.clone());
-        let paces =
-            if trial.has("pick") { self.engine.runs.paces.lock().clone() } else { BTreeMap::new() };
-        let input = &Located {
-            pages: input.pages.clone(),
-            placement: least_busy(&input.placement, &paces),
-        };
         let first_duty = |shard| match self.brief.pages.get(&shard) {
             Some(page) => Duty::Gather(page.clone()),
             None if source.is_none() => Duty::Generate,
@@ -91,9 +84,7 @@ impl Conductor {
             .into_iter()
             .map(|shard| (shard, input.placement.keepers(shard), first_duty(shard)));
         let tally = Tally::new(
-            self.engine.catalog.copies() as usize
-                + usize::from(trial.has("four") && source.is_none()),
-            &trial,
+            self.engine.catalog.copies() as usize,
             (self.job.fence, self.tickets),
             shards,
             Instant::now(),
@@ -109,15 +100,7 @@ impl Conductor {
             submission.reuse && run.attempt == 0,
             input.placement.nodes(),
         );
-        let spec = Spec {
-            trial: trial.clone(),
-            user,
-            reuse,
-            stage,
-            layout,
-            source,
-            placement: input.placement.clone(),
-        };
+        let spec = Spec { user, reuse, stage, layout, source, placement: input.placement.clone() };
         // A coordinator of many nodes is busy itself, and must not mistake that for their silence.
         let crowd = Duration::from_millis(nodes.len() as u64);
         let mut driver = Driver {
@@ -132,12 +115,6 @@ impl Conductor {
         };
         let result = driver.run(nodes).await;
         driver.conductor.costs.node_times = driver.tally.node_times();
-        if trial.has("pick") {
-            let mut paces = driver.conductor.engine.runs.paces.lock();
-            for (node, pace) in driver.tally.paces() {
-                paces.entry(node).and_modify(|old| *old = 0.7 * *old + 0.3 * pace).or_insert(pace);
-            }
-        }
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {
@@ -151,31 +128,6 @@ impl Conductor {
             Halt::Disagreement(what) => Setback::Disagreement(what),
         })
     }
-}
-
-/// Puts last, of each shard's four keepers, the one that would finish latest.
-fn least_busy(
-    placement: &halocline_core::Placement,
-    paces: &BTreeMap<NodeId, f64>,
-) -> halocline_core::Placement {
-    let mut shards: Vec<_> =
-        placement.shards().map(|shard| (shard, placement.keepers(shard))).collect();
-    let mut loads = BTreeMap::<NodeId, f64>::new();
-    shards
-        .iter()
-        .flat_map(|(_, keepers)| keepers)
-        .for_each(|it| *loads.entry(it.id).or_default() += 1.0);
-    for round in 0..4 {
-        for (_, keepers) in shards.iter_mut().filter(|(_, keepers)| keepers.len() == 4) {
-            *loads.entry(keepers[3].id).or_default() += f64::from(round > 0);
-            let end =
-                |at: &usize| loads[&keepers[*at].id] * paces.get(&keepers[*at].id).unwrap_or(&1.0);
-            let latest = (0..4).max_by(|a, b| end(a).total_cmp(&end(b))).expect("there are four");
-            keepers.swap(latest, 3);
-            *loads.entry(keepers[3].id).or_default() -= 1.0;
-        }
-    }
-    shards.into_iter().collect()
 }
 
 impl Driver<'_> {

@@ -56,26 +56,13 @@ impl Engine {
     pub async fn submit(&self, request: Request) -> Result<Job> {
         let Request { request_id, user, output, description, reuse, work } = request;
         check_name(&output)?;
-        let trial = crate::trial::Trial(output.clone());
         let (input, program, layout, labels) = match work {
-            Work::Derive { source, program } if trial.has("gather") => {
-                let is_plain = matches!(&program.stages[..], [stage] if stage.op == Op::Copy);
-                ensure!(is_plain, Invalid, "only a plain selection can be gathered");
-                let (layout, placement) = self.place(&user, program.output.clone(), &trial).await?;
-                let op = Op::Gather { name: source.name, number: source.number };
-                (
-                    Input::Fresh(placement),
-                    Program::create(op, program.output),
-                    layout,
-                    source.labels,
-                )
-            }
             Work::Derive {
                 source: Version { name, number, cells, layout, labels, .. },
                 program,
             } => (Input::Version { name, number, cells }, program, layout, labels),
             Work::Create { op, schema, labels } => {
-                let (layout, placement) = self.place(&user, schema.clone(), &trial).await?;
+                let (layout, placement) = self.place(&user, schema.clone()).await?;
                 let pieces = self.catalog.put_labels(&labels.encode(&schema)?).await?;
                 let labels = LabelsRef { pieces, region: schema.region.clone() };
                 (Input::Fresh(placement), Program::create(op, schema), layout, labels)
@@ -110,35 +97,25 @@ impl Engine {
         self.catalog.locate(cells, Some(shards.into_iter().collect())).await
     }
 
-    async fn place(
-        &self,
-        user: &str,
-        schema: Schema,
-        trial: &crate::trial::Trial,
-    ) -> Result<(Layout, Placement)> {
+    async fn place(&self, user: &str, schema: Schema) -> Result<(Layout, Placement)> {
         let members = self.catalog.fresh_members().await?;
         let nodes: Vec<Peer> = members
             .iter()
             .filter(|member| member.alive)
             .map(|member| member.peer.clone())
             .collect();
-        let (alive, copies) =
-            (nodes.len(), self.catalog.copies() as usize + usize::from(trial.has("four")));
+        let (alive, copies) = (nodes.len(), self.catalog.copies() as usize);
         ensure!(
             alive >= copies,
             Unavailable,
             "{copies} copies need {copies} live nodes, and there are {alive}"
         );
-        let brick_bytes = trial
-            .number("kib")
-            .map(|kib| u64::from(kib) << 10)
-            .or(self.settings.brick_bytes)
-            .unwrap_or_else(|| brick_bytes(schema.bytes(), alive));
-        let layout = Layout::weighted(
+        let brick_bytes =
+            self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), alive));
+        let layout = Layout::choose(
             &schema,
             brick_bytes.min(limits::BRICK_BYTES),
             (alive * SPACINGS.len()) as u32,
-            f64::from(trial.number("length").unwrap_or(8)).max(1e-9),
         );
         let (bricks, most) = (layout.positions(&schema.region).cells(), limits::BRICKS);
         ensure!(
@@ -171,7 +148,7 @@ fn brick_bytes(array_bytes: u64, nodes: usize) -> u64 {
 /// A group is a node and those that stand these distances further round the ring of nodes. No two
 /// distances or differences are alike, so a node is in 12 groups, with 24 different partners: enough
 /// to share the load of standing in for it, and few enough that a third loss seldom loses data.
-const SPACINGS: [[usize; 4]; 4] = [[0, 1, 3, 7], [0, 4, 9, 11], [0, 6, 13, 16], [0, 8, 18, 23]];
+const SPACINGS: [[usize; 3]; 4] = [[0, 1, 3], [0, 4, 9], [0, 6, 13], [0, 8, 18]];
 
 /// Gives each shard, largest first, to the group whose nodes have the least so far.
 fn deal(

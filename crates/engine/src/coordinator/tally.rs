@@ -64,9 +64,6 @@ struct Node {
 }
 
 pub struct Tally {
-    uses_spares: bool,
-    /// Seconds a shard that each finished node took.
-    paces: BTreeMap<NodeId, f64>,
     copies: usize,
     ticket: Ticket,
     shards: BTreeMap<u32, Shard>,
@@ -81,15 +78,12 @@ impl Tally {
     /// Gives each shard's duty to its first keepers.
     pub fn new(
         copies: usize,
-        trial: &crate::trial::Trial,
         ticket: Ticket,
         shards: impl Iterator<Item = (u32, Vec<Peer>, Duty)>,
         now: Instant,
     ) -> Self {
         let (open, nodes) = Default::default();
         let mut tally = Self {
-            uses_spares: trial.has("spare"),
-            paces: BTreeMap::new(),
             copies,
             ticket,
             shards: BTreeMap::new(),
@@ -109,7 +103,7 @@ impl Tally {
             tally.open.insert(index);
             keepers
                 .iter()
-                .take(copies + usize::from(trial.has("race")))
+                .take(copies)
                 .for_each(|keeper| tally.assign(index, keeper, duty.clone(), now));
         }
         tally
@@ -162,28 +156,6 @@ impl Tally {
             .iter()
             .map(|index| (*index, &self.shards[index].attempts[&node]));
         attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.duty.clone()))).collect()
-    }
-
-    pub fn paces(&self) -> BTreeMap<NodeId, f64> {
-        self.paces.clone()
-    }
-
-    fn working(&self, id: NodeId) -> usize {
-        let is_working =
-            |index: &&u32| self.shards[*index].attempts[&id].state == DutyState::Working;
-        self.nodes[&id].shards.iter().filter(is_working).count()
-    }
-
-    fn is_idle(&self, id: NodeId) -> bool {
-        self.working(id) == 0
-    }
-
-    /// A fourth keeper that should compute the shard too, because it has time or another is down.
-    fn spare(&self, index: u32) -> Option<Peer> {
-        let shard = &self.shards[&index];
-        let spare = shard.keepers.iter().find(|it| !shard.attempts.contains_key(&it.id))?;
-        let is_wanted = self.live(index).count() < self.copies || self.working(spare.id) < 3;
-        (self.uses_spares && is_wanted && !self.is_down(spare.id)).then(|| spare.clone())
     }
 
     pub fn last_ticket(&self) -> u64 {
@@ -241,10 +213,6 @@ impl Tally {
             attempt.state = state;
             self.compare(index)?;
             self.recount(index);
-        }
-        if self.is_idle(id) && !self.nodes[&id].shards.is_empty() {
-            let pace = elapsed.as_secs_f64() / self.nodes[&id].shards.len() as f64;
-            self.paces.entry(id).or_insert(pace);
         }
         refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
     }
@@ -338,10 +306,6 @@ impl Tally {
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
         let mut changed = BTreeSet::new();
         for index in self.open.clone() {
-            if let Some(peer) = self.spare(index) {
-                self.assign(index, &peer, Duty::Compute, now);
-                changed.insert(peer);
-            }
             while let Some((peer, duty)) = self.next_duty(index, members, now) {
                 self.assign(index, &peer, duty, now);
                 changed.insert(peer);

@@ -84,7 +84,6 @@ impl Engine {
     /// The `turn` is given up before the sync, which needs no core.
     pub(crate) async fn write_brick(
         &self,
-        prepare: impl FnOnce(&mut Draft),
         shard: ShardId,
         key: Digest,
         (dtype, tiling): (DType, Tiling),
@@ -95,7 +94,6 @@ impl Engine {
         let _memory =
             self.memory.buffers.reserve(Draft::memory_bytes() + producer.memory_bytes()).await;
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
-        prepare(&mut draft);
         let mut more = true;
         while more {
             let step = draft.pack(move |packer| {

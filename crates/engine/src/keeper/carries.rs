@@ -42,13 +42,13 @@ pub fn proof(brick: BrickId, total: Digest) -> u128 {
 }
 
 /// The top of the block in which a term is evaluated. A brick's total is in none.
-fn block(term: Term, levels: u32) -> Option<Subtree> {
+fn block(term: Term) -> Option<Subtree> {
     let node = match term {
         Term::Brick(_) => return None,
         Term::Total(subtree) => subtree,
         Term::Carry(subtree) => subtree.ancestor(subtree.level + 1),
     };
-    Some(node.ancestor(node.level.next_multiple_of(levels)))
+    Some(node.ancestor(node.level.next_multiple_of(BLOCK_LEVELS)))
 }
 
 /// The terms that a term combines, the earlier first.
@@ -70,10 +70,10 @@ fn operands(column: &Column, term: Term) -> [Option<Term>; 2] {
 impl Engine {
     pub(crate) async fn serve_face(
         &self,
-        GetFace { run, column, term, slice }: GetFace,
+        GetFace { run, column, term }: GetFace,
     ) -> Result<(Face, Counts)> {
         let run = self.runs.find(run).await?;
-        let face = run.evaluate(column, term, slice).await?;
+        let face = run.evaluate(column, term).await?;
         self.platform.host.reached(if matches!(term, Term::Carry(_)) {
             "carry.before_send"
         } else {
@@ -101,23 +101,9 @@ impl Run {
     ) -> Result<Recipe> {
         let column = self.column(scan, brick);
         let carry = column.has_carry(column.leaf()).then(|| Term::Carry(column.leaf()));
-        let [carry, seed] = match (carry, self.trial.number("slices")) {
-            (Some(carry), Some(slices)) => {
-                let ask = |slice| self.ask(&column, carry, Some(slice), None, &self.account);
-                let seed = [column.seed().map(Term::Brick), None];
-                let (slices, [seed, _]) = futures::future::try_join(
-                    futures::future::try_join_all((0..slices).map(ask)),
-                    self.ask_both(&column, seed, None, None, &self.account),
-                )
-                .await?;
-                let lanes = slices.iter().flat_map(|slice| slice.lanes.clone()).collect();
-                [Some(Face { lanes, proof: slices[0].proof }), seed]
-            }
-            _ => {
-                let terms = [carry, column.seed().map(Term::Brick)];
-                self.ask_both(&column, terms, None, None, &self.account).await?
-            }
-        };
+        let [carry, seed] = self
+            .ask_both(&column, [carry, column.seed().map(Term::Brick)], None, &self.account)
+            .await?;
         if carry.is_some() {
             self.engine.platform.host.reached("carry.received");
         }
@@ -147,13 +133,11 @@ impl Run {
         self: &Arc<Self>,
         column: &Column<'_>,
         terms: [Option<Term>; 2],
-        slice: Option<u32>,
         here: Option<Subtree>,
         account: &Account,
     ) -> Result<[Option<Face>; 2]> {
-        let [first, second] = terms.map(|term| {
-            OptionFuture::from(term.map(|term| self.ask(column, term, slice, here, account)))
-        });
+        let [first, second] = terms
+            .map(|term| OptionFuture::from(term.map(|term| self.ask(column, term, here, account))));
         let (first, second) = join(first, second).await;
         Ok([first.transpose()?, second.transpose()?])
     }
@@ -162,28 +146,18 @@ impl Run {
         self: &Arc<Self>,
         column: &Column<'_>,
         term: Term,
-        slice: Option<u32>,
         here: Option<Subtree>,
         account: &Account,
     ) -> Result<Face> {
         // A term with one operand is that operand, so go straight to it.
         let mut term = term;
-        while let [Some(only), None] | [None, Some(only)] = operands(column, term)
-            && !self.is_chain()
-        {
+        while let [Some(only), None] | [None, Some(only)] = operands(column, term) {
             term = only;
         }
-        let (owners, patience) = match (term, self.block(term)) {
+        let (owners, patience) = match (term, block(term)) {
             (Term::Brick(brick), _) => (self.keepers(brick), PATIENCE),
-            (Term::Carry(leaf), _) if self.is_chain() => {
-                (self.keepers(column.last_brick(self.before(leaf))), 100 * PATIENCE)
-            }
-            (_, Some(top)) if Some(top) != here && self.trial.has("hub") => {
-                (vec![self.hub()], PATIENCE)
-            }
             (_, Some(top)) if Some(top) != here => {
-                let draw =
-                    u128::from_le_bytes(Digest::of_value(&(column.id(), top, slice)).0) as u64;
+                let draw = u128::from_le_bytes(Digest::of_value(&(column.id(), top)).0) as u64;
                 let mut owners = self.keepers(column.pick(top, draw));
                 if !owners.contains(self.engine.me()) {
                     owners.push(self.engine.me().clone());
@@ -191,55 +165,16 @@ impl Run {
                 // An owner may be waiting out a slow keeper itself.
                 (owners, 2 * PATIENCE)
             }
-            _ => return self.evaluate(column.id(), term, slice).await,
+            _ => return self.evaluate(column.id(), term).await,
         };
-        let call = GetFace { run: self.id, column: column.id(), term, slice };
+        let call = GetFace { run: self.id, column: column.id(), term };
         let (face, counts) = self.engine.peers.any(owners, &call, patience, account).await?;
         account.merge(&counts);
         Ok(face)
     }
 
-    fn block(&self, term: Term) -> Option<Subtree> {
-        let usual = if self.trial.has("hub") { 32 } else { BLOCK_LEVELS };
-        block(term, self.trial.number("levels").unwrap_or(usual))
-    }
-
-    fn is_chain(&self) -> bool {
-        self.trial.has("chain") || self.trial.has("serial")
-    }
-
-    fn before(&self, leaf: Subtree) -> Subtree {
-        let is_reverse = matches!(self.stage.op, Op::Scan(Scan { reverse: true, .. }));
-        Subtree { index: if is_reverse { leaf.index + 1 } else { leaf.index - 1 }, ..leaf }
-    }
-
-    /// Passes a brick's carry through a synced file, if the trial stores carries.
-    async fn through_file(&self, column: BrickId, term: Term, face: Face) -> Result<Face> {
-        let Term::Carry(Subtree { level: 0, index }) = term else { return Ok(face) };
-        if !self.trial.has("hub") && !self.trial.has("objects") {
-            return Ok(face);
-        }
-        let (mut bytes, job) = (postcard::to_stdvec(&face)?, self.id.stage.job);
-        let (name, at) = if self.trial.has("hub") {
-            let order = std::sync::atomic::Ordering::Relaxed;
-            ("carries".to_owned(), self.carry_file_end.fetch_add(bytes.len() as u64, order))
-        } else {
-            (format!("carry.{column}.{index}"), 0)
-        };
-        let storing = self.engine.store.blocking(move |store| {
-            store.through_file(job, &name, at, &mut bytes)?;
-            Ok(postcard::from_bytes(&bytes)?)
-        });
-        storing.await
-    }
-
     /// Evaluates a term on this node, once.
-    fn evaluate(
-        self: &Arc<Self>,
-        column: BrickId,
-        term: Term,
-        slice: Option<u32>,
-    ) -> BoxFuture<'static, Result<Face>> {
+    fn evaluate(self: &Arc<Self>, column: BrickId, term: Term) -> BoxFuture<'static, Result<Face>> {
         let run = self.clone();
         let make = async move {
             let Op::Scan(scan) = run.stage.op else {
@@ -247,40 +182,18 @@ impl Run {
             };
             let column = run.column(scan, column);
             let terms = match term {
-                Term::Brick(_) if slice.is_some() => {
-                    let Face { lanes, proof } = run.evaluate(column.id(), term, None).await?;
-                    let slices = run.trial.number("slices").unwrap_or(1) as usize;
-                    let [start, end] =
-                        [0, 1].map(|i| (slice.unwrap_or(0) as usize + i) * lanes.len() / slices);
-                    return Ok(Answer::Face(Face { lanes: lanes[start..end].to_vec(), proof }));
-                }
-                Term::Carry(leaf) if run.is_chain() => {
-                    let before = run.before(leaf);
-                    [
-                        column.has_carry(before).then_some(Term::Carry(before)),
-                        Some(Term::Brick(column.last_brick(before))),
-                    ]
-                }
                 Term::Brick(brick) => return run.summarise(scan, brick).await.map(Answer::Face),
                 _ => operands(&column, term),
             };
-            let ask = |terms| run.ask_both(&column, terms, slice, run.block(term), &run.exchange);
-            let faces = if run.trial.has("serial") {
-                let [earlier, _] = ask([terms[0], None]).await?;
-                let [_, later] = ask([None, terms[1]]).await?;
-                [earlier, later]
-            } else {
-                ask(terms).await?
-            };
-            let face = match faces {
-                [Some(earlier), Some(later)] => run.combine(scan, earlier, later).await,
-                [Some(only), None] | [None, Some(only)] => only,
-                [None, None] => return Err(error!(Invalid, "the job reads nothing of {term:?}")),
-            };
-            run.through_file(column.id(), term, face).await.map(Answer::Face)
+            match run.ask_both(&column, terms, block(term), &run.exchange).await? {
+                [Some(earlier), Some(later)] => {
+                    Ok(Answer::Face(run.combine(scan, earlier, later).await))
+                }
+                _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
+            }
         };
         let answer = self.engine.runs.memo.get(
-            (self.id, Question::Face { column, term, slice }),
+            (self.id, Question::Face { column, term }),
             &self.stop,
             make.boxed(),
         );
@@ -311,7 +224,7 @@ impl Run {
         let (source, cells, column) =
             (self.source(brick).await?, self.cells_read(brick)?, self.column(scan, brick));
         let [seed, _] = self
-            .ask_both(&column, [column.seed().map(Term::Brick), None], None, None, &self.exchange)
+            .ask_both(&column, [column.seed().map(Term::Brick), None], None, &self.exchange)
             .await?;
         let key = self.key(
             "total",
@@ -319,9 +232,7 @@ impl Run {
             &(source.entry.hash, seed.as_ref().map(|seed| hash(&seed.lanes))),
         );
         let claim = self.claim(key).await;
-        let eager =
-            self.trial.has("eager").then(|| super::eager::key(scan, &cells, source.entry.hash));
-        let lanes = match self.stored_total(eager.unwrap_or(key)).await {
+        let lanes = match self.stored_total(key).await {
             Some(lanes) => lanes,
             None => {
                 let _turn = self.summary_turns.acquire().await;
@@ -351,7 +262,7 @@ impl Run {
     }
 
     async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {
-        let engine = (self.reuse || self.trial.has("eager")).then(|| self.engine.clone())?;
+        let engine = self.reuse.then(|| self.engine.clone())?;
         let lanes = self
             .engine
             .workers()
@@ -362,7 +273,7 @@ impl Run {
     }
 
     /// Stores a total in the background. One that was reused is stored again, to outlive its first job.
-    pub fn store_total(&self, key: Digest, lanes: Vec<Bytes>, claim: Option<Claim>) {
+    fn store_total(&self, key: Digest, lanes: Vec<Bytes>, claim: Option<Claim>) {
         if lanes.iter().map(Bytes::len).sum::<usize>() <= STORED_TOTAL_BYTES {
             let (engine, job, account) =
                 (self.engine.clone(), self.id.stage.job, self.exchange.clone());

@@ -37,7 +37,7 @@ impl Engine {
         else {
             unreachable!("a rim's key holds a rim")
         };
-        let (dtype, compress) = (run.stage.input, self.settings.compress && !run.trial.has("raw"));
+        let (dtype, compress) = (run.stage.input, self.settings.compress);
         let cutting = self.workers().compute(run.exchange.share, move || {
             let (band, band_cells) = rim.iter().find(|(band, _)| band.contains(&cells))?;
             let mut part = Buffer::new(cells.cells() as usize * dtype.size());

@@ -11,9 +11,7 @@
 mod brick;
 mod carries;
 mod claims;
-mod eager;
 mod halos;
-mod push;
 mod run;
 mod runs;
 mod scan;
@@ -22,4 +20,3 @@ mod stencil;
 
 pub use brick::TileByTile;
 pub use runs::Runs;
-pub use shard::Made;

@@ -23,10 +23,6 @@ use crate::{
 };
 
 pub struct Run {
-    pub trial: crate::trial::Trial,
-    /// The bricks that other keepers have made for this one.
-    pub pushed: watch::Sender<BTreeMap<BrickId, Made>>,
-    pub carry_file_end: std::sync::atomic::AtomicU64,
     pub engine: Engine,
     pub id: RunId,
     pub stage: Stage,
@@ -70,19 +66,13 @@ pub struct Source {
 
 impl Run {
     pub fn new(engine: Engine, id: RunId, setup: Setup) -> Result<Self> {
-        let Spec { trial, user, reuse, stage, layout, source, placement } =
+        let Spec { user, reuse, stage, layout, source, placement } =
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
         let account = |urgent| Account::new(Share { user, job: id.stage.job.0, urgent });
         let cores = engine.workers().cores();
-        if trial.has("parity") {
-            engine.runs.fragmented.lock().insert(id.stage);
-        }
         Ok(Self {
-            trial,
-            pushed: watch::Sender::default(),
-            carry_file_end: Default::default(),
             reads: stage.reads(),
             routes: Mutex::new(Routes { placement, pages }),
             bricks: OnceCell::new(),
@@ -163,10 +153,6 @@ impl Run {
         }
     }
 
-    pub fn hub(&self) -> Peer {
-        self.routes.lock().placement.nodes()[0].clone()
-    }
-
     pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {
         self.routes.lock().placement.keepers(shard)
     }
@@ -175,10 +161,6 @@ impl Run {
     pub fn keepers(&self, brick: BrickId) -> Vec<Peer> {
         let mut keepers = self.keepers_of(self.layout.shard_of(brick));
         let members = keepers.len().min(self.engine.catalog.copies() as usize);
-        if self.trial.has("eager") {
-            // The catalog's order, so that the keeper which wrote a total is the one asked for it.
-            keepers[..members].sort();
-        }
         keepers[..members]
             .rotate_left((self.layout.turn_of(brick) % members.max(1) as u64) as usize);
         keepers

@@ -19,7 +19,7 @@ const LEASE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Question {
-    Face { column: BrickId, term: Term, slice: Option<u32> },
+    Face { column: BrickId, term: Term },
     Rim(BrickId),
 }
 
@@ -40,11 +40,6 @@ impl Weigh for Answer {
 }
 
 pub struct Runs {
-    /// The stages whose bricks are stored as fragments.
-    pub fragmented: parking_lot::Mutex<std::collections::BTreeSet<halocline_core::StageId>>,
-    pub(super) rebuilding: tokio::sync::Mutex<()>,
-    /// Seconds a shard that each node took in the jobs coordinated here.
-    pub paces: parking_lot::Mutex<BTreeMap<halocline_core::NodeId, f64>>,
     table: watch::Sender<BTreeMap<RunId, Arc<Run>>>,
     pub(super) memo: Memo<(RunId, Question), Answer>,
     pub(super) claims: Claims,
@@ -53,9 +48,6 @@ pub struct Runs {
 impl Runs {
     pub fn new(memo_bytes: u64) -> Self {
         Self {
-            fragmented: Default::default(),
-            rebuilding: Default::default(),
-            paces: Default::default(),
             table: watch::Sender::default(),
             memo: Memo::new(memo_bytes),
             claims: Claims::default(),

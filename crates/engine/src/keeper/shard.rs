@@ -18,10 +18,10 @@ use super::{
 use crate::wire::{Duty, DutyState, Sealed};
 
 /// A brick that this node has finished.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Made {
-    pub entry: Entry,
-    pub stored_bytes: u64,
+    entry: Entry,
+    stored_bytes: u64,
     /// Its term of [`Sealed::balance`].
     balance: u128,
     reused: bool,
@@ -76,7 +76,7 @@ impl Run {
                 listed.into_values().flatten().collect()
             }
         };
-        let window = (self.engine.workers().cores() + 3) * if self.is_pushed() { 3 } else { 1 };
+        let window = self.engine.workers().cores() + 3;
         self.seal(shard, bricks, window, |brick| Box::pin(self.make_brick(shard, brick))).await
     }
 
@@ -152,12 +152,9 @@ impl Run {
         if let Some(&made) = self.made.lock().get(&brick) {
             return Ok(made);
         }
-        if self.is_pushed() && self.keepers(brick)[0] != *self.engine.me() {
-            return self.await_push(shard, brick).await;
-        }
         let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
         let source = match self.stage.op {
-            Op::Upload | Op::Generate { .. } | Op::Gather { .. } => None,
+            Op::Upload | Op::Generate { .. } => None,
             Op::Copy | Op::Scan(_) | Op::Smooth(_) => Some(self.source(brick).await?),
         };
         let bytes = self.input_bytes(&cells);
@@ -182,36 +179,13 @@ impl Run {
                 );
                 let producer = start(opened.await.transpose()?);
                 let form = (self.stage.output_dtype(), self.layout.tiling(&cells));
-                let (tee, pieces) = futures::channel::mpsc::channel(2);
-                let eager = self.eager_total(brick, &cells);
-                let observer = eager.as_ref().map(|eager| eager.observer());
-                let prepare = move |draft: &mut halocline_store::Draft| {
-                    if self.trial.has("raw") {
-                        draft.uncompressed();
-                    }
-                    if self.is_pushed() {
-                        draft.tee(tee, self.trial.has("send"));
-                    }
-                    observer.into_iter().for_each(|observer| draft.observe(observer));
-                };
-                let writing = self.engine.write_brick(
-                    prepare,
-                    shard,
-                    key,
-                    form,
-                    producer,
-                    &self.account,
-                    Some(turn),
-                );
-                let (written, ()) =
-                    futures::future::try_join(writing, self.push(brick, pieces)).await?;
-                eager.into_iter().for_each(|eager| self.store_eager(eager, written.0.hash));
-                written
+                self.engine
+                    .write_brick(shard, key, form, producer, &self.account, Some(turn))
+                    .await?
             }
         };
         let balance = incoming.wrapping_sub(proof(brick, witness).wrapping_mul(dependants.into()));
         let made = Made { entry, stored_bytes, balance, reused: found.is_some() };
-        self.end_push(shard, brick, made).await?;
         self.made.lock().insert(brick, made);
         Ok(made)
     }
@@ -219,7 +193,7 @@ impl Run {
     /// About how much memory a brick's carry or halo takes.
     fn input_bytes(&self, cells: &Region) -> u64 {
         match &self.stage.op {
-            Op::Upload | Op::Generate { .. } | Op::Gather { .. } | Op::Copy => 0,
+            Op::Upload | Op::Generate { .. } | Op::Copy => 0,
             Op::Scan(scan) => cells.cells() / cells.len(scan.axis) * 16,
             Op::Smooth(smooth) => {
                 (smooth.window(&self.stage.domain, cells).outer.cells() - cells.cells())
@@ -242,17 +216,6 @@ impl Run {
             Op::Scan(scan) => return self.scan_recipe(scan, brick, cells, hash).await,
             Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, hash).await,
             Op::Upload => return Err(error!(Invalid, "an upload's cells must be sent")),
-            Op::Gather { ref name, number } => {
-                let version = self.engine.catalog.open(name, Some(number)).await?;
-                let (all, region) =
-                    (self.engine.read("gather", &version, cells).await?, cells.clone());
-                Box::new(move |_| {
-                    Box::new(TileByTile::new(tiling, size, move |tile, into| {
-                        halocline_core::copy_cells((&region, &all), (tile, into), size);
-                        Ok(())
-                    }))
-                })
-            }
             Op::Copy => Box::new(move |source| {
                 Box::new(TileByTile::copy(tiling, source.expect("a copy has a source")))
             }),

@@ -166,7 +166,6 @@ impl Engine {
             engine
                 .totals
                 .retain(|job| is_live(job) || jobs.contains(&job) || reusable.contains_key(&job));
-            store.retain_trials(|job| is_live(job) || jobs.contains(&job));
             Ok((kept, unwanted))
         });
         let (kept, unwanted) = sweeping.await?;

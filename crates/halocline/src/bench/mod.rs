@@ -71,11 +71,7 @@ struct Bench<'a> {
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
-        let prefix = &format!(
-            "bench-{:08x}-{}-",
-            fastrand::u32(..),
-            std::env::var("HALOCLINE_TRIAL").unwrap_or_default()
-        );
+        let prefix = &format!("bench-{:08x}-", fastrand::u32(..));
         let measure = async {
             match &self.command {
                 None => self.whole.run(&self.data.prepare(client, prefix, out).await?).await,
