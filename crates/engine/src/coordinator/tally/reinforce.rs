@@ -1,0 +1,140 @@
+//! Whom to ask when a shard is short of receipts, and when to give up.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use halocline_catalog::Member;
+use halocline_core::{Digest, Error, ErrorKind, Peer, error};
+use tokio::time::Instant;
+
+use super::{Attempt, Halt, Shard, Tally, is_copy};
+use crate::wire::{Duty, DutyState};
+
+/// A duty that failed is tried again after this long.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A job fails once nothing but retries has happened for this long.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+/// A live node gets this long, and four times what the quickest took, before another is asked too.
+const SLOW_AFTER: Duration = Duration::from_secs(3);
+/// Nodes tried for one shard, besides its keepers.
+const STAND_INS: usize = 8;
+
+impl Tally {
+    /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
+    pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
+        let mut changed = BTreeSet::new();
+        for index in self.open.clone() {
+            while let Some((peer, duty)) = self.next_duty(index, members, now) {
+                self.assign(index, &peer, duty, now);
+                changed.insert(peer);
+            }
+        }
+        let is_first_try = |(_, attempt): (_, &Attempt)| {
+            attempt.state == DutyState::Working && attempt.failure.is_none()
+        };
+        if self.open.iter().any(|&index| self.live(index).any(is_first_try)) {
+            self.last_progress = now;
+        }
+        match self.open.first() {
+            Some(_) if now - self.last_progress > GIVE_UP_AFTER => Err(self.stuck(self.cause())),
+            _ => Ok(changed),
+        }
+    }
+
+    fn next_duty(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, Duty)> {
+        let shard = &self.shards[&index];
+        let is_slow = |attempt: &Attempt| {
+            let allowance = if is_copy(&attempt.duty) { 4 * SLOW_AFTER } else { SLOW_AFTER };
+            shard.quickest.is_some_and(|quickest| now - attempt.since > allowance + 4 * quickest)
+        };
+        let hopeful = self
+            .live(index)
+            .filter(|(_, attempt)| attempt.state == DutyState::Working && !is_slow(attempt))
+            .count();
+        let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
+        let duty = match self.holders(index).next() {
+            Some((_, sealed)) if from.len() + hopeful < self.copies => {
+                Duty::Copy { sealed: sealed.clone(), from }
+            }
+            // Only a keeper can make the first copy of what has a source.
+            None if hopeful == 0 => shard.first_duty.clone(),
+            _ => return None,
+        };
+        let is_for_anyone = is_copy(&duty) || duty == Duty::Generate;
+        let has_room = is_for_anyone && shard.attempts.len() < shard.keepers.len() + STAND_INS;
+        let outsiders = members.iter().filter(|member| {
+            member.alive && (has_room || shard.attempts.contains_key(&member.peer.id))
+        });
+        let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
+        let keepers = shard.keepers.iter().filter(|peer| !is_for_anyone || is_member(peer));
+        let candidates =
+            keepers.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
+        let ranked = candidates.filter(|peer| !self.is_down(peer.id)).filter_map(|peer| {
+            let has_failed = match shard.attempts.get(&peer.id) {
+                None => false,
+                Some(Attempt {
+                    state: DutyState::Failed { error, .. },
+                    duty: tried,
+                    since,
+                    ..
+                }) => {
+                    let is_repeat =
+                        is_copy(tried) == is_copy(&duty) || error.kind == ErrorKind::Full;
+                    (!is_repeat || now - *since >= RETRY_AFTER).then_some(is_repeat)?
+                }
+                Some(_) => return None,
+            };
+            let load = self.nodes.get(&peer.id).map_or(0, |node| node.copies_asked);
+            // The same keepers get the same stand-in from job to job, which keeps groups few.
+            let draw = Digest::of_value(&(shard.keepers.first().map(|first| first.id), peer.id));
+            Some(((has_failed, !shard.keepers.contains(peer), load, draw), peer))
+        });
+        ranked.min().map(|(_, peer)| (peer.clone(), duty.clone()))
+    }
+
+    /// The most telling reason why the open shards are open.
+    fn cause(&self) -> Error {
+        let open = || self.open.iter().map(|index| &self.shards[index]);
+        let absent = |shard: &Shard| -> Vec<_> {
+            shard
+                .keepers
+                .iter()
+                .filter(|it| self.is_down(it.id))
+                .map(|it| it.addr.clone())
+                .collect()
+        };
+        // A keeper that has only just been given a lost shard answers, and has nothing.
+        if let Some(keepers) = open().map(absent).find(|it| it.len() >= self.copies) {
+            let keepers = keepers.join(", ");
+            return error!(
+                Unavailable,
+                "no keeper of some bricks is answering ({keepers}); start one, and resubmit"
+            );
+        }
+        let failures = open()
+            .flat_map(|shard| shard.attempts.values())
+            .filter_map(|attempt| attempt.failure.as_ref());
+        let error =
+            failures.map(|(error, _)| error).min_by_key(|error| error.kind != ErrorKind::Full);
+        error.cloned().unwrap_or_else(|| {
+            error!(Unavailable, "too few nodes are answering to keep {} copies", self.copies)
+        })
+    }
+
+    pub(super) fn stuck(&self, error: Error) -> Halt {
+        let unfinished = |index: &u32| {
+            let attempts =
+                self.shards[index].attempts.values().filter(|attempt| !is_copy(&attempt.duty));
+            let lists =
+                attempts.filter_map(|attempt| attempt.failure.as_ref()).map(|(_, bricks)| bricks);
+            let has_holder = self.holders(*index).next().is_some();
+            (
+                *index,
+                lists
+                    .filter(|bricks| !bricks.is_empty() && !has_holder)
+                    .min_by_key(|bricks| bricks.len())
+                    .cloned(),
+            )
+        };
+        Halt::Stuck(error, self.open.iter().map(unfinished).collect())
+    }
+}
