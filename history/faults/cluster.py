@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
@@ -36,10 +35,7 @@ class Cluster:
         self.folder = folder
 
     def command(self, *args: str) -> None:
-        argv = [self._binary, *args, "--dir", str(self.folder)]
-        done = subprocess.run(argv, capture_output=True, text=True, check=False)
-        if done.returncode:
-            raise FaultError(f"{' '.join(argv)} failed: {done.stderr.strip()}")
+        _run(self._binary, *args, "--dir", self.folder)
 
     def wire(self) -> Wire:
         manifest = self._manifest()
@@ -51,7 +47,7 @@ class Cluster:
     def erase(self, nodes: list[int]) -> None:
         self.kill(nodes)
         for node in nodes:
-            shutil.rmtree(self.data(node))
+            _run("rm", "-r", self.data(node))
 
     def pause(self, nodes: list[int]) -> None:
         self._signal(nodes, signal.SIGSTOP, lambda state: state == "T")
@@ -66,7 +62,7 @@ class Cluster:
         """Copies a node's folder as it is at one instant."""
         self.pause([node])
         copy = self.folder / f"old{node}"
-        shutil.copytree(self.data(node), copy)
+        _run("cp", "-Rp", self.data(node), copy)
         self.resume([node])
         return copy
 
@@ -103,6 +99,13 @@ def _free_ports(count: int) -> int:
                 socket.create_server(("127.0.0.1", port)).close()
             return first
     raise FaultError(f"found no {count} free ports in a row")
+
+
+def _run(*argv: str | Path) -> None:
+    """Also used for folders: `shutil` would wait for the interpreter's lock at every file."""
+    done = subprocess.run(argv, capture_output=True, text=True, check=False)
+    if done.returncode:
+        raise FaultError(f"{' '.join(map(str, argv))} failed: {done.stderr.strip()}")
 
 
 def _ps(pid: int, column: str) -> str:

@@ -2,7 +2,6 @@
 
 import itertools
 import random
-import shutil
 import time
 from collections.abc import Callable, Sequence
 
@@ -57,14 +56,14 @@ class Nemesis:
                 cluster.erase(nodes)
             case "erase-in-repair":
                 cluster.erase(nodes[:1])
-                self._await_status(session, lambda status: status["groups_filling"] > 0)
+                self._await_status(session, self._repair_begun)
                 cluster.erase(nodes[1:])
             case "roll-back":
                 copies = [cluster.copy(node) for node in nodes]
                 time.sleep(3)  # For commits that the copies will lack.
                 cluster.erase(nodes)
                 for node, copy in zip(nodes, copies, strict=True):
-                    shutil.move(copy, cluster.data(node))
+                    copy.rename(cluster.data(node))
             case _:
                 cluster.kill(nodes)
         time.sleep(_BLACK_OUT_SECONDS if kind == "black-out" else outage)
@@ -85,6 +84,10 @@ class Nemesis:
             urls.sort(key=lambda url: url not in wanted)
             urls = urls[: 2 if kind == "erase-in-repair" else count]
         return [self._urls.index(url) for url in urls]
+
+    def _repair_begun(self, status: Json) -> bool:
+        """A lost node leaves the list when its bricks start to be copied elsewhere."""
+        return len(status["nodes"]) < len(self._urls)
 
     def _repaired(self, status: Json) -> bool:
         alive = {node["url"] for node in status["nodes"] if node["alive"]}

@@ -1,0 +1,45 @@
+# The history check
+
+## The problem
+
+Tests written beside the engine share its assumptions. The promises needed a check written from outside: from the user
+docs alone, over HTTP, with a reference of its own.
+
+## Choices
+
+- **Record, then check offline.** A failure can be studied, and a stricter rule tried on old histories. The rules for
+  conflicts and lost updates were added that way.
+- **Expected cells come from what clients sent**, followed through every chain of jobs, and never from reading a source
+  back. A wrong intermediate result would otherwise make its descendants look right. `generate` is the exception, having
+  no published formula.
+- **Small arrays in tiny bricks.** A few thousand cells in 1 KiB bricks span the whole cluster, so carries and halos
+  cross nodes, and every read can be kept in full.
+- **No operation is left in doubt.** The usual checker treats a lost reply as "may take effect at any later time", which
+  is slow, and excuses lost writes. Here request ids make the outcome knowable, so the quiet phase asks again, and one
+  that stays unknown fails the run.
+- **A search made for this register.** Commits take effect in the order of their numbers, and a matching read can take
+  effect at once, so only removals branch. A test compares it with trying every order.
+- **Bugs are planted by rewriting a real history.** Switches in the engine would put wrong code in the product, and a
+  tampering proxy would show the checker the same bytes with more moving parts.
+
+## What it found
+
+Eleven rounds of up to 8 minutes on 5, 7 or 9 nodes made about 660,000 calls and 36,000 jobs, under 103 faults. No read had
+a wrong cell, no name broke linearizability, and nothing was lost. Two rounds stopped before their quiet phase: one by a
+mistake in the driver, and one because repair under load outlasted the 90 s allowed. The bugs were in retries and
+messages:
+
+| Found | Why it mattered |
+|---|---|
+| A refused submit left its request id unused, so the same id later committed | An attempt held up in a paused node could overwrite an array after its client had been told 404 |
+| Opening an upload gave 409, and no job id, when its name was removed at that moment | One request id had two outcomes |
+| `finish?wait=0` took 8 s to answer for an upload that had lost a part | A client with a 3 s timeout retried for 135 s, in vain. It was noticed as a count that was missing from a passing run |
+| Once `--dead-after` had passed, an unreachable brick was blamed on a missing file | The message hid which nodes to start |
+
+## Wrong guesses
+
+- The first linearizability failures were the checker's. It took a delete's 404 to describe the time of that attempt,
+  but a retry is given the first attempt's outcome, here from 98 s earlier. Asking why submits did not behave the same
+  way led to the first bug above.
+- The driver erased folders with `shutil`. Beside fifteen busy client threads that took 50 s, by when the repair that it
+  meant to interrupt was over.
