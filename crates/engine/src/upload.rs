@@ -3,7 +3,7 @@
 //! The node that receives a brick stores it, and has the brick's keepers copy it. Once all are in,
 //! the upload is coordinated and committed like any other job.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -19,7 +19,7 @@ use crate::{
     coordinator::Brief,
     keeper::TileByTile,
     node::{errand, user_number},
-    wire::Take,
+    wire::{Take, Watch},
 };
 
 /// An uploaded brick is made from nothing that a key could name.
@@ -121,6 +121,15 @@ impl Engine {
                 .or_default()
                 .0
                 .insert(brick, Entry { key: KEY, hash });
+        }
+        // A retry must not start the work again while an earlier try is still at it.
+        if let Some(peer) = &record.coordinator {
+            let call = Watch { job, hold: Duration::from_secs(1) };
+            while let Ok((_, ended)) = self.peers.call(peer, &call, None).await {
+                if ended.is_some() {
+                    return Ok(());
+                }
+            }
         }
         // No other node could take over without the hashes, so the client waits here for the end.
         let mut news =

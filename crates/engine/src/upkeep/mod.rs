@@ -11,12 +11,12 @@ use std::{
 };
 
 pub use check::Verification;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use halocline_catalog::{HeldGroup, Holdings, Standing};
 use halocline_core::{Digest, JobId, Result, ShardId};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{Instant, sleep, timeout},
 };
 
@@ -28,6 +28,9 @@ const REPAIR_USER: u64 = 0;
 const FILL_SLICE: Duration = Duration::from_secs(3);
 /// Shards deleted at once. Each deletion may wait its turn at a busy disk.
 const DELETERS: usize = 8;
+/// Shards checked at once, and bricks copied at once. Repair leaves most memory to jobs.
+const SHARDS_AT_ONCE: usize = 8;
+const COPIERS: usize = 3;
 const IDLE_PASS: Duration = Duration::from_secs(120);
 const SHRINK_AFTER: Duration = Duration::from_secs(10);
 
@@ -186,20 +189,24 @@ impl Engine {
         ledger: &mut Ledger,
         deadline: Instant,
     ) -> Result<bool> {
-        let mut failure = None;
-        for &(shard, page) in &group.shards {
-            if ledger.whole.contains(&shard) {
-                continue;
-            }
-            if Instant::now() > deadline {
-                return Ok(false);
-            }
-            match self.fill_shard(group, shard, page, &mut ledger.suspect).await {
-                Ok(()) => drop(ledger.whole.insert(shard)),
+        let mut wanted = group.shards.clone();
+        wanted.retain(|(shard, _)| !ledger.whole.contains(shard));
+        let (mut left, mut failure) = (wanted.len(), None);
+        let (turns, suspect) = (&Semaphore::new(COPIERS), &mut ledger.suspect);
+        let mut results = stream::iter(wanted)
+            .take_while(|_| std::future::ready(Instant::now() < deadline))
+            .map(|(shard, page)| {
+                let filling = self.fill_shard(group, shard, page, suspect.remove(&shard), turns);
+                filling.map(move |result| result.map(|()| shard))
+            })
+            .buffer_unordered(SHARDS_AT_ONCE);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(shard) => left -= usize::from(ledger.whole.insert(shard)),
                 Err(error) => failure = Some(error),
             }
         }
-        failure.map_or(Ok(true), Err)
+        failure.map_or(Ok(left == 0), Err)
     }
 
     async fn fill_shard(
@@ -207,21 +214,28 @@ impl Engine {
         group: &HeldGroup,
         shard: ShardId,
         hash: Digest,
-        suspect: &mut BTreeSet<ShardId>,
+        is_suspect: bool,
+        turns: &Semaphore,
     ) -> Result<()> {
-        let account = errand(REPAIR_USER);
-        let page = self.fetch_page(shard, hash, &group.others, &account).await?;
-        if suspect.remove(&shard) {
-            for &entry in page.0.values().filter(|&&entry| self.store.has(shard, entry)) {
-                // The store forgets a brick that fails, so it is copied below.
-                drop(self.check_brick(shard, entry, &account).await);
+        let account = &errand(REPAIR_USER);
+        let page = self.fetch_page(shard, hash, &group.others, account).await?;
+        let mend = |entry| async move {
+            let _turn = turns.acquire().await;
+            if is_suspect && self.store.has(shard, entry) {
+                // The store forgets a brick that fails, so it is then copied.
+                drop(self.check_brick(shard, entry, account).await);
             }
-        }
-        let bricks = stream::iter(page.0.values().copied())
-            .map(|entry| self.fetch_brick(shard, entry, &group.others, &account));
+            self.fetch_brick(shard, entry, &group.others, account).await
+        };
         // One brick that nobody has must not keep the rest from being copied.
-        let results: Vec<_> = bricks.buffer_unordered(2).collect().await;
-        results.into_iter().collect::<Result<()>>()?;
-        self.store.seal(shard, &page, &account).await
+        let bricks = stream::iter(page.0.values().copied()).map(mend).buffer_unordered(COPIERS);
+        bricks.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>()?;
+        self.store.seal(shard, &page, account).await?;
+        // Readers that came before the copy was whole raised alarms, which are now answered.
+        let mut damaged = self.alarms.damaged.lock();
+        if page.0.values().all(|&entry| self.store.has(shard, entry)) {
+            damaged.remove(&shard);
+        }
+        Ok(())
     }
 }
