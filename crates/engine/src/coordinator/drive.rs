@@ -170,6 +170,8 @@ impl Driver<'_> {
                     pause = TICK;
                 }
                 self.conductor.engine.platform.host.reached("job.report_heard");
+                let is_void = self.conductor.void.contains(&(peer.id, report.incarnation));
+                self.tally.set_void(peer.id, is_void);
                 let result = self.tally.report(peer.id, &report, Instant::now());
                 self.conductor.costs.reports.insert((self.run, peer.id), report);
                 result?;

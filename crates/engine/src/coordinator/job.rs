@@ -8,7 +8,7 @@ use std::{
 use halocline_catalog::{
     FinishedShard, Input, Job, JobState, Located, Member, Outcome, Stats, Verdict,
 };
-use halocline_core::{BrickId, Error, ErrorKind, Peer, Result, StageId, error};
+use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, error};
 use halocline_platform::Share;
 use halocline_store::Account;
 use tokio::{
@@ -52,13 +52,24 @@ pub struct Conductor {
     pub tickets: u64,
     /// Every node that was given an order.
     pub nodes: BTreeSet<Peer>,
+    /// Incarnations that have ended. A node that cannot reach the catalog may not know.
+    pub void: BTreeSet<(NodeId, u64)>,
 }
 
 impl Conductor {
     pub fn new(engine: Engine, job: Job, brief: Brief, news: watch::Sender<News>) -> Self {
         let share = Share { user: user_number(&job.submission.user), job: job.id.0, urgent: true };
         let costs = Costs::new(Account::new(share));
-        Self { engine, job, brief, news, costs, tickets: 0, nodes: BTreeSet::new() }
+        Self {
+            engine,
+            job,
+            brief,
+            news,
+            costs,
+            tickets: 0,
+            nodes: BTreeSet::new(),
+            void: BTreeSet::new(),
+        }
     }
 
     /// Runs the job, and gives its final record, unless another coordinator has taken over.
@@ -80,7 +91,12 @@ impl Conductor {
                     Verdict::Ended(job) => return Some(job),
                     Verdict::Fenced => return None,
                     // Ask for new receipts. Nodes that did not restart answer at once.
-                    Verdict::Stale(_) => sleep(RECHECK / 2).await,
+                    Verdict::Stale(nodes) => {
+                        let receipts = shards.values().flat_map(|shard| &shard.holders);
+                        let cited = receipts.map(|(peer, it)| (peer.id, it.incarnation));
+                        self.void.extend(cited.filter(|(node, _)| nodes.contains(node)));
+                        sleep(RECHECK / 2).await;
+                    }
                 },
                 Err(Setback::Disagreement(what)) => {
                     tracing::error!(job = %self.job.id, "{what}; computing the stage again");

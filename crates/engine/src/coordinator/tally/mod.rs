@@ -47,6 +47,8 @@ struct Shard {
 struct Node {
     peer: Peer,
     is_down: bool,
+    /// The catalog has refused its receipts. Others can still copy from it.
+    is_void: bool,
     incarnation: u64,
     shards: BTreeSet<u32>,
     copies_asked: u32,
@@ -111,6 +113,7 @@ impl Tally {
         self.nodes.entry(peer.id).or_insert_with(|| Node {
             peer: peer.clone(),
             is_down: false,
+            is_void: false,
             incarnation: 0,
             shards: BTreeSet::new(),
             copies_asked: 0,
@@ -210,6 +213,11 @@ impl Tally {
         refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
     }
 
+    /// Says whether the receipts in a node's next report would be refused.
+    pub fn set_void(&mut self, id: NodeId, is_void: bool) {
+        self.nodes.entry(id).and_modify(|node| node.is_void = is_void);
+    }
+
     /// The node has lost its memory of the run, and with it its receipts.
     pub fn forget(&mut self, id: NodeId) {
         for index in self.nodes[&id].shards.clone() {
@@ -239,8 +247,13 @@ impl Tally {
         self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)))
     }
 
+    /// The holders that count towards a commit.
+    fn receipts(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
+        self.holders(index).filter(|(node, _)| !node.is_void)
+    }
+
     fn recount(&mut self, index: u32) {
-        if self.holders(index).count() < self.copies {
+        if self.receipts(index).count() < self.copies {
             self.open.insert(index)
         } else {
             self.open.remove(&index)
@@ -270,7 +283,7 @@ impl Tally {
             return Ok(None);
         }
         let finish = |(&index, shard): (&u32, &Shard)| {
-            let mut holders: Vec<_> = self.holders(index).collect();
+            let mut holders: Vec<_> = self.receipts(index).collect();
             // A keeper that caught up keeps its place, so that no new group is needed.
             holders.sort_by_key(|(node, _)| {
                 shard.keepers.iter().position(|keeper| *keeper == node.peer).unwrap_or(usize::MAX)

@@ -52,7 +52,7 @@ impl Tally {
             .count();
         let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
         let duty = match self.holders(index).next() {
-            Some((_, sealed)) if from.len() + hopeful < self.copies => {
+            Some((_, sealed)) if self.receipts(index).count() + hopeful < self.copies => {
                 Duty::Copy { sealed: sealed.clone(), from }
             }
             // Only a keeper can make the first copy of what has a source.
