@@ -1,8 +1,8 @@
 //! The lab day: what small jobs and a whole-array job cost each other.
 
-use std::cell::Cell;
+use std::{cell::Cell, fs, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::FutureExt;
 use halocline_core::{Schema, Step};
 use serde_json::json;
@@ -25,6 +25,9 @@ pub struct Options {
     /// The whole-array job
     #[arg(long, default_value = "cumsum")]
     op: Operation,
+    /// Also write the day's jobs to this file, as JSON, for another system to replay
+    #[arg(long, value_name = "PATH")]
+    save_schedule: Option<PathBuf>,
 }
 
 impl Options {
@@ -32,6 +35,10 @@ impl Options {
         let (out, count, op) = (bench.out, self.jobs as usize, self.op);
         let step = op.step(&Schema::from(&bench.source.schema), true)?;
         let traffic = Traffic::new(bench, self.rate).await?;
+        if let Some(path) = &self.save_schedule {
+            let json = serde_json::to_vec(&traffic.arrivals(count).collect::<Vec<_>>())?;
+            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+        }
 
         let space = Space::now(bench.client).await?;
         let (alone, last) = repeat(bench, &step, |runs| runs == RUNS_ALONE).await?;

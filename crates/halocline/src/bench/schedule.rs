@@ -8,6 +8,7 @@ use std::{ops::Range, time::Duration};
 use clap::ValueEnum;
 use fastrand::Rng;
 use halocline_core::{Region, Schema};
+use serde::Serialize;
 
 use super::Operation;
 
@@ -25,7 +26,7 @@ const BURST_JOBS: usize = 6;
 const BURST_GAP: Duration = Duration::from_millis(10);
 
 /// One job.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Arrival {
     pub at: Duration,
     pub user: usize,

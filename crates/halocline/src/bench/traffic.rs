@@ -90,13 +90,17 @@ impl<'a> Traffic<'a> {
     }
 
     /// The day's jobs of all sizes, until `count` small ones have arrived.
-    pub async fn all(&self, count: usize) -> Result<Played> {
+    pub fn arrivals(&self, count: usize) -> impl Iterator<Item = Arrival> {
         let mut small = 0;
-        let arrivals = self.schedule().take_while(|arrival| {
+        self.schedule().take_while(move |arrival| {
             small += usize::from(arrival.is_small);
             small <= count
-        });
-        self.submit(arrivals, std::future::pending()).await
+        })
+    }
+
+    /// Submits all of [`Traffic::arrivals`].
+    pub async fn all(&self, count: usize) -> Result<Played> {
+        self.submit(self.arrivals(count), std::future::pending()).await
     }
 
     fn schedule(&self) -> Schedule {
