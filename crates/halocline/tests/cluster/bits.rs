@@ -1,6 +1,6 @@
 //! Every cluster gives the reference's bits, and so the same bits as every other.
 
-use std::{ops::Range, panic::AssertUnwindSafe};
+use std::{fs, ops::Range, panic::AssertUnwindSafe};
 
 use futures::{
     FutureExt, StreamExt,
@@ -89,9 +89,13 @@ async fn default_bricks_on_larger_arrays() {
 
 #[tokio::test]
 async fn each_vector_width() {
-    for width in ["baseline", "avx2", "avx512"] {
+    let cpu = fs::read_to_string("/proc/cpuinfo").unwrap();
+    let widths = [("baseline", ""), ("avx2", "avx2"), ("avx512", "avx512vl")];
+    for (width, _) in widths.into_iter().filter(|(_, feature)| cpu.contains(feature)) {
         let folder = Folder::new().await.env("HALOCLINE_SIMD", width);
         let lab = folder.start("--nodes 2 --copies 1 --brick-bytes 48KiB").await;
+        let log = fs::read_to_string(lab.cluster.nodes[0].dir.with_extension("log")).unwrap();
+        assert!(log.to_lowercase().contains(&format!("simd={width}")), "{log}");
         random_cases(&lab, 300..344, 40_000).await;
     }
 }

@@ -61,9 +61,9 @@ async fn the_scrub_finds_damage_that_nobody_reads() {
 
 #[tokio::test]
 async fn reads_and_jobs_go_round_damaged_copies() {
-    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    for (seed, steps) in [(1, cumsum()), (2, smooth(1))] {
-        let sea = lab.put("sea", sea(seed)).await;
+    for steps in [cumsum(), smooth(1)] {
+        let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+        let sea = lab.put("sea", sea(1)).await;
         damage(&lab);
         let output = lab.compute(&sea, &steps, "out").await;
         lab.check_copies(&output).await;
