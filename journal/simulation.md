@@ -1,0 +1,69 @@
+# The simulator
+
+## The problem
+
+The worst bugs need two faults at exact moments. Real processes meet those seldom, and never twice. We wanted the real
+catalog, store and engine under thousands of fault schedules, each replayed exactly from a number.
+
+## What we chose
+
+- **A paused tokio runtime for each node.** Dropping it is a crash, and not stepping it is a pause. On one shared
+  runtime, a node's tasks cannot be stopped as a unit.
+- **Our own stepping, not turmoil's.** The platform's traits already replace the disk and network, which leaves a loop
+  of ten lines. Its tick grows from 2 to 64 ms while no messages flow. We did not try turmoil.
+- **`--cfg tokio_unstable`, for the whole workspace.** We first hoped that biased selects would be enough. Without
+  seeding tokio's own random numbers, two runs of one seed sent 16,613 and 15,798 messages.
+- **The fakes are as harsh as the contracts allow.** A lost call may hang for ever. A power cut keeps or loses each
+  unsynced name on its own. A failed sync loses its writes for good, though they stay readable.
+- **Checks go beyond the promises.** A job may fail only for a reason that the record explains: an overflow, a conflict
+  or a full disk. One fault in sixteen lasts until the users have finished, so a stall is a failure too. These two rules
+  found most of the bugs below.
+- **An upload that meets a fault may also fail.** The first rule forbade that, and a tenth of the seeds broke it.
+  Until the commit a part may be on only one keeper, so that uploads go on while two are down. We kept that design.
+
+A seed is 5 to 9 nodes, about 20 commits and a minute or two of virtual time. It took 0.9 s of CPU on a busy machine.
+
+## Bugs found
+
+None gave a wrong cell or lost a committed version.
+
+| What happened | Fix |
+|---|---|
+| A leader that was heard but could not hear kept its followers' leases alive, so the catalog stopped | It falls silent when no quorum answers. Heartbeats from a node that cannot hear no longer count |
+| A coordinator with broken links failed a job whose keepers were well | It passes the job on |
+| The same when it led the catalog, which then agreed that they were down | A leader's word is no second opinion |
+| After a power cut, a coordinator gave up on keepers that were only waiting for the catalog | A job fails only once the catalog has been up for a while |
+| A retired node that could still reach the coordinator gave stale receipts for ever | Refused receipts stop counting, and a stand-in copies the shard |
+| A chain failed when an earlier stage's copies were lost, since nothing repairs those | A new coordinator makes the stage again |
+| Generating failed when a shard's keepers had gone one by one | Any node may generate |
+| A power cut lost uploaded parts that had been acknowledged | Their names are synced first |
+| A part damaged in transit between keepers was reported as `Corrupt`, which no client retries | It is `Unavailable`, and says to send it again |
+| A client retried for ever when all of a part's keepers had been replaced | It is told to start again |
+| After a power cut during the founding, voters could not find five nodes | Greetings pass addresses on until there are five voters |
+| A flipped bit in a voter's snapshot kept it out for good, and its `Corrupt` reached clients | It drops its files once a leader commits without it |
+| A failed flush while catching up ended the log's writer unnoticed | The voter is reopened |
+| A failed write was reported as a full catalog | Only a full disk is |
+| One full disk refused every job while its node led | Only a full majority does |
+
+## Can it fail?
+
+We planted seven bugs, and ran 100 seeds on each.
+
+| Planted | Seeds that failed |
+|---|---|
+| A shard's names are not synced | 53 |
+| A brick is not synced | 44 |
+| The catalog's log is not synced | 43 |
+| The leader reads without a quorum | 2 |
+| Stale receipts are accepted | 1 |
+| A restarted voter votes at once | 0; a scripted case was added, and catches it |
+| Deletion ignores jobs newer than its snapshot | 0 |
+
+Repair probably hides the last: it restores the copy before any check looks. The simulator does not count copies at
+the instant of a commit.
+
+## What it does not cover
+
+The transport, the HTTP API and real threads are outside it, and bricks are tiny. A worker's task runs at one instant,
+so two tasks never interleave. A wrong carry sent to one keeper is caught, and tested. A wrong sum made inside the tree
+would reach all three keepers alike, and we see nothing that would catch it.
