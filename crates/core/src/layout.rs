@@ -70,7 +70,7 @@ pub struct Layout {
     /// Bricks on each axis of the array as it was created.
     counts: Vec<u64>,
     /// The axis that varies slowest in brick numbers, so that growing it renumbers nothing.
-    time_axis: usize,
+    pub time_axis: usize,
     /// The number of shards.
     shards: u32,
 }

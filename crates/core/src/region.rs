@@ -104,6 +104,13 @@ impl Region {
         point
     }
 
+    /// The cell at this place when they are taken in lines along one axis.
+    pub fn point_along(&self, axis: usize, place: u64) -> Vec<u64> {
+        let mut point = self.with(axis, 0..1).point(place / self.len(axis));
+        point[axis] = self.0[axis].start + place % self.len(axis);
+        point
+    }
+
     /// The place of a cell in C order.
     pub fn place(&self, point: &[u64]) -> u64 {
         let axes = self.0.iter().zip(point);

@@ -68,9 +68,8 @@ impl Engine {
         ensure!(sent == wanted, Invalid, "part {part} must have {wanted} bytes, not {sent}");
 
         let (account, tiling) = (errand(user_number(&job.submission.user)), layout.tiling(&region));
-        let tiles = TileByTile::new(tiling.clone(), size, move |tile, into| {
+        let tiles = TileByTile::new(layout, &tiling.region, size, move |tile, into| {
             copy_cells((&region, &cells), (tile, into), size);
-            Ok(())
         });
         let (entry, _, _) = self
             .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)

@@ -10,10 +10,20 @@ pub const DIRECT_ALIGN: usize = 4096;
 pub enum Access {
     /// For reading. It must exist.
     Read,
+    /// As `Read`, but what is [prefetched](File::prefetch) bypasses the page cache. Reading that
+    /// waits for an I/O thread, so do it from a computing one.
+    Stream,
     /// For reading and writing. It is created if need be.
     Write,
     /// As `Write`, with aligned writes that bypass the page cache where the file system can.
     Direct,
+}
+
+impl Access {
+    /// Whether it may create and change the file.
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Write | Self::Direct)
+    }
 }
 
 /// The size of the file system.

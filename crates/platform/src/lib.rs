@@ -25,6 +25,11 @@ pub trait Host: Send + Sync + 'static {
     /// A random number, fit for secrets on a real machine.
     fn random(&self) -> u64;
 
+    /// The machine's memory, most of which its page cache can use.
+    fn memory_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Marks that the node has reached a named step. A fault test may end the node here.
     fn reached(&self, _step: &'static str) {}
 }

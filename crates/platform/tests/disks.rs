@@ -46,7 +46,7 @@ macro_rules! on_both_disks {
     )*};
 }
 
-on_both_disks!(contents, names, directories, direct_writes);
+on_both_disks!(contents, names, directories, direct_writes, streams);
 
 fn contents(disk: &dyn Disk) {
     let file = disk.open("f", Access::Write).unwrap();
@@ -112,6 +112,23 @@ fn direct_writes(disk: &dyn Disk) {
     file.write_at(block, 0).unwrap();
     file.resize(10).unwrap();
     assert_eq!(get(disk, "f").unwrap(), [7; 10]);
+}
+
+fn streams(disk: &dyn Disk) {
+    let bytes: Vec<u8> = (0..50_001u32).map(|i| (i % 251) as u8).collect();
+    put(disk, "f", &bytes);
+    let file = disk.open("f", Access::Stream).unwrap();
+    for range in [5000..20_000, 7..4100, 45_000..50_001, 49_000..60_000] {
+        file.prefetch(range);
+    }
+    // Parts of blocks, a repeat, the ragged end, and bytes that were never prefetched.
+    for range in [9000..20_000, 7..4100, 5000..9000, 7..4100, 45_001..50_001, 4000..30_000] {
+        let mut read = vec![0; range.len()];
+        file.read_at(&mut read, range.start as u64).unwrap();
+        assert_eq!(read, bytes[range]);
+    }
+    assert_eq!(file.read_at(&mut [0; 2000], 49_000).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert!(file.write_at(b"x", 0).is_err());
 }
 
 #[test]

@@ -107,13 +107,38 @@ impl Store {
 
     /// Opens a brick.
     pub fn brick(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
+        self.open_brick(shard, entry, Access::Read, account)
+    }
+
+    /// Opens one of `count` like bricks that will be read in turn. If together they would fill half the
+    /// machine's memory, the page cache is of no use to them, and is left to others.
+    pub fn brick_of_many(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        count: u64,
+        account: &Account,
+    ) -> Result<Brick> {
+        let brick = self.brick(shard, entry, account)?;
+        let fits =
+            brick.stored_bytes().saturating_mul(count) < self.platform.host.memory_bytes() / 2;
+        if fits { Ok(brick) } else { self.open_brick(shard, entry, Access::Stream, account) }
+    }
+
+    fn open_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        access: Access,
+        account: &Account,
+    ) -> Result<Brick> {
         let store = self.clone();
         let on_damage = move || {
             // The file stays, since its other tiles may be the last good ones.
             store.bricks.lock().remove(&(entry, shard));
             (store.on_damage)(shard);
         };
-        let file = self.platform.disk.open(&path(shard, entry), Access::Read).map_err(missing);
+        let file = self.platform.disk.open(&path(shard, entry), access).map_err(missing);
         file.and_then(|file| {
             Brick::open(file, entry.hash, account.clone(), Box::new(on_damage.clone()))
         })

@@ -1,6 +1,6 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
-use halocline_core::{DType, Digest, Region, Result, ShardId, Tiling};
+use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
 use halocline_store::{Account, Brick, Buffer, Draft, Entry, Packer};
 use tokio::sync::SemaphorePermit;
 
@@ -8,8 +8,8 @@ use crate::Engine;
 
 /// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
 pub const STEP_TILES: usize = 12;
-/// The tiles and the state that one producer holds.
-pub const PRODUCER_BYTES: u64 = 2 << 20;
+/// The tiles, the state and the bytes read ahead that one producer holds.
+pub const PRODUCER_BYTES: u64 = 6 << 20;
 
 /// Makes a brick's tiles, in whatever order suits it.
 pub trait Producer: Send + 'static {
@@ -29,49 +29,54 @@ pub trait Producer: Send + 'static {
 
 type Fill = Box<dyn FnMut(&[u64], &Region, &mut Buffer) -> Result<()> + Send>;
 
-/// A producer whose tiles do not depend on each other.
+/// A producer whose tiles do not depend on each other. It makes them in the order in which a scan
+/// along time reads them, so that such a scan reads the file straight through.
 pub struct TileByTile {
     tiling: Tiling,
+    time_axis: usize,
     done: u64,
     cells: Buffer,
     fill: Fill,
 }
 
 impl TileByTile {
-    /// `fill` writes the cells of a tile's region, `size` bytes each.
+    /// Makes `cells`, which lie in one brick. `fill` writes a tile's, `size` bytes each.
     pub fn new(
-        tiling: Tiling,
+        layout: &Layout,
+        cells: &Region,
         size: usize,
-        mut fill: impl FnMut(&Region, &mut [u8]) -> Result<()> + Send + 'static,
+        mut fill: impl FnMut(&Region, &mut [u8]) + Send + 'static,
     ) -> Self {
-        Self::with(
-            tiling,
-            Box::new(move |_, tile, cells| fill(tile, cells.reset(tile.cells() as usize * size))),
-        )
+        let fill = move |_: &[u64], tile: &Region, into: &mut Buffer| {
+            fill(tile, into.reset(tile.cells() as usize * size));
+            Ok(())
+        };
+        Self::with(layout, cells, Box::new(fill))
     }
 
     /// Part of a stored brick, unchanged but for the bits of its NaNs.
-    pub fn copy(tiling: Tiling, mut source: Brick) -> Self {
-        source.read_ahead(tiling.positions().points());
-        Self::with(
-            tiling,
-            Box::new(move |position, tile, cells| {
-                source.read_part(position, tile, cells)?;
-                halocline_kernels::canonicalise(source.contents().dtype, cells);
-                Ok(())
-            }),
-        )
+    pub fn copy(layout: &Layout, cells: &Region, mut source: Brick) -> Self {
+        let positions = layout.tiling(cells).positions();
+        source
+            .read_ahead((0..positions.cells()).map(|i| positions.point_along(layout.time_axis, i)));
+        let fill = move |position: &[u64], tile: &Region, into: &mut Buffer| {
+            source.read_part(position, tile, into)?;
+            halocline_kernels::canonicalise(source.contents().dtype, into);
+            Ok(())
+        };
+        Self::with(layout, cells, Box::new(fill))
     }
 
-    pub fn with(tiling: Tiling, fill: Fill) -> Self {
-        Self { tiling, done: 0, cells: Buffer::default(), fill }
+    fn with(layout: &Layout, cells: &Region, fill: Fill) -> Self {
+        let (tiling, time_axis) = (layout.tiling(cells), layout.time_axis);
+        Self { tiling, time_axis, done: 0, cells: Buffer::default(), fill }
     }
 }
 
 impl Producer for TileByTile {
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
         let positions = self.tiling.positions();
-        let position = positions.point(self.done);
+        let position = positions.point_along(self.time_axis, self.done);
         (self.fill)(&position, &self.tiling.tile(&position), &mut self.cells)?;
         packer.add(&position, &self.cells);
         self.done += 1;

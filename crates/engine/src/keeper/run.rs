@@ -31,6 +31,8 @@ pub struct Run {
     pub layout: Layout,
     pub reuse: bool,
     source: Option<StageId>,
+    /// About how many of the source's bricks each node reads.
+    bricks_a_node: u64,
     routes: Mutex<Routes>,
     /// The output's bricks in the shards that this node keeps, in the order to make them.
     pub bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
@@ -72,8 +74,10 @@ impl Run {
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
         let account = |urgent| Account::new(Share { user, job: id.stage.job.0, urgent });
         let cores = engine.workers().cores();
+        let copies = layout.positions(&stage.reads()).cells() * u64::from(engine.catalog.copies());
         Ok(Self {
             reads: stage.reads(),
+            bricks_a_node: copies / placement.nodes().len().max(1) as u64,
             routes: Mutex::new(Routes { placement, pages }),
             bricks: OnceCell::new(),
             account: account(false),
@@ -179,8 +183,11 @@ impl Run {
     }
 
     pub async fn open(&self, Source { shard, entry }: Source, account: &Account) -> Result<Brick> {
-        let account = account.clone();
-        self.engine.store.blocking(move |store| store.brick(shard, entry, &account)).await
+        let (account, count) = (account.clone(), self.bricks_a_node);
+        self.engine
+            .store
+            .blocking(move |store| store.brick_of_many(shard, entry, count, &account))
+            .await
     }
 
     /// The cells of a brick that the stage reads.

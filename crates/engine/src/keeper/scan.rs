@@ -114,9 +114,9 @@ pub fn hash(lanes: &[Bytes]) -> Digest {
 
 /// The position of the tile that a pass takes at this step.
 fn position(scan: Scan, positions: &Region, step: u64) -> Vec<u64> {
-    let (along, len) = (&positions.0[scan.axis], positions.len(scan.axis));
-    let mut position = positions.with(scan.axis, 0..1).point(step / len);
-    position[scan.axis] =
-        if scan.reverse { along.end - 1 - step % len } else { along.start + step % len };
+    let (along, mut position) = (&positions.0[scan.axis], positions.point_along(scan.axis, step));
+    if scan.reverse {
+        position[scan.axis] = along.end - 1 - (position[scan.axis] - along.start);
+    }
     position
 }

@@ -210,14 +210,14 @@ impl Run {
         source: Option<Source>,
     ) -> Result<Recipe> {
         let (hash, size) = (source.map(|source| source.entry.hash), self.stage.input.size());
-        let tiling = self.layout.tiling(cells);
+        let (run, part) = (self.clone(), cells.clone());
         let start: Box<dyn FnOnce(Option<Brick>) -> Box<dyn Producer> + Send> = match self.stage.op
         {
             Op::Scan(scan) => return self.scan_recipe(scan, brick, cells, hash).await,
             Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, hash).await,
             Op::Upload => return Err(error!(Invalid, "an upload's cells must be sent")),
             Op::Copy => Box::new(move |source| {
-                Box::new(TileByTile::copy(tiling, source.expect("a copy has a source")))
+                Box::new(TileByTile::copy(&run.layout, &part, source.expect("a copy has a source")))
             }),
             Op::Generate { seed, time_axis } => {
                 let shape = self.stage.domain.shape();
@@ -226,9 +226,8 @@ impl Run {
                     .generator
                     .get_or_init(|| Arc::new(Generator::new(seed, &shape, time_axis)))
                     .clone();
-                let tiles = TileByTile::new(tiling, size, move |tile, into| {
-                    generator.fill(tile, into);
-                    Ok(())
+                let tiles = TileByTile::new(&self.layout, cells, size, move |tile, into| {
+                    generator.fill(tile, into)
                 });
                 return Ok(Recipe { key, proofs: (0, 0), start: Box::new(|_| Box::new(tiles)) });
             }

@@ -10,19 +10,21 @@ use std::{
 
 use halocline_core::{Result, error};
 
-use crate::{Access, Disk, File, Space};
+use super::stream::Stream;
+use crate::{Access, Disk, File, Space, Workers};
 
 pub(super) struct Folder {
     root: PathBuf,
     /// The folder itself, which holds the lock.
     handle: fs::File,
+    workers: Arc<dyn Workers>,
 }
 
 impl Folder {
-    pub fn lock(dir: &Path) -> Result<Self> {
+    pub fn lock(dir: &Path, workers: Arc<dyn Workers>) -> Result<Self> {
         let name = dir.display();
         let unusable = |cause| error!(Invalid, "cannot use {name} as a data folder: {cause}");
-        let folder = Self::create(dir).map_err(unusable)?;
+        let folder = Self::create(dir, workers).map_err(unusable)?;
         match folder.handle.try_lock() {
             Ok(()) => Ok(folder),
             Err(TryLockError::Error(cause)) => Err(unusable(cause)),
@@ -33,31 +35,38 @@ impl Folder {
         }
     }
 
-    fn create(dir: &Path) -> io::Result<Self> {
+    fn create(dir: &Path, workers: Arc<dyn Workers>) -> io::Result<Self> {
         let root = std::path::absolute(dir)?;
         let missing = root.ancestors().take_while(|dir| !dir.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
-        Ok(Self { handle: fs::File::open(&root)?, root })
+        Ok(Self { handle: fs::File::open(&root)?, root, workers })
     }
+}
+
+fn direct(file: fs::File) -> io::Result<fs::File> {
+    // A file system without direct I/O says EINVAL, and the page cache will do.
+    #[cfg(target_os = "linux")]
+    match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+        Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+        Err(cause) => return Err(cause.into()),
+    }
+    Ok(file)
 }
 
 impl Disk for Folder {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let writes = access != Access::Read;
-        let path = self.root.join(path);
-        let file = OpenOptions::new().read(true).write(writes).create(writes).open(path)?;
-        #[cfg(target_os = "linux")]
-        if access == Access::Direct {
-            // A file system without direct I/O says EINVAL, and the page cache will do.
-            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
-                Ok(()) | Err(rustix::io::Errno::INVAL) => {}
-                Err(cause) => return Err(cause.into()),
+        let (path, writes) = (self.root.join(path), access.writes());
+        let open = || OpenOptions::new().read(true).write(writes).create(writes).open(&path);
+        Ok(match access {
+            Access::Read | Access::Write => Arc::new(open()?),
+            Access::Direct => Arc::new(direct(open()?)?),
+            Access::Stream => {
+                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone()))
             }
-        }
-        Ok(Arc::new(file))
+        })
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod disk;
 mod fair;
+mod stream;
 mod workers;
 
 use std::{
@@ -18,11 +19,12 @@ use crate::{Host, Network, Platform};
 ///
 /// The folder is made if need be, and stays locked against other nodes while its disk is in use.
 pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result<Platform> {
+    let workers = Arc::new(workers::Threads::new(threads));
     Ok(Platform {
         host: Arc::new(System),
-        disk: Arc::new(disk::Folder::lock(dir)?),
+        disk: Arc::new(disk::Folder::lock(dir, workers.clone())?),
         network,
-        workers: Arc::new(workers::Threads::new(threads)),
+        workers,
     })
 }
 
@@ -31,6 +33,12 @@ struct System;
 impl Host for System {
     fn now_ms(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
+
+    #[cfg(target_os = "linux")]
+    fn memory_bytes(&self) -> u64 {
+        let machine = rustix::system::sysinfo();
+        machine.totalram * u64::from(machine.mem_unit)
     }
 
     fn random(&self) -> u64 {

@@ -155,7 +155,7 @@ impl Disk for Mount {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut tree = self.tree()?;
         let inode = match tree.find_file(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound && access != Access::Read => {
+            Err(error) if error.kind() == ErrorKind::NotFound && access.writes() => {
                 tree.create(path)?
             }
             found => found?,
@@ -258,7 +258,7 @@ impl OpenFile {
 
     /// The drive, once it is known that this file may grow to `size`.
     fn for_writing(&self, size: u64) -> io::Result<MutexGuard<'_, State>> {
-        if self.access == Access::Read {
+        if !self.access.writes() {
             return Err(io::Error::other("the file is open only for reading"));
         }
         let mut state = self.mount.state()?;

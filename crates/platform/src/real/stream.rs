@@ -1,0 +1,104 @@
+//! Reading ahead around the page cache.
+//!
+//! Data that cannot stay in the cache gains nothing from passing through it. It would cost a page
+//! allocation and an eviction for every 4 KiB, and push out what small jobs need.
+
+use std::{
+    collections::VecDeque,
+    fs, io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+
+use crate::{DIRECT_ALIGN, File, Workers};
+
+/// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
+const BLOCKS: usize = 64;
+
+/// Some bytes of the file, which an I/O thread is reading.
+struct Block {
+    range: Range<u64>,
+    /// The memory, and where in it the range starts. None if the read failed.
+    bytes: OnceLock<Option<(Vec<u8>, usize)>>,
+}
+
+pub(super) struct Stream {
+    /// For whatever was not prefetched, and for the cause of a failure.
+    cached: fs::File,
+    direct: Arc<fs::File>,
+    workers: Arc<dyn Workers>,
+    /// Each with the number of its bytes that are still to be read.
+    blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
+}
+
+impl Stream {
+    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<dyn Workers>) -> Self {
+        Self { cached, direct: Arc::new(direct), workers, blocks: Mutex::default() }
+    }
+
+    fn take(&self, wanted: Range<u64>) -> Option<Arc<Block>> {
+        let mut blocks = self.blocks.lock();
+        let holds = |range: &Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
+        let at = blocks.iter().position(|(block, _)| holds(&block.range))?;
+        let (block, unread) = &mut blocks[at];
+        *unread = unread.saturating_sub(wanted.end - wanted.start);
+        if *unread > 0 { Some(block.clone()) } else { blocks.remove(at).map(|(block, _)| block) }
+    }
+}
+
+fn read_aligned(file: &fs::File, range: &Range<u64>) -> Option<(Vec<u8>, usize)> {
+    let skip = (range.start % DIRECT_ALIGN as u64) as usize;
+    let needed = skip + (range.end - range.start) as usize;
+    let len = needed.next_multiple_of(DIRECT_ALIGN);
+    let mut memory = vec![0; len + DIRECT_ALIGN];
+    let start = memory.as_ptr().align_offset(DIRECT_ALIGN);
+    let read =
+        FileExt::read_at(file, &mut memory[start..][..len], range.start - skip as u64).ok()?;
+    (read >= needed).then_some((memory, start + skip))
+}
+
+impl File for Stream {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if let Some(block) = self.take(offset..offset + buffer.len() as u64)
+            && let Some((memory, start)) = block.bytes.wait()
+        {
+            let start = start + (offset - block.range.start) as usize;
+            buffer.copy_from_slice(&memory[start..][..buffer.len()]);
+            return Ok(());
+        }
+        self.cached.read_exact_at(buffer, offset)
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        let unread = range.end - range.start;
+        let block = Arc::new(Block { range, bytes: OnceLock::new() });
+        let mut blocks = self.blocks.lock();
+        if blocks.len() == BLOCKS {
+            blocks.pop_front();
+        }
+        blocks.push_back((block.clone(), unread));
+        let file = self.direct.clone();
+        self.workers.spawn_io(Box::new(move || {
+            block.bytes.get_or_init(|| read_aligned(&file, &block.range));
+        }));
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.cached.size()
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.cached.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.cached.sync()
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.cached.resize(size)
+    }
+}
