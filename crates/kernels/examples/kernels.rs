@@ -22,10 +22,11 @@ fn main() {
 
     let generator = Generator::new(1, &[1024, 4, 256, 1024], 0);
     let region = Region::of_shape(&TILE).plus(&[0, 0, 96, 128]);
-    let (mut input, mut output) = (Aligned::new(2 * BYTES), Aligned::new(2 * BYTES));
+    let (mut input, mut output) = (Aligned::new(3 * BYTES), Aligned::new(BYTES));
     let (input, output) = (input.bytes(), output.bytes());
     generator.fill(&region, &mut input[..BYTES]);
     input.copy_within(..BYTES, BYTES);
+    input.copy_within(..BYTES, 2 * BYTES);
     report("generate", BYTES, || generator.fill(&region, &mut output[..BYTES]));
     report("hash", BYTES, || _ = black_box(tile::hash(&input[..BYTES])));
     scans(&input[..BYTES], &mut output[..BYTES]);
@@ -53,7 +54,7 @@ fn report(name: &str, bytes: usize, mut work: impl FnMut()) {
 
 fn scans(input: &[u8], output: &mut [u8]) {
     let limited = ScanKind::Fill { limit: Some(3) };
-    let cases: [(&str, ScanKind, &[u64], usize, u64); 11] = [
+    let cases: [(&str, ScanKind, &[u64], usize, u64); 13] = [
         ("cumsum, chunks of 32", SUM, &TILE, 0, 32),
         ("cumsum, chunks of 4", SUM, &TILE, 0, 4),
         ("cumsum, chunks of 1", SUM, &TILE, 0, 1),
@@ -62,6 +63,8 @@ fn scans(input: &[u8], output: &mut [u8]) {
         ("cumsum, last axis", SUM, &TILE, 3, 256),
         ("cumsum, one dimension", SUM, &[1 << 16], 0, 1000),
         ("cummax", ScanKind::Max, &TILE, 0, 4),
+        ("cummax, one dimension", ScanKind::Max, &[1 << 16], 0, 1000),
+        ("ffill, one dimension", FILL, &[1 << 16], 0, 1000),
         ("ffill", FILL, &TILE, 0, 4),
         ("ffill, last axis", FILL, &TILE, 3, 256),
         ("ffill with a limit", limited, &TILE, 0, 4),
@@ -85,14 +88,14 @@ fn scans(input: &[u8], output: &mut [u8]) {
 
 fn smooths(input: &[u8], output: &mut [u8]) {
     let scratch = &mut Scratch::default();
-    for passes in [1, 4] {
+    for passes in [1, 4, 16] {
         let op = Smooth { axes: [2, 3], periodic: [false; 2], passes, center_weight: 1.0 };
         let halo = u64::from(passes);
         let to = Region::of_shape(&TILE).plus(&[0, 0, halo, halo]);
         let from = to.with(2, 0..TILE[2] + 2 * halo).with(3, 0..TILE[3] + 2 * halo);
         let input = &input[..4 * from.cells() as usize];
         report(&format!("smooth, passes = {passes}"), BYTES, || {
-            smooth(&op, DType::Float32, &from, input, &to, output, scratch);
+            smooth(&op, DType::Float32, &from, &[(from.clone(), input)], &to, output, scratch);
         });
     }
 }
@@ -102,16 +105,25 @@ fn codec() {
     let region = Region::of_shape(&[1024, 1, 32, 1024]).plus(&[0, 0, 96, 0]);
     let mut source = vec![0f32; region.cells() as usize];
     Generator::new(1, &[1024, 4, 256, 1024], 0).fill(&region, cast_slice_mut(&mut source));
-    let scan = |kind| {
-        let scanner = Scanner::new(Scan { kind, axis: 0, reverse: false }, DType::Float32, 32);
+    let along = |axis, kind| {
+        let scanner = Scanner::new(Scan { kind, axis, reverse: false }, DType::Float32, 32);
         let (mut lane, mut output) = (scanner.lane(&region, None, None), source.clone());
         lane.feed(&region, cast_slice(&source), Some(cast_slice_mut(&mut output))).unwrap();
         output
     };
+    let scan = |kind| along(0, kind);
     let op = Smooth { axes: [2, 3], periodic: [false; 2], passes: 1, center_weight: 1.0 };
     let mut smoothed = source.clone();
     let (input, output) = (cast_slice(&source), cast_slice_mut(&mut smoothed));
-    smooth(&op, DType::Float32, &region, input, &region, output, &mut Scratch::default());
+    smooth(
+        &op,
+        DType::Float32,
+        &region,
+        &[(region.clone(), input)],
+        &region,
+        output,
+        &mut Scratch::default(),
+    );
 
     // Noise in the low bits, which the float32 cells lack.
     let mut rng = fastrand::Rng::with_seed(1);
@@ -119,6 +131,8 @@ fn codec() {
     let short: Vec<i16> = source.iter().map(|cell| (cell * 100.0) as i16).collect();
     round_trip("source", DType::Float32, &region, cast_slice(&source));
     round_trip("cumsum", DType::Float32, &region, cast_slice(&scan(SUM)));
+    round_trip("cumsum, middle axis", DType::Float32, &region, cast_slice(&along(2, SUM)));
+    round_trip("cumsum, last axis", DType::Float32, &region, cast_slice(&along(3, SUM)));
     round_trip("ffill", DType::Float32, &region, cast_slice(&scan(FILL)));
     round_trip("cummax", DType::Float32, &region, cast_slice(&scan(ScanKind::Max)));
     round_trip("smooth", DType::Float32, &region, cast_slice(&smoothed));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Region, Result, Smooth, Stage, Tiling, copy_cells};
+use halocline_core::{Region, Result, Smooth, Stage, Tiling};
 use halocline_kernels::Scratch;
 use halocline_store::{Brick, Buffer, Packer};
 
@@ -23,7 +23,6 @@ pub struct StencilPass {
     /// Decoded source tiles by position, and buffers for the next ones.
     tiles: BTreeMap<Vec<u64>, (Region, Buffer)>,
     spare: Vec<Buffer>,
-    window: Buffer,
     output: Buffer,
     scratch: Scratch,
 }
@@ -48,7 +47,6 @@ impl StencilPass {
             halo: Vec::new(),
             tiles: BTreeMap::new(),
             spare: Vec::new(),
-            window: Buffer::default(),
             output: Buffer::default(),
             scratch: Scratch::default(),
             smooth,
@@ -94,7 +92,7 @@ impl Producer for StencilPass {
     }
 
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
-        let (dtype, size) = (self.stage.input, self.stage.input.size());
+        let dtype = self.stage.input;
         if let Some((region, parcel)) = self.packed_halo.pop() {
             let mut cells = Buffer::default();
             parcel.unpack(dtype, &region, &mut cells)?;
@@ -106,21 +104,21 @@ impl Producer for StencilPass {
         let tile = self.tiling.tile(&position);
         self.evict(&tile);
         let window = self.smooth.window(&self.stage.domain, &tile);
-        self.window.reset(window.outer.cells() as usize * size);
-        for (part, offset) in &window.parts {
-            let positions = self.load(part)?;
-            for (region, cells) in
-                positions.iter().map(|position| &self.tiles[position]).chain(&self.halo)
-            {
-                copy_cells((&region.plus(offset), cells), (&window.outer, &mut self.window), size);
-            }
+        let loaded = window.parts.iter().map(|(part, _)| self.load(part));
+        let loaded: Vec<_> = loaded.collect::<Result<_>>()?;
+        let mut boxes = Vec::new();
+        for ((part, offset), positions) in window.parts.iter().zip(&loaded) {
+            let tiles = positions.iter().map(|position| &self.tiles[position]);
+            let halo = self.halo.iter().filter(|(region, _)| region.intersect(part).is_some());
+            boxes
+                .extend(tiles.chain(halo).map(|(region, cells)| (region.plus(offset), &cells[..])));
         }
         let output = self.output.reset(tile.cells() as usize * self.stage.output_dtype().size());
         halocline_kernels::smooth(
             &self.smooth,
             dtype,
             &window.outer,
-            &self.window,
+            &boxes,
             &window.inner,
             output,
             &mut self.scratch,

@@ -1,7 +1,7 @@
 //! The 5-point mean, on random parts of random domains.
 
 use fastrand::Rng;
-use halocline_core::{DType, Smooth};
+use halocline_core::{DType, Region, Smooth};
 use halocline_kernels::{Scratch, Width, smooth};
 
 use crate::cells::{Cells, pick, random_dtype, random_part, random_region};
@@ -28,10 +28,17 @@ fn pass(Smooth { axes: [a, b], center_weight, .. }: Smooth, input: &Cells) -> Ce
     output
 }
 
+/// A region in one or two parts.
+fn cut(rng: &mut Rng, region: &Region, axis: usize) -> Vec<Region> {
+    let (range, at) = (&region.0[axis], rng.u64(region.0[axis].clone()));
+    let parts = [range.start..at, at..range.end].into_iter().filter(|part| !part.is_empty());
+    parts.map(|part| region.with(axis, part)).collect()
+}
+
 #[test]
 fn any_part_matches_the_model_of_the_whole() {
     let scratch = &mut Scratch::default();
-    for seed in 0..800 {
+    for seed in 0..2000 {
         let rng = &mut Rng::with_seed(seed);
         let (rank, dtype) = (rng.usize(2..=5), random_dtype(rng));
         let b = rng.usize(1..rank);
@@ -46,15 +53,21 @@ fn any_part_matches_the_model_of_the_whole() {
         let whole = (0..op.passes).fold(input.clone(), |cells, _| pass(op, &cells));
 
         let to = random_part(rng, &domain);
-        let mut from = if rng.bool() { to.clone() } else { domain.clone() };
+        let mut window = to.clone();
         for axis in op.axes {
             let (wanted, halo) = (&to.0[axis], u64::from(op.passes));
-            from.0[axis] = wanted.start.saturating_sub(halo)..wanted.end + halo;
+            window.0[axis] = wanted.start.saturating_sub(halo)..wanted.end + halo;
         }
-        let input = input.crop(&from.intersect(&domain).unwrap());
+        let window = window.intersect(&domain).unwrap();
+        let mut regions = vec![if rng.bool() { window.clone() } else { domain.clone() }];
+        for axis in op.axes {
+            regions = regions.iter().flat_map(|region| cut(rng, region, axis)).collect();
+        }
+        let parts: Vec<_> = regions.iter().map(|region| input.crop(region)).collect();
+        let boxes: Vec<_> = parts.iter().map(|part| (part.region.clone(), part.bytes())).collect();
         Width::each(|width| {
             let mut output = Cells::blank(whole.dtype, &to);
-            smooth(&op, dtype, &input.region, input.bytes(), &to, output.bytes_mut(), scratch);
+            smooth(&op, dtype, &window, &boxes, &to, output.bytes_mut(), scratch);
             assert!(output == whole.crop(&to), "seed {seed}, {width:?}");
         });
     }
