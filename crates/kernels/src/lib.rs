@@ -16,6 +16,7 @@ mod scan;
 mod simd;
 mod smooth;
 pub mod tile;
+mod transpose;
 
 pub use float::canonicalise;
 pub use generate::Generator;

@@ -58,17 +58,25 @@ impl ScanPass {
         }
     }
 
+    fn start_lane(&mut self, cells: &Region) {
+        let [carry, seed] = [&self.carry, &self.seed]
+            .map(|face| Some(&face.as_ref()?.lanes[self.totals.len()][..]));
+        match &mut self.lane {
+            Some(lane) => lane.restart(cells, carry, seed),
+            None => self.lane = Some(self.scanner.lane(cells, carry, seed)),
+        }
+    }
+
     /// Scans one tile, and gives its wanted results to the packer if there is one.
     pub fn step(&mut self, packer: Option<&mut Packer>) -> Result<bool> {
         let (positions, axis) = (self.tiling.positions(), self.scan.axis);
         let position = position(self.scan, &positions, self.done);
         let tile = self.tiling.tile(&position);
         self.source.read_part(&position, &tile, &mut self.input)?;
-        let lane = self.lane.get_or_insert_with(|| {
-            let [carry, seed] = [&self.carry, &self.seed]
-                .map(|face| Some(&face.as_ref()?.lanes[self.totals.len()][..]));
-            self.scanner.lane(&tile.with(axis, self.tiling.region.0[axis].clone()), carry, seed)
-        });
+        if self.done.is_multiple_of(positions.len(axis)) {
+            self.start_lane(&tile.with(axis, self.tiling.region.0[axis].clone()));
+        }
+        let lane = self.lane.as_mut().expect("the first step starts a lane");
         let (wanted, size) = (tile.intersect(&self.wanted.0), self.wanted.1);
         let output = packer.zip(wanted);
         let results = output.is_some().then(|| self.output.reset(tile.cells() as usize * size));
@@ -91,7 +99,7 @@ impl ScanPass {
         }
         self.done += 1;
         if self.done.is_multiple_of(positions.len(axis)) {
-            self.totals.extend(self.lane.take().map(|lane| Bytes::from(lane.finish())));
+            self.totals.push(lane.finish().into());
         }
         Ok(self.done < positions.cells())
     }

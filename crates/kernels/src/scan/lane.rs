@@ -12,9 +12,8 @@ use super::{
     Axis, Overflow,
     rules::Rule,
     strip::{Cursor, Misfit, Rows, STRIP, Strip},
-    transpose::transpose,
 };
-use crate::{buffer::Buffer, simd::vectorised};
+use crate::{buffer::Buffer, simd::vectorised, transpose::transpose};
 
 /// Shorter rows cannot fill vectors, so those of several sheets are gathered side by side.
 const SHORT_ROW: usize = 16;
@@ -38,6 +37,8 @@ pub(super) trait AnyRule: Send + Sync {
 
 /// A [`TypedLane`] with its types erased.
 pub(super) trait AnyLane: Send {
+    fn restart(&mut self, cells: &Region, carry: Option<&[u8]>, seed: Option<&[u8]>);
+
     fn feed(
         &mut self,
         tile: &Region,
@@ -57,24 +58,10 @@ impl<R: Rule> AnyRule for R {
         seed: Option<&[u8]>,
     ) -> Box<dyn AnyLane> {
         let shape = Shape::new(axis, cells.clone());
-        let step = shape.first_step(cells);
-        // An associative rule treats the whole axis as one chunk.
-        let cursor = Cursor::new(step, if R::ASSOCIATIVE { 2 * FAR } else { axis.chunk });
-        let mut stacks = Stacks::new(cursor.slots(cells.len(axis.index)), shape.columns());
-        for columns in shape.strips() {
-            let strip = stacks.strip::<R>(&columns);
-            for (face, slots) in [(carry, strip.carries), (seed, strip.totals)] {
-                let slot = &mut slots[..columns.len()];
-                let Some(face) = face else {
-                    slot.fill(R::IDENTITY);
-                    continue;
-                };
-                assert_eq!(face.len(), shape.columns() * R::FACE_BYTES, "a face of another lane");
-                let totals = read_face::<R>(&face[columns.start * R::FACE_BYTES..]);
-                slot.iter_mut().zip(totals).for_each(|(slot, total)| *slot = total);
-            }
-        }
-        Box::new(TypedLane { rule: *self, shape, cursor, stacks, gathered: Default::default() })
+        let (cursor, stacks, gathered) = Default::default();
+        let mut lane = TypedLane { rule: *self, shape, cursor, stacks, gathered };
+        lane.restart(cells, carry, seed);
+        Box::new(lane)
     }
 
     fn combine_faces(&self, earlier: &[u8], later: &[u8]) -> Vec<u8> {
@@ -153,6 +140,7 @@ impl Shape {
 }
 
 /// Every strip's totals and carries, one strip after another.
+#[derive(Default)]
 struct Stacks {
     slots: usize,
     columns: usize,
@@ -160,10 +148,6 @@ struct Stacks {
 }
 
 impl Stacks {
-    fn new(slots: usize, columns: usize) -> Self {
-        Self { slots, columns, memory: Buffer::default() }
-    }
-
     fn strip<R: Rule>(&mut self, columns: &Range<usize>) -> Strip<'_, R> {
         let all = self.memory.items(2 * self.slots * self.columns);
         let own = &mut all[2 * self.slots * columns.start..2 * self.slots * columns.end];
@@ -181,6 +165,29 @@ struct TypedLane<R> {
 }
 
 impl<R: Rule> AnyLane for TypedLane<R> {
+    fn restart(&mut self, cells: &Region, carry: Option<&[u8]>, seed: Option<&[u8]>) {
+        let Self { shape, cursor, stacks, .. } = self;
+        let axis = shape.axis;
+        *shape = Shape::new(axis, cells.clone());
+        // An associative rule treats the whole axis as one chunk.
+        let chunk = if R::ASSOCIATIVE { 2 * FAR } else { axis.chunk };
+        *cursor = Cursor::new(shape.first_step(cells), chunk);
+        (stacks.slots, stacks.columns) = (cursor.slots(cells.len(axis.index)), shape.columns());
+        for columns in shape.strips() {
+            let strip = stacks.strip::<R>(&columns);
+            for (face, slots) in [(carry, strip.carries), (seed, strip.totals)] {
+                let slot = &mut slots[..columns.len()];
+                let Some(face) = face else {
+                    slot.fill(R::IDENTITY);
+                    continue;
+                };
+                assert_eq!(face.len(), shape.columns() * R::FACE_BYTES, "a face of another lane");
+                let totals = read_face::<R>(&face[columns.start * R::FACE_BYTES..]);
+                slot.iter_mut().zip(totals).for_each(|(slot, total)| *slot = total);
+            }
+        }
+    }
+
     fn feed(
         &mut self,
         tile: &Region,

@@ -8,7 +8,6 @@
 mod lane;
 mod rules;
 mod strip;
-mod transpose;
 
 use std::sync::Arc;
 
@@ -69,6 +68,11 @@ impl Scanner {
 }
 
 impl Lane {
+    /// Starts another lane of the same scan, as [`Scanner::lane`] does, in this one's memory.
+    pub fn restart(&mut self, cells: &Region, carry: Option<&[u8]>, seed: Option<&[u8]>) {
+        self.0.restart(cells, carry, seed);
+    }
+
     /// Takes the next tile in scan order: the lane's box, narrowed on the scan axis.
     ///
     /// Without an `output` it only totals, and cannot fail.
@@ -81,8 +85,9 @@ impl Lane {
         self.0.feed(tile, input, output)
     }
 
-    /// The total of the seed and all that was fed, without the carry. Its bytes are canonical.
-    pub fn finish(mut self) -> Vec<u8> {
+    /// Ends the lane. Gives the total of the seed and all that was fed, without the carry, in
+    /// canonical bytes.
+    pub fn finish(&mut self) -> Vec<u8> {
         self.0.finish()
     }
 }

@@ -14,7 +14,7 @@ pub(super) const STRIP: usize = 512;
 const NARROW: usize = 4;
 
 /// How far a lane has come. Every strip of a lane goes through the same states.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Cursor {
     /// The next step.
     pub step: u64,

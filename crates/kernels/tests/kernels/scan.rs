@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use halocline_core::{DType, Missing, Region, Scan, ScanKind};
-use halocline_kernels::{Overflow, Scanner, Width};
+use halocline_kernels::{Lane, Overflow, Scanner, Width};
 
 use crate::{
     cells::{Cells, pick, random_dtype, random_region},
@@ -17,6 +17,8 @@ type Face = Option<Vec<u8>>;
 struct Driver<'a> {
     rng: Rng,
     scanner: Scanner,
+    /// A lane that has ended, whose memory the next one takes over.
+    spent: Option<Lane>,
     scan: Scan,
     chunk: u64,
     input: &'a Cells,
@@ -57,7 +59,10 @@ impl Driver<'_> {
     }
 
     fn lane(&mut self, cells: &Region, carry: &Face, seed: &Face) -> Result<Face, Overflow> {
-        let mut lane = self.scanner.lane(cells, carry.as_deref(), seed.as_deref());
+        let (carry, seed) = (carry.as_deref(), seed.as_deref());
+        let mut spent = self.spent.take();
+        spent.iter_mut().for_each(|lane| lane.restart(cells, carry, seed));
+        let mut lane = spent.unwrap_or_else(|| self.scanner.lane(cells, carry, seed));
         for tile in self.cut(cells) {
             let input = self.input.crop(&tile);
             // An integer sum finds overflow only where it makes output.
@@ -69,7 +74,7 @@ impl Driver<'_> {
             lane.feed(&tile, input.bytes(), Some(output.bytes_mut()))?;
             assert!(output == self.expected.crop(&tile), "{:?} differs in {tile:?}", self.scan);
         }
-        Ok(Some(lane.finish()))
+        Ok(Some(self.spent.insert(lane).finish()))
     }
 
     /// Cuts a box along the scan axis, in scan order.
@@ -123,7 +128,8 @@ fn any_cutting_gives_the_model_s_cells_and_one_total() {
         Width::each(|width| {
             let (rng, scanner) = (rng.fork(), scanner.clone());
             let chunks = region.0[scan.axis].end.div_ceil(chunk).next_power_of_two();
-            match (Driver { rng, scanner, scan, chunk, input, expected }).subtree(0..chunks, None) {
+            let mut driver = Driver { rng, scanner, spent: None, scan, chunk, input, expected };
+            match driver.subtree(0..chunks, None) {
                 Ok(face) => {
                     assert!(overflows.is_empty() && face == total, "seed {seed}, {width:?}")
                 }
