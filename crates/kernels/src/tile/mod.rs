@@ -7,6 +7,7 @@
 //! | 0, raw | The cells. |
 //! | 1, constant | One cell, which all the others equal. |
 //! | 2, packed | Masks of the cells that are blank or unchanged since the row above, and the bit-packed differences of the rest. |
+//! | 3 + `axis`, turned | The packed form of the cells with that axis moved to the front. |
 //!
 //! Encodings keep every bit pattern, and are the same at every vector width. Nothing here needs
 //! aligned bytes.
@@ -15,6 +16,7 @@ mod blocks;
 mod hash;
 mod masks;
 mod packed;
+mod turn;
 mod vectors;
 mod word;
 #[cfg(target_arch = "x86_64")]
@@ -23,10 +25,12 @@ mod x86;
 use halocline_core::{DType, Result, error};
 
 pub use self::hash::hash;
+use self::turn::Turn;
 
 const RAW: u8 = 0;
 const CONSTANT: u8 = 1;
 const PACKED: u8 = 2;
+const TURNED: u8 = 3;
 
 /// The room that [`encode`] needs for this many bytes of cells.
 pub fn bound(bytes: usize) -> usize {
@@ -46,8 +50,17 @@ pub fn encode(dtype: DType, shape: &[u64], cells: &[u8], compress: bool, into: &
             return 1 + size;
         }
         let room = &mut body[..cells.len() - cells.len().div_ceil(16)];
-        if let Some(len) = packed::encode(dtype, shape, cells, room) {
-            tag[0] = PACKED;
+        let turn = Turn::choose(dtype, shape, cells);
+        let packed = match turn {
+            None => packed::encode(dtype, shape, cells, room),
+            Some(turn) => {
+                let mut turned = vec![0; cells.len()];
+                turn.forward(cells, &mut turned);
+                packed::encode(dtype, &turn.shape(), &turned, room)
+            }
+        };
+        if let Some(len) = packed {
+            tag[0] = turn.map_or(PACKED, |turn| TURNED + turn.axis as u8);
             return 1 + len;
         }
     }
@@ -65,9 +78,23 @@ pub fn decode(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> 
         [RAW, body @ ..] => (body.len() == cells.len()).then(|| cells.copy_from_slice(body)),
         [CONSTANT, cell @ ..] if whole => (cell.len() == dtype.size()).then(|| repeat(cell, cells)),
         [PACKED, body @ ..] if whole => packed::decode(dtype, shape, body, cells),
+        [tag @ TURNED..=u8::MAX, body @ ..] if whole => {
+            Turn::new(dtype, shape, cells.len(), (tag - TURNED).into()).and_then(|turn| {
+                let mut turned = vec![0; cells.len()];
+                packed::decode(dtype, &turn.shape(), body, &mut turned)?;
+                turn.back(&turned, cells);
+                Some(())
+            })
+        }
         _ => None,
     };
     decoded.ok_or_else(|| error!(Corrupt, "a {dtype} tile of shape {shape:?} is malformed"))
+}
+
+/// The place of the `nth` cell of a sample. A large prime spreads it over both rows and columns.
+#[inline(always)]
+fn sampled(nth: usize, cells: usize) -> usize {
+    nth * 40_503_007 % cells
 }
 
 fn repeat(cell: &[u8], cells: &mut [u8]) {

@@ -166,8 +166,7 @@ fn choose_blank<W: Word>(dtype: DType, cells: &[u8]) -> W {
     let (size, count) = (dtype.size(), cells.len() / dtype.size());
     let mut sample = [W::ZERO; SAMPLES];
     for (nth, word) in sample.chunks_mut(1).enumerate() {
-        // A large prime spreads the sample over both rows and columns.
-        widen(size, &cells[nth * 40_503_007 % count * size..][..size], word);
+        widen(size, &cells[super::sampled(nth, count) * size..][..size], word);
     }
     let (usual, is_nan): (W, fn(u64) -> bool) = match dtype {
         DType::Float32 => (load(bytes_of(&f32::MISSING)), |bits| f32::of_bits(bits).is_nan()),

@@ -10,6 +10,7 @@ use crate::{
 };
 
 const PACKED: u8 = 2;
+const TURNED: u8 = 3;
 
 fn encode(cells: &Cells, compress: bool) -> Vec<u8> {
     // Both sides start at an odd address.
@@ -35,7 +36,7 @@ fn random_tile(rng: &mut Rng) -> Cells {
     let band = u64::MAX.unbounded_shr(64 - rng.u32(..=bits)) << pick(rng, &[0, 0, 1, 7, bits - 1]);
     let (base, blank) = (rng.u64(..), pick(rng, &[0, u64::MAX, 0x7fc0_0000, 0x7ff8 << 48]));
     let [blanks, repeats, outliers] = [0.3, 0.8, 0.001].map(|odds| pick(rng, &[0.0, odds, odds]));
-    let row = region.cells_over(1..rank) as usize;
+    let row = region.cells_over(pick(rng, &[1, rank.min(2), rank])..rank) as usize;
     for place in 0..cells.len() {
         if rng.f64() < blanks {
             cells.set_bits(place, blank);
@@ -50,12 +51,12 @@ fn random_tile(rng: &mut Rng) -> Cells {
 
 #[test]
 fn every_width_writes_the_same_bytes_and_reads_them_back() {
-    let mut tags = [0; 3];
+    let mut tags = [0; 4];
     for seed in 0..3000 {
         let cells = random_tile(&mut Rng::with_seed(seed));
         let (encoded, raw) = (encode(&cells, true), encode(&cells, false));
         assert!(raw[1..] == *cells.bytes() && decode(&cells, &raw).unwrap() == cells.bytes());
-        tags[usize::from(encoded[0])] += 1;
+        tags[usize::from(encoded[0].min(TURNED))] += 1;
         Width::each(|width| {
             assert!(encode(&cells, true) == encoded, "seed {seed}, {width:?}");
             assert!(decode(&cells, &encoded).unwrap() == cells.bytes(), "seed {seed}, {width:?}");
@@ -81,7 +82,7 @@ fn damaged_bytes_are_refused_or_decode_alike_at_every_width() {
                 let depth = pick(rng, &[24, damaged.len()]).min(damaged.len());
                 let at = rng.usize(..depth);
                 let (at, any) = (pick(rng, &[at, damaged.len() - 1 - at]), rng.u8(..));
-                damaged[at] = pick(rng, &[0, PACKED, 32, 64, 255, any]);
+                damaged[at] = pick(rng, &[0, PACKED, TURNED + 1, 32, 64, 255, any]);
             }
             let decoded = decode(&cells, &damaged);
             Width::each(|width| assert!(decode(&cells, &damaged) == decoded, "{seed}, {width:?}"));
@@ -113,7 +114,8 @@ fn encodings_are_frozen() {
         (DType::Float64, include_bytes!("frozen/float64.tile")),
     ];
     for (dtype, encoded) in frozen {
-        let mut cells = Cells::blank(dtype, &Region::of_shape(&[15, 1, 120]));
+        // Axes this short are never turned.
+        let mut cells = Cells::blank(dtype, &Region::of_shape(&[15, 4, 5, 6]));
         for place in 0..cells.len() {
             let value = if place % 7 == 0 { 7 } else { 100 + place * place % 11 };
             match (dtype.is_float(), place % 120 > 100 || place % 23 == 0) {
@@ -127,6 +129,23 @@ fn encodings_are_frozen() {
         assert_eq!(encoded[0], PACKED);
         assert_eq!(encode(&cells, true), encoded, "{dtype}");
         assert_eq!(decode(&cells, encoded).unwrap(), cells.bytes(), "{dtype}");
+    }
+}
+
+#[test]
+fn cells_that_are_alike_along_another_axis_are_packed_along_it() {
+    let frozen: [(usize, &[u8]); 2] =
+        [(1, include_bytes!("frozen/middle.tile")), (2, include_bytes!("frozen/last.tile"))];
+    for (axis, encoded) in frozen {
+        let mut cells = Cells::blank(DType::Int32, &Region::of_shape(&[9, 20, 24]));
+        for (place, mut point) in cells.region.points().enumerate() {
+            let step = std::mem::take(&mut point[axis]);
+            let line = cells.region.place(&point);
+            cells.set_bits(place, line.pow(3) % 65_521 * 1000 + 50 * step + place as u64 % 3);
+        }
+        assert_eq!(encoded[0], TURNED + axis as u8);
+        assert_eq!(encode(&cells, true), encoded, "axis {axis}");
+        assert_eq!(decode(&cells, encoded).unwrap(), cells.bytes(), "axis {axis}");
     }
 }
 

@@ -1,0 +1,88 @@
+//! Bringing another axis to the front, for cells that are far more alike along it.
+//!
+//! The packed form compares cells along the first axis, which is usually time. A scan along any
+//! other axis, time as the last included, makes cells that are only alike along that one.
+
+use halocline_core::DType;
+
+use crate::{float::Float, transpose::transpose};
+
+const SAMPLES: usize = 16;
+/// The bits a cell that turning must seem to save, since it costs half as much again as packing.
+const WORTH_BITS: i64 = 2;
+/// The first step along an axis has nothing to be compared with, so a short axis saves little.
+const SHORT: usize = 8;
+
+/// A tile seen as `outer x len x inner`, around one axis.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub axis: usize,
+    size: usize,
+    outer: usize,
+    len: usize,
+    inner: usize,
+}
+
+impl Turn {
+    /// `None` unless the tile has that axis, and this many bytes.
+    pub fn new(dtype: DType, shape: &[u64], bytes: usize, axis: usize) -> Option<Self> {
+        let (before, [len, after @ ..]) = shape.split_at_checked(axis)? else { return None };
+        let cells = |shape: &[u64]| shape.iter().product::<u64>() as usize;
+        let (size, outer, inner) = (dtype.size(), cells(before), cells(after));
+        (cells(shape) * size == bytes).then_some(Self { axis, size, outer, len: *len as _, inner })
+    }
+
+    /// The axis to bring to the front, if a sample of the cells says that one is worth it.
+    pub fn choose(dtype: DType, shape: &[u64], cells: &[u8]) -> Option<Self> {
+        let turns = (0..shape.len()).filter_map(|axis| Self::new(dtype, shape, cells.len(), axis));
+        let mut turns = turns.filter(|turn| turn.len > 1);
+        let usual = turns.next()?.costs(dtype, cells);
+        let saving = |turn: Self| {
+            let pairs = usual.into_iter().zip(turn.costs(dtype, cells));
+            (pairs.filter_map(|(usual, turned)| Some(usual? - turned?)).sum::<i64>(), turn)
+        };
+        let best = turns.filter(|turn| turn.len >= SHORT).map(saving).max_by_key(|best| best.0)?;
+        (best.0 > WORTH_BITS * SAMPLES as i64).then_some(best.1)
+    }
+
+    /// About how many bits each sampled cell takes if compared along this axis. NaNs tell nothing.
+    fn costs(self, dtype: DType, cells: &[u8]) -> [Option<i64>; SAMPLES] {
+        let word = |place: usize| {
+            let bytes = cells[place * self.size..][..self.size].iter().rev();
+            let bits = bytes.fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+            let is_missing = match dtype {
+                DType::Float32 => f32::of_bits(bits).is_missing(),
+                DType::Float64 => f64::of_bits(bits).is_missing(),
+                _ => false,
+            };
+            (!is_missing).then_some(bits as i64)
+        };
+        std::array::from_fn(|nth| {
+            let place = super::sampled(nth, cells.len() / self.size);
+            let first = place - (place / self.inner % self.len).min(2) * self.inner;
+            let [a, b, c] = [0, 1, 2].map(|step| word(first + step.min(self.len - 1) * self.inner));
+            // A repeat is free, and so is a steady climb.
+            let (rise, next) = (b?.wrapping_sub(a?), c?.wrapping_sub(b?));
+            let change = if rise == 0 { 0 } else { next.wrapping_sub(rise).unsigned_abs() };
+            Some((u64::BITS - change.leading_zeros()).into())
+        })
+    }
+
+    /// The shape of the turned cells.
+    pub fn shape(self) -> [u64; 2] {
+        [self.len as u64, (self.outer * self.inner) as u64]
+    }
+
+    pub fn forward(self, cells: &[u8], turned: &mut [u8]) {
+        self.swap(cells, turned, [self.outer, self.len]);
+    }
+
+    pub fn back(self, turned: &[u8], cells: &mut [u8]) {
+        self.swap(turned, cells, [self.len, self.outer]);
+    }
+
+    fn swap(self, from: &[u8], to: &mut [u8], [rows, columns]: [usize; 2]) {
+        let entry = self.inner * self.size;
+        transpose((from, columns * entry), (to, rows * entry), [rows, columns], entry);
+    }
+}
