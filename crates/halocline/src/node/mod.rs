@@ -142,7 +142,7 @@ fn log_to_stderr() -> Result<()> {
     let wanted = std::env::var("HALOCLINE_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     let filter: Targets =
         wanted.parse().context("set HALOCLINE_LOG to a filter such as warn,halocline=debug")?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
     Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
 }
 
