@@ -1,0 +1,29 @@
+# Keeping small jobs quick
+
+**Problem.** Most jobs are small, and they arrive while whole-array jobs fill every core and disk.
+
+**Cores.** A brick is computed in turns of about a millisecond, and turns are shared between users, then between jobs.
+That was enough on separate machines from the start: the first lab day there gave a p95 of 117 ms alone and 142 ms beside
+a whole-array job.
+
+**Disks.** On one machine it was not. With 8 nodes on one busy disk, p95 went from 54 ms to 1,617 ms. Each node kept up to
+ten 2 MiB writes in flight, so the disk's queue held 160 MB, and a small job makes a dozen writes and syncs one after
+another. A node now keeps two to eight large writes in flight, and a brick's last write skips that limit.
+
+**Round trips.** On one-core VMs a round trip is 2 to 7 ms and a sync 0.6 ms, so a tiny job's 33 ms was nearly all network:
+the client 1, opening the name 2, submitting 2, locating the source 2, the order 1, and the commit 2.
+
+| Change | Saves |
+|---|---|
+| Locate the source while the job is being recorded | 3 ms, measured as the `locate` phase |
+| Ask for a tree node's only child directly | One round trip, for a carry between two bricks |
+| No second order and no release for a job that ends quickly | Two of each keeper's three calls |
+| No search for garbage after a plain commit | A call to the leader from every node, three times a second |
+
+Only the first was timed alone. The others are counted, because runs on these VMs differ by more than they save: one
+restart moved the leader, and the time to open a name went from 8 to 14 ms. Submitting against a cached version, on
+condition that it is still current, would save two more round trips, and was not built.
+
+**The limit is the busiest keepers' CPU.** Recent dates in a busy region are a few bricks, on a few nodes. A small job cost
+such a node about 14 ms, and under a fifth of that was kernels. The rest was system calls, the VM's network tunnel and the
+file system's journal.
