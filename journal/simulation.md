@@ -44,6 +44,11 @@ None gave a wrong cell or lost a committed version.
 | A failed flush while catching up ended the log's writer unnoticed | The voter is reopened |
 | A failed write was reported as a full catalog | Only a full disk is |
 | One full disk refused every job while its node led | Only a full majority does |
+| `status` counted a voter that had just been replaced, so it promised two more losses too early | Only active voters count |
+
+At commit 9ab37e2, 9,998 of seeds 0 to 9,999 passed. Seed 6615 was the last row above. **Seed 6877 is open.** A leader
+that has lost half its links keeps its quorum, so it stays. The three nodes that cannot reach it cannot rejoin after a
+power cut, and a job that needs them fails, naming them. Relaying calls to the leader through another node should cure it.
 
 ## Can it fail?
 

@@ -29,8 +29,10 @@ impl Desk {
             nodes.iter().filter(|node| !node.alive).map(|node| node.peer.id).collect();
         let safe_copies = || state.groups().map(|group| group.safe_copies(&down));
         let spare_voters = replica.membership.get_joint_config().iter().map(|set| {
-            let seated =
-                set.iter().filter(|&&id| liveness.live(NodeId(id)).is_some_and(|beat| beat.seated));
+            // The last heartbeat of a voter that has just been replaced may still look fresh.
+            let active =
+                set.iter().map(|&id| NodeId(id)).filter(|&id| state.incarnation(id).is_some());
+            let seated = active.filter(|&id| liveness.live(id).is_some_and(|beat| beat.seated));
             seated.count().saturating_sub(set.len() / 2 + 1) as u32
         });
         Status {
