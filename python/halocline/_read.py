@@ -42,7 +42,10 @@ def _split(box: Box, most_cells: int) -> Iterator[Box]:
         return
     inner = (axis for axis in range(1, len(box)) if len(box[axis]) > 1)
     axis = 0 if len(box[0]) > PIECE_STEPS else next(inner, 0)
-    middle = len(box[axis]) // 2
+    # Tiles mostly start at round numbers, and a tile that is cut is decoded once for each piece.
+    first, last = box[axis][0], box[axis][-1]
+    step = 1 << (first ^ last).bit_length() - 1
+    middle = last // step * step - first
     for half in (box[axis][:middle], box[axis][middle:]):
         yield from _split((*box[:axis], half, *box[axis + 1 :]), most_cells)
 

@@ -1,11 +1,14 @@
 //! The parts of NetCDF-4 that `netcdf-reader` does not cover, taken from the HDF5 beneath it.
 
-use std::io;
+use std::{array, io};
 
 use bytemuck::Pod;
+use bytes::Bytes;
 use halocline_core::{DType, Result};
 use hdf5_reader::{
-    Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem, error::Error,
+    Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem,
+    error::Error,
+    filters::{FILTER_SHUFFLE, shuffle},
 };
 use netcdf_reader::{NcOpenOptions, nc4::attributes::is_internal_attribute};
 
@@ -13,7 +16,7 @@ use super::{
     codecs::{self, Decompress},
     damaged,
     dataset::{Content, Variable},
-    stored::{Fetch, Stored},
+    stored::{Fetch, Stored, bytes_of},
 };
 use crate::{cf, numbers::with_type};
 
@@ -42,15 +45,12 @@ pub fn numbers(hdf5: &Hdf5File, variable: &Variable, dtype: DType) -> Result<Sto
     Stored::new(&variable.shape, dtype.size(), chunks, fetch)
 }
 
-fn read<T: H5Type + Pod>(
-    cells: &hdf5_reader::Dataset,
-    slice: &SliceInfo,
-) -> Result<Vec<u8>, Error> {
+fn read<T: H5Type + Pod>(cells: &hdf5_reader::Dataset, slice: &SliceInfo) -> Result<Bytes, Error> {
     let cells: Vec<T> = match cells.dtype() {
         Datatype::Enum { .. } => cells.read_slice(slice)?.into_iter().map(|Member(x)| x).collect(),
         _ => cells.read_slice(slice)?.into_raw_vec_and_offset().0,
     };
-    Ok(bytemuck::cast_slice(&cells).to_vec())
+    Ok(bytes_of(cells))
 }
 
 /// A cell of an enum, which xarray reads as its number.
@@ -100,5 +100,22 @@ fn filters() -> FilterRegistry {
         let failed = |cause: io::Error| Error::DecompressionError(cause.to_string());
         registry.register(id, Box::new(move |_, bytes, _| decompress(bytes).map_err(failed)));
     }
+    registry.register(FILTER_SHUFFLE, Box::new(|_, bytes, size| Ok(unshuffle(bytes, size))));
     registry
+}
+
+/// Gathers each cell's bytes from their planes. With the size known, this loop is vectorised.
+fn unshuffle(bytes: &[u8], size: usize) -> Vec<u8> {
+    fn of_size<const SIZE: usize>(bytes: &[u8]) -> Vec<u8> {
+        let count = bytes.len() / SIZE;
+        let planes: [_; SIZE] = array::from_fn(|plane| &bytes[plane * count..][..count]);
+        let cells: Vec<_> = (0..count).map(|cell| planes.map(|plane| plane[cell])).collect();
+        cells.into_flattened()
+    }
+    match size {
+        2 if bytes.len().is_multiple_of(2) => of_size::<2>(bytes),
+        4 if bytes.len().is_multiple_of(4) => of_size::<4>(bytes),
+        8 if bytes.len().is_multiple_of(8) => of_size::<8>(bytes),
+        _ => shuffle::unshuffle(bytes, size),
+    }
 }

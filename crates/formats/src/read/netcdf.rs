@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
+use bytes::Bytes;
 use halocline_core::{DType, Region, Result, ensure, error};
 use hdf5_reader::{FileStorage, Hdf5File, Storage};
 use netcdf_reader::{
@@ -14,7 +15,7 @@ use super::{
     damaged,
     dataset::{Content, Dataset, File, Variable, child},
     hdf5,
-    stored::{Fetch, Stored},
+    stored::{Fetch, Stored, bytes_of},
 };
 use crate::{grid, numbers::with_type};
 
@@ -182,12 +183,12 @@ impl File for NetCdf {
     }
 }
 
-fn read_classic(file: &NcFile, path: &str, dtype: DType, region: &Region) -> Result<Vec<u8>> {
+fn read_classic(file: &NcFile, path: &str, dtype: DType, region: &Region) -> Result<Bytes> {
     let slices =
         region.0.iter().map(|r| NcSliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
     let slice = NcSliceInfo { selections: slices.collect() };
     with_type!(dtype, T => {
         let cells = file.read_variable_slice::<T>(path, &slice).map_err(damaged)?;
-        Ok(bytemuck::cast_slice(&cells.into_raw_vec_and_offset().0).to_vec())
+        Ok(bytes_of(cells.into_raw_vec_and_offset().0))
     })
 }

@@ -1,5 +1,7 @@
 //! Reads regions of stored cells in small steps, decompressing each stored chunk about once.
 
+use bytemuck::Pod;
+use bytes::Bytes;
 use halocline_core::{Region, Result, copy_cells, ensure};
 
 use super::shelf::Shelf;
@@ -10,10 +12,23 @@ pub const CHUNK_BYTES: u64 = 1 << 30;
 /// Small chunks are fetched together, in blocks of up to this size.
 const BLOCK_BYTES: u64 = 1 << 20;
 /// Reading a whole row of this size costs no more than the system call for a piece of it.
-const ROW_BYTES: u64 = 8 << 10;
+const ROW_BYTES: u64 = 2 << 10;
 
 /// A library's way to read a region, little-endian and in C order.
-pub type Fetch = Box<dyn Fn(&Region) -> Result<Vec<u8>> + Send + Sync>;
+pub type Fetch = Box<dyn Fn(&Region) -> Result<Bytes> + Send + Sync>;
+
+/// The bytes of a library's numbers, without a copy.
+pub fn bytes_of<T: Pod + Send>(numbers: Vec<T>) -> Bytes {
+    struct Numbers<T>(Vec<T>);
+
+    impl<T: Pod> AsRef<[u8]> for Numbers<T> {
+        fn as_ref(&self) -> &[u8] {
+            bytemuck::cast_slice(&self.0)
+        }
+    }
+
+    Bytes::from_owner(Numbers(numbers))
+}
 
 /// A variable's cells, before decoding.
 pub struct Stored {
@@ -112,7 +127,7 @@ impl Stored {
         Ok(())
     }
 
-    fn fetch(&self, region: &Region) -> Result<Vec<u8>> {
+    fn fetch(&self, region: &Region) -> Result<Bytes> {
         let cells = (self.fetch)(region)?;
         let (found, due) = (cells.len() as u64, grid::bytes(&region.shape(), self.size));
         ensure!(found == due, Corrupt, "it is damaged: {due} bytes of cells read as {found}");

@@ -65,7 +65,7 @@ impl Zarr {
         let chunks = chunks(&array)?;
         let fetch: Fetch = Box::new(move |region| {
             let cells = retrieve(&array, region)?.into_fixed().map_err(damaged)?;
-            Ok(cells.into_owned())
+            Ok(cells.into_owned().into())
         });
         Stored::new(&variable.shape, size, Some(chunks), fetch)
     }

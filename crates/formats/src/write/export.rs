@@ -1,6 +1,7 @@
 //! An array written to a Zarr store that appears whole or not at all.
 
 use std::{
+    borrow::Cow,
     collections::HashSet,
     fmt::Display,
     fs::{self, File},
@@ -92,7 +93,11 @@ impl ZarrExport {
             let shape =
                 self.encoder.chunk_shape(&index).map_err(|cause| invalid(&self.path, cause))?;
             let region = grid::cells(&index, &array.chunks, part);
-            let whole = grid::padded((part, cells), &region, &array.chunks, size);
+            let whole = if region == *part && region.shape() == array.chunks {
+                Cow::Borrowed(cells)
+            } else {
+                grid::padded((part, cells), &region, &array.chunks, size).into()
+            };
             let encoded = codecs.encode(whole.into(), &shape, dtype, fill, &options);
             self.put(&array.key(&index), &encoded.map_err(|cause| invalid(&self.path, cause))?)?;
         }

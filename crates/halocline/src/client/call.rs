@@ -155,7 +155,7 @@ impl Client {
         }
         let exchange = async {
             let response = request.bearer_auth(&self.token).timeout(call.limit).send().await?;
-            Ok((response.status(), response.bytes().await?))
+            Ok((response.status(), receive(response).await?))
         };
         let answer = tokio::select! {
             biased;
@@ -170,6 +170,16 @@ impl Client {
             Err(Miss::Refused(refusal(node, status, &body)))
         }
     }
+}
+
+/// A response's body, copied piece by piece so that it is never in memory twice.
+async fn receive(mut response: reqwest::Response) -> reqwest::Result<Bytes> {
+    let declared = response.content_length().unwrap_or(0).min(halocline_core::limits::READ_BYTES);
+    let mut body = Vec::with_capacity(declared as usize);
+    while let Some(piece) = response.chunk().await? {
+        body.extend_from_slice(&piece);
+    }
+    Ok(body.into())
 }
 
 fn unanswered(node: &Url, cause: &Error) -> Error {

@@ -17,7 +17,7 @@ use crate::model::{ArrayInfo, FinishUpload, Job, NewUpload, Part, PartReceipt, R
 
 /// The cells that one transfer keeps in flight.
 const FLIGHT_BYTES: u64 = 512 << 20;
-const FLIGHT_PARTS: u64 = 32;
+const FLIGHT_PARTS: usize = 32;
 
 impl Client {
     /// Every cell of a version: little-endian, in C order.
@@ -150,7 +150,9 @@ impl Client {
 /// How many parts with these numbers of cells may be in flight.
 fn width(cells: impl Iterator<Item = u64>, size: usize) -> usize {
     let largest = cells.max().unwrap_or(0).max(1) * size as u64;
-    (FLIGHT_BYTES / largest).clamp(1, FLIGHT_PARTS) as usize
+    // More parts than the network and the cores can use only cost fresh memory, which is slow.
+    let useful = crate::node::cores().clamp(FLIGHT_PARTS / 2, FLIGHT_PARTS);
+    ((FLIGHT_BYTES / largest) as usize).clamp(1, useful)
 }
 
 /// Cuts a box into boxes of at most `cells`, whose cells follow one another in C order.
