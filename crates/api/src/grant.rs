@@ -21,7 +21,7 @@ pub struct Grant {
     /// When the version was committed. With `cells`, this tells it from a version of the same name
     /// and number in a cluster that was rebuilt with the same keys.
     pub created_ms: u64,
-    /// When the permission ends.
+    /// When the permission ends, by the catalog's clock. A node's own may be wrong.
     pub expires_ms: u64,
 }
 
@@ -33,20 +33,23 @@ impl Grant {
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 
-    /// The grant in a sealed segment, if this cluster signed it and it has not expired.
-    pub fn open(sealed: &str, key: &[u8; 32], now_ms: u64) -> Result<Self> {
+    /// The grant in a sealed segment, if this cluster signed it.
+    pub fn open(sealed: &str, key: &[u8; 32]) -> Result<Self> {
         let altered = || error!(Denied, "this URL is altered, cut short or from another cluster");
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(sealed).map_err(|_| altered())?;
         let (signed, given) = bytes.split_last_chunk::<32>().ok_or_else(altered)?;
         // Comparing a `Hash` takes constant time.
         ensure!(signature(key, signed) == *given, Denied, "{}", altered());
-        let grant: Self = postcard::from_bytes(signed)?;
+        Ok(postcard::from_bytes(signed)?)
+    }
+
+    pub fn check_expiry(&self, clock_ms: u64) -> Result<()> {
         ensure!(
-            now_ms < grant.expires_ms,
+            clock_ms < self.expires_ms,
             Gone,
             "this URL has expired; get a new one with `halocline url`"
         );
-        Ok(grant)
+        Ok(())
     }
 }
 
@@ -71,19 +74,20 @@ mod tests {
     #[test]
     fn a_grant_works_until_it_expires() {
         let sealed = grant().seal(&KEY);
-        assert_eq!(Grant::open(&sealed, &KEY, 99), Ok(grant()));
-        assert_eq!(Grant::open(&sealed, &KEY, 100).unwrap_err().kind, ErrorKind::Gone);
+        assert_eq!(Grant::open(&sealed, &KEY), Ok(grant()));
+        assert_eq!(grant().check_expiry(99), Ok(()));
+        assert_eq!(grant().check_expiry(100).unwrap_err().kind, ErrorKind::Gone);
     }
 
     #[test]
     fn any_change_or_another_key_is_refused() {
         let sealed = grant().seal(&KEY);
-        assert_eq!(Grant::open(&sealed, &[8; 32], 0).unwrap_err().kind, ErrorKind::Denied);
+        assert_eq!(Grant::open(&sealed, &[8; 32]).unwrap_err().kind, ErrorKind::Denied);
         for at in 0..sealed.len() {
             let other = if &sealed[at..=at] == "A" { "B" } else { "A" };
             let changed = format!("{}{other}{}", &sealed[..at], &sealed[at + 1..]);
             for bad in [&changed, &sealed[..at]] {
-                assert_eq!(Grant::open(bad, &KEY, 0).unwrap_err().kind, ErrorKind::Denied);
+                assert_eq!(Grant::open(bad, &KEY).unwrap_err().kind, ErrorKind::Denied);
             }
         }
     }

@@ -94,6 +94,11 @@ impl Catalog {
         Ok(members.list())
     }
 
+    /// How long the catalog has had a leader. Unlike the date, it is the same from every node.
+    pub async fn clock_ms(&self) -> Result<u64> {
+        self.read(Query::Clock).await
+    }
+
     /// The cluster's health.
     pub async fn status(&self) -> Result<Status> {
         self.read(Query::Status).await

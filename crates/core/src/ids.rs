@@ -77,6 +77,11 @@ impl Digest {
         digest
     }
 
+    /// Its bits, for drawing lots and for sums.
+    pub fn number(self) -> u128 {
+        u128::from_le_bytes(self.0)
+    }
+
     /// The hash of a value's wire form.
     pub fn of_value(value: &impl Serialize) -> Self {
         Self::of(&postcard::to_stdvec(value).expect("plain data always serialises"))

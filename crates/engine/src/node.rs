@@ -100,7 +100,7 @@ impl Engine {
 
 /// The number under which a user's work shares each node's time.
 pub fn user_number(user: &str) -> u64 {
-    u128::from_le_bytes(Digest::of(user.as_bytes()).0) as u64
+    Digest::of(user.as_bytes()).number() as u64
 }
 
 /// An account for a user's work that is no job's, such as a read.

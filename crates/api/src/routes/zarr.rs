@@ -101,11 +101,16 @@ pub async fn url(
     let version = api.catalog().open(&name, which.version).await?;
     // If the version cannot be a Zarr group, say so now, where the whole message is seen.
     view(&api, &version).await?;
-    let expires_ms = now_ms() + life.as_millis() as u64;
+    let life = life.as_millis() as u64;
+    let expires_ms = api.catalog().clock_ms().await? + life;
     let Version { number, cells, created_ms, .. } = version;
     let grant = Grant { user: user.name, name, version: number, cells, created_ms, expires_ms };
     let path = format!("/zarr/{}", grant.seal(&api.secrets.signing_key()));
-    Ok(Json(ZarrUrl { url: node_url(&api.catalog().me().addr) + &path, path, expires_ms }))
+    Ok(Json(ZarrUrl {
+        url: node_url(&api.catalog().me().addr) + &path,
+        path,
+        expires_ms: now_ms() + life,
+    }))
 }
 
 /// One key of a Zarr URL's group: metadata or a chunk.
@@ -125,9 +130,13 @@ pub async fn item(
 }
 
 async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
-    let grant = Grant::open(sealed, &api.secrets.signing_key(), now_ms())?;
+    let grant = Grant::open(sealed, &api.secrets.signing_key())?;
+    let catalog = api.catalog();
+    let (clock_ms, found) =
+        tokio::join!(catalog.clock_ms(), catalog.open(&grant.name, Some(grant.version)));
+    grant.check_expiry(clock_ms?)?;
     let gone = || error!(Gone, "{}@{} has expired or been purged", grant.name, grant.version);
-    let version = match api.catalog().open(&grant.name, Some(grant.version)).await {
+    let version = match found {
         Ok(found) if (found.cells, found.created_ms) == (grant.cells, grant.created_ms) => found,
         Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
         _ => return Err(gone()),

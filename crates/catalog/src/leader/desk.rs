@@ -132,6 +132,7 @@ impl Desk {
         let state = &replica.state;
         Ok(match query {
             Query::Roster { since } => encode(&self.roster(state, since)),
+            Query::Clock => encode(&self.clock_ms()),
             Query::Status => encode(&self.status(&replica)),
             Query::User { token_hash } => encode(&state.user(token_hash)?),
             Query::Open { name, number } => encode(state.open(&name, number)?),

@@ -74,6 +74,7 @@ pub(crate) enum Query {
     Job(JobId),
     Jobs { limit: usize },
     Holdings,
+    Clock,
 }
 
 /// A node's heartbeat.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use halocline_catalog::{Input, Job, LabelsRef, Located, Submission, Version};
 use halocline_core::{
-    Labels, Layout, Op, Peer, Placement, Program, Result, Schema, StageId, check_name, ensure,
-    limits,
+    Digest, Labels, Layout, Op, Peer, Placement, Program, Result, Schema, StageId, check_name,
+    ensure, limits,
 };
 
 use crate::{
@@ -62,7 +62,7 @@ impl Engine {
                 program,
             } => (Input::Version { name, number, cells }, program, layout, labels),
             Work::Create { op, schema, labels } => {
-                let (layout, placement) = self.place(&user, schema.clone()).await?;
+                let (layout, placement) = self.place(&user, &op, schema.clone()).await?;
                 let pieces = self.catalog.put_labels(&labels.encode(&schema)?).await?;
                 let labels = LabelsRef { pieces, region: schema.region.clone() };
                 (Input::Fresh(placement), Program::create(op, schema), layout, labels)
@@ -97,7 +97,7 @@ impl Engine {
         self.catalog.locate(cells, Some(shards.into_iter().collect())).await
     }
 
-    async fn place(&self, user: &str, schema: Schema) -> Result<(Layout, Placement)> {
+    async fn place(&self, user: &str, op: &Op, schema: Schema) -> Result<(Layout, Placement)> {
         let members = self.catalog.fresh_members().await?;
         let nodes: Vec<Peer> = members
             .iter()
@@ -123,7 +123,11 @@ impl Engine {
             Invalid,
             "the array would have {bricks} bricks, past the limit of {most}"
         );
-        let first = self.platform.host.random() as usize;
+        // The same recipe goes to the same nodes, where a second try finds the first one's bricks.
+        let first = match op {
+            Op::Upload => self.platform.host.random(),
+            _ => Digest::of_value(&(op, &schema)).number() as u64,
+        } as usize;
         let dealing = self.workers().compute(errand(user_number(user)).share, move || {
             let mut cells = BTreeMap::<u32, u64>::new();
             for brick in layout.bricks(&schema.region) {

@@ -38,7 +38,7 @@ const STORED_TOTAL_BYTES: usize = 4 << 20;
 
 /// What a brick's total adds to the proof of each carry that it goes into.
 pub fn proof(brick: BrickId, total: Digest) -> u128 {
-    u128::from_le_bytes(Digest::of_value(&(brick, total)).0)
+    Digest::of_value(&(brick, total)).number()
 }
 
 /// The top of the block in which a term is evaluated. A brick's total is in none.
@@ -157,7 +157,7 @@ impl Run {
         let (owners, patience) = match (term, block(term)) {
             (Term::Brick(brick), _) => (self.keepers(brick), PATIENCE),
             (_, Some(top)) if Some(top) != here => {
-                let draw = u128::from_le_bytes(Digest::of_value(&(column.id(), top)).0) as u64;
+                let draw = Digest::of_value(&(column.id(), top)).number() as u64;
                 let mut owners = self.keepers(column.pick(top, draw));
                 if !owners.contains(self.engine.me()) {
                     owners.push(self.engine.me().clone());
