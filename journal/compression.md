@@ -46,6 +46,22 @@ Each cell is compared with the last value in its column, usually one time step b
 Keeping the code for short cells out of line mattered: inlined, its set-up ran for every group of
 float32 cells as well.
 
+## On separate machines
+
+A 6 GiB array on 12 one-core VMs, which differ in speed, with the source in the page cache. Commit a7839ef turns compression
+off for one job (`raw`), so that both can be timed on one cluster. "Off" reads an uncompressed source too. Seconds, for all
+three runs:
+
+| | On | Off | Written, on / off |
+|---|---|---|---|
+| cumsum | 1.40, 1.26, 1.30 | 1.76, 1.39, 1.48 | 72% / 300% |
+| smooth | 2.32, 2.24, 2.18 | 2.87, 2.94, 2.76 | 111% / 300% |
+| cummax | 0.85, 0.83, 0.82 | 1.17, 1.21, 1.25 | 11% / 300% |
+| cumsum, disks capped at 200 MiB/s | 3.71, 2.07, 2.18 | 7.89, 7.87, 7.84 | 72% / 300% |
+
+It wins even where the one core is the limit, so nothing chooses between them at run time. Smoothing also sends 4% of its
+input as halos, where it sends 11% without.
+
 ## Where it loses
 
 - There is no entropy coder and no dictionary. The first float64 test data were float32 values
