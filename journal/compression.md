@@ -40,6 +40,7 @@ Each cell is compared with the last value in its column, usually one time step b
 - **Columns that start in a gap** borrow a neighbour's value. Otherwise nearly every block of the
   second row would hold one whole value and be 32 bits wide.
 - **The blank is sampled from the tile**, so another NaN pattern or an integer fill value works too.
+- **Another axis can go first**, if a sample says that cells are more alike along it ([wide.md](wide.md)).
 - **Blocks of 512.** Blocks of 256 in 32-byte rows came first. Going to 512 in 64-byte rows took
   AVX-512 from 14.7 / 17.5 to 18.8 / 21.0, left the source at 0.381, and cost the cumsum 0.006.
 

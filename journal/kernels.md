@@ -66,6 +66,8 @@ saved 6%, which did not pay for the extra plane. Counting neighbours in integers
 the loop is the definition as written, with a true division. Multiplying by a reciprocal was
 rejected on paper: for 5, the product can land on a float32 rounding tie that the quotient misses.
 
+A second loop for float32 came later, and the table is from before it: see [wide.md](wide.md).
+
 ## Hashing
 
 `twox-hash` stops at AVX2, and `xxhash-rust` picks its width at compile time. A scan hashes each
