@@ -223,6 +223,11 @@ impl Tiling {
         .collect()
     }
 
+    /// The most cells that one of its tiles can have.
+    pub fn largest_tile(&self) -> u64 {
+        self.grid.iter().zip(self.region.shape()).map(|(&(_, len), cells)| len.min(cells)).product()
+    }
+
     /// The cells of the tile at this position.
     pub fn tile(&self, position: &[u64]) -> Region {
         let axes = self.grid.iter().zip(&self.region.0).zip(position);

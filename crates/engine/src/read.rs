@@ -75,8 +75,10 @@ impl Reading<'_> {
         let mut requests = Vec::new();
         for brick in layout.bricks(&self.region) {
             let part = layout.clip(brick, &self.region).expect("the brick touches the region");
+            let stored =
+                layout.clip(brick, &self.version.schema.region).expect("the region is the array's");
             requests.extend(
-                batches(&layout.tiling(&part), &part).map(|tiles| (brick, part.clone(), tiles)),
+                batches(&layout.tiling(&stored), &part).map(|tiles| (brick, part.clone(), tiles)),
             );
         }
         stream::iter(requests)

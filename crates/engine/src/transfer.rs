@@ -7,7 +7,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Digest, Peer, Region, Result, ShardId, Tiling, ensure};
+use halocline_core::{Digest, Peer, Region, Result, ShardId, TILE_CELLS, Tiling, ensure};
 use halocline_store::{Account, Buffer, Contents, Draft, Entry, Page};
 
 use crate::{
@@ -18,14 +18,16 @@ use crate::{
 
 /// How long a live keeper may take over stored bytes before another is asked too.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// Tiles in one request: a millisecond or two of work, and at most 8 MiB.
+/// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
 const BATCH_TILES: u64 = 16;
-const BATCH_BYTES: u64 = BATCH_TILES * halocline_core::TILE_CELLS * 4;
+const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
 
-/// The tiles that `cells` touches, in runs that one request can carry.
-pub fn batches(tiling: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u64>> + use<> {
-    let count = tiling.touching(cells).cells();
-    (0..count).step_by(BATCH_TILES as usize).map(move |first| first..count.min(first + BATCH_TILES))
+/// The tiles of a stored brick that `cells` touches, in runs that one request can carry.
+pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u64>> + use<> {
+    // A thin array has tiles of a few cells, and must not cost a round trip for every sixteen.
+    let run = (BATCH_TILES * TILE_CELLS / stored.largest_tile()).min(64 * BATCH_TILES);
+    let count = stored.touching(cells).cells();
+    (0..count).step_by(run as usize).map(move |first| first..count.min(first + run))
 }
 
 impl Engine {

@@ -67,7 +67,7 @@ calls! {
     Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
 
     /// Asks for one of a scan's totals or carries.
-    Bulk GetFace { run: RunId, column: BrickId, term: Term } -> (Face, Counts), "carry_bytes_sent";
+    Bulk GetFace { run: RunId, column: BrickId, term: Term } -> (PackedFace, Counts), "carry_bytes_sent";
 
     /// Asks for cells at the edge of a brick of a stencil's source.
     Bulk GetHalo { run: RunId, brick: BrickId, cells: Region } -> (Parcel, Counts), "halo_bytes_sent";
@@ -190,6 +190,41 @@ pub struct Face {
     pub lanes: Vec<Bytes>,
     /// The sum of a hash of each brick's total in it. See [`Sealed::balance`].
     pub proof: u128,
+}
+
+/// A face, compressed for the network: its encoded lanes, and the length of each when decoded.
+#[derive(Serialize, Deserialize)]
+pub struct PackedFace(Face, Vec<usize>);
+
+impl PackedFace {
+    /// Lanes are read as cells of `dtype`, which affects only how well they shrink.
+    pub fn pack(face: &Face, dtype: DType, compress: bool) -> Self {
+        let pack = |lane: &Bytes| {
+            let mut encoded = vec![0; tile::bound(lane.len())];
+            let is_worth_it = compress && lane.len() >= 4096;
+            let len = tile::encode(
+                dtype,
+                &[(lane.len() / dtype.size()) as u64],
+                lane,
+                is_worth_it,
+                &mut encoded,
+            );
+            encoded.truncate(len);
+            encoded.into()
+        };
+        let lanes = face.lanes.iter().map(pack).collect();
+        Self(Face { lanes, proof: face.proof }, face.lanes.iter().map(Bytes::len).collect())
+    }
+
+    pub fn unpack(self, dtype: DType) -> Result<Face> {
+        let unpack = |(encoded, len): (&Bytes, usize)| {
+            let mut lane = vec![0; len];
+            tile::decode(dtype, &[(len / dtype.size()) as u64], encoded, &mut lane)
+                .map(|()| lane.into())
+        };
+        let lanes = self.0.lanes.iter().zip(self.1).map(unpack).collect::<Result<_>>()?;
+        Ok(Face { lanes, proof: self.0.proof })
+    }
 }
 
 /// A way to name a stored brick.

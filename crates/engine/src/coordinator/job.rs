@@ -109,7 +109,8 @@ impl Conductor {
                     }
                 }
                 Err(Setback::Failure(error, bricks)) => {
-                    if error.kind == ErrorKind::Unavailable {
+                    // Whatever one keeper says of its own copy, an absent one may have a good one.
+                    if !matches!(error.kind, ErrorKind::Invalid | ErrorKind::Full) {
                         // A restarted keeper takes no orders until the catalog has let it rejoin.
                         if self.engine.catalog.steady_for() < REJOIN_TIME {
                             continue;

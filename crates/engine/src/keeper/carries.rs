@@ -12,7 +12,9 @@ use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, join},
 };
-use halocline_core::{BrickId, Column, Digest, Op, Region, Result, Scan, Subtree, error};
+use halocline_core::{
+    BrickId, Column, DType, Digest, Op, Region, Result, Scan, ScanKind, Subtree, error,
+};
 use halocline_kernels::Scanner;
 use halocline_store::{Account, Counts};
 use tokio::time::Instant;
@@ -26,7 +28,7 @@ use super::{
 };
 use crate::{
     Engine,
-    wire::{Face, GetFace, Term},
+    wire::{Face, GetFace, PackedFace, Term},
 };
 
 /// Levels of the tree in one block.
@@ -71,9 +73,14 @@ impl Engine {
     pub(crate) async fn serve_face(
         &self,
         GetFace { run, column, term }: GetFace,
-    ) -> Result<(Face, Counts)> {
+    ) -> Result<(PackedFace, Counts)> {
         let run = self.runs.find(run).await?;
         let face = run.evaluate(column, term).await?;
+        let (dtype, compress) = (run.face_dtype(), self.settings.compress);
+        let face = self
+            .workers()
+            .compute(run.exchange.share, move || PackedFace::pack(&face, dtype, compress))
+            .await;
         self.platform.host.reached(if matches!(term, Term::Carry(_)) {
             "carry.before_send"
         } else {
@@ -86,6 +93,14 @@ impl Engine {
 impl Run {
     pub fn scanner(&self, scan: Scan) -> Scanner {
         Scanner::new(scan, self.stage.input, self.layout.cuts[scan.axis].chunk)
+    }
+
+    /// What a face's cells mostly are.
+    fn face_dtype(&self) -> DType {
+        match self.stage.op {
+            Op::Scan(Scan { kind: ScanKind::Sum { .. }, .. }) => DType::Float64,
+            _ => self.stage.input,
+        }
     }
 
     fn column(&self, scan: Scan, through: BrickId) -> Column<'_> {
@@ -170,7 +185,8 @@ impl Run {
         let call = GetFace { run: self.id, column: column.id(), term };
         let (face, counts) = self.engine.peers.any(owners, &call, patience, account).await?;
         account.merge(&counts);
-        Ok(face)
+        let dtype = self.face_dtype();
+        self.engine.workers().compute(self.exchange.share, move || face.unpack(dtype)).await
     }
 
     /// Evaluates a term on this node, once.

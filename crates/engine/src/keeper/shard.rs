@@ -194,7 +194,11 @@ impl Run {
     fn input_bytes(&self, cells: &Region) -> u64 {
         match &self.stage.op {
             Op::Upload | Op::Generate { .. } | Op::Copy => 0,
-            Op::Scan(scan) => cells.cells() / cells.len(scan.axis) * 16,
+            Op::Scan(scan) => {
+                // A piece of a chunk needs a seed as well.
+                let faces = self.layout.cuts[scan.axis].pieces().min(2);
+                cells.cells() / cells.len(scan.axis) * faces * 8
+            }
             Op::Smooth(smooth) => {
                 (smooth.window(&self.stage.domain, cells).outer.cells() - cells.cells())
                     * self.stage.input.size() as u64
