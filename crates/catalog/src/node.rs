@@ -7,7 +7,7 @@ use halocline_core::{Error, ErrorKind, Result};
 use halocline_platform::{Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{SetOnce, watch},
+    sync::{Notify, SetOnce, watch},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -41,6 +41,8 @@ pub(crate) struct Node {
     contact: Mutex<Option<(Instant, Instant)>>,
     office: Office,
     space: Mutex<Space>,
+    /// Woken to save the voters at once. After a power cut they may be the only way to the leader.
+    new_voters: Notify,
 }
 
 impl Node {
@@ -58,6 +60,7 @@ impl Node {
             contact: Mutex::default(),
             office: Office::default(),
             space: Mutex::default(),
+            new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(link.scout());
@@ -72,14 +75,14 @@ impl Node {
     }
 
     pub async fn handle(&self, request: &[u8]) -> Bytes {
-        let reply = match decode::<Envelope<Request>>(request) {
-            Ok(envelope) => self.answer(envelope).await,
-            Err(error) => Reply { seen: None, body: Err(error.into()) },
-        };
-        encode(&reply)
+        let reply = async { self.answer(decode(request)?).await };
+        reply.await.unwrap_or_else(|refusal| encode(&Reply { seen: None, body: Err(refusal) }))
     }
 
-    async fn answer(&self, Envelope { from, to, request }: Envelope<Request>) -> Reply {
+    async fn answer(
+        &self,
+        Envelope { from, to, request }: Envelope<Request>,
+    ) -> Result<Bytes, Refusal> {
         let link = &self.link;
         let is_for_me =
             to.is_some() && to == link.cluster.get().map(|cluster| (cluster.id, link.me.id));
@@ -91,13 +94,14 @@ impl Node {
                 }
                 Ok(encode(&link.greeting()))
             }
+            Request::Relay(envelope) => return link.relay(envelope).await,
             _ if !is_for_me => {
                 Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
             }
             Request::Voter(message) => self.seat.handle(from, message).await,
             Request::Leader(errand) => self.office.handle(from, errand).await,
         };
-        Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }
+        Ok(encode(&Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }))
     }
 
     /// Joins, registers and sends heartbeats, and registers again whenever it has been retired.
@@ -167,7 +171,8 @@ impl Node {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
         Beat {
             roster_stamp: self.members.stamp(),
-            seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part()),
+            seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
+                && !self.link.is_relayed(),
             cramped: voter.is_some_and(|voter| voter.is_cramped()),
             deaf,
             free_bytes: space.free,
@@ -182,7 +187,11 @@ impl Node {
             self.seat.vacate(position);
         }
         let mut memory = self.link.memory.lock();
-        memory.voters = seats.into_iter().map(|seat| seat.addr).collect();
+        let voters: Vec<_> = seats.into_iter().map(|seat| seat.addr).collect();
+        if memory.voters != voters {
+            memory.voters = voters;
+            self.new_voters.notify_one();
+        }
         if changed {
             memory.addresses =
                 self.members.list().iter().map(|member| member.peer.addr.clone()).collect();
@@ -196,7 +205,7 @@ impl Node {
             let disk = platform.disk.clone();
             let space = platform.workers.io(move || disk.space()).await;
             *self.space.lock() = space.unwrap_or_default();
-            sleep(REMEMBER_INTERVAL).await;
+            timeout(REMEMBER_INTERVAL, self.new_voters.notified()).await.ok();
             // On a full disk the old memory stays, and this is tried again.
             self.link.save_memory().await.ok();
         }

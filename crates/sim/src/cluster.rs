@@ -94,7 +94,8 @@ pub struct Cluster {
     pub net: Net,
     /// Its machines.
     pub machines: Vec<Machine>,
-    pub(crate) setup: Setup,
+    /// What it is made of.
+    pub setup: Setup,
     processes: RefCell<Vec<Option<Process>>>,
     wrap: Wrap,
     rng: RefCell<Rng>,

@@ -64,3 +64,14 @@ impl Process {
         self.clock = now + tick;
     }
 }
+
+impl Drop for Process {
+    /// A runtime drops its tasks in an order that depends on earlier runs in this program, and other
+    /// nodes would see its calls end in that order. One last step lets the crash end them first.
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.paused = false;
+            self.step(self.clock, Duration::from_millis(1));
+        }
+    }
+}

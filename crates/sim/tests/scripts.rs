@@ -197,6 +197,32 @@ fn a_write_survives_when_two_of_the_three_voters_that_hold_it_roll_back() {
 }
 
 #[test]
+fn nodes_that_cannot_reach_the_leader_rejoin_and_work() {
+    for (seed, (outward, inward)) in (0..).zip([(true, true), (true, false), (false, true)]) {
+        let cluster = Cluster::new(Setup::new(seed));
+        play(&cluster, async |client, source| {
+            // The leader keeps its links to two voters, which is just a quorum.
+            let voters = voters(&cluster).await;
+            let leader = cluster.machines[voters[0]].addr();
+            for node in (0..7).filter(|node| !voters[..3].contains(node)) {
+                let machine = &cluster.machines[node];
+                outward.then(|| cluster.net.block(leader, machine.addr()));
+                inward.then(|| cluster.net.block(machine.addr(), leader));
+                machine.power_cut();
+                cluster.boot(node);
+            }
+            derive(client, &source, &chain()).await;
+            cluster.sleep(2 * cluster.setup.dead_after).await;
+            let status = cluster.ask(voters[4], async |engine| engine.catalog().status().await);
+            let nodes = status.await.unwrap().nodes;
+            assert_eq!(nodes.iter().filter(|node| node.alive).count(), 7);
+            assert!(nodes.iter().any(|node| node.leader && node.peer.addr == leader));
+            cluster.net.heal();
+        });
+    }
+}
+
+#[test]
 fn other_nodes_generate_what_unreachable_keepers_cannot() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, _| {

@@ -1,5 +1,6 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
+mod detour;
 mod identity;
 mod route;
 pub(crate) mod wire;
@@ -52,6 +53,8 @@ pub(crate) struct Link {
     /// Woken when the leader wants a heartbeat at once.
     pub summoned: Notify,
     leader: watch::Sender<Option<Leader>>,
+    /// The address of the node that relays calls to the leader, while the direct link is broken.
+    detour: watch::Sender<Option<String>>,
     /// Woken when a call finds the leader missing or slow.
     doubt: Notify,
 }
@@ -74,6 +77,7 @@ impl Link {
             trouble: Mutex::default(),
             summoned: Notify::new(),
             leader: watch::Sender::default(),
+            detour: watch::Sender::default(),
             doubt: Notify::new(),
         })
     }

@@ -40,6 +40,7 @@ impl Link {
             let newer = known.as_ref().is_none_or(|known| leader > *known);
             if newer {
                 *known = Some(leader);
+                self.detour.send_replace(None);
             }
             newer
         });
@@ -52,13 +53,14 @@ impl Link {
     /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
     pub async fn ask<T: DeserializeOwned>(&self, errand: Errand, patience: Duration) -> Result<T> {
         let (request, deadline) = (Request::Leader(errand), Instant::now() + patience);
-        let mut leaders = self.leader.subscribe();
+        let (mut leaders, mut detours) = (self.leader.subscribe(), self.detour.subscribe());
         let (mut allowed, mut cause) = (FIRST_ATTEMPT, "it has no leader".to_owned());
         loop {
             let leader = leaders.borrow_and_update().clone();
+            let via = detours.borrow_and_update().clone();
             let attempt = async {
                 if let Some(Leader { peer, .. }) = leader {
-                    match timeout(allowed, self.send(&peer, &request)).await {
+                    match timeout(allowed, self.send_via(via.as_deref(), &peer, &request)).await {
                         Ok(Ok(answer)) => return Some(Ok(answer)),
                         Ok(Err(Refusal::Final(error))) => return Some(Err(error)),
                         Ok(Err(Refusal::Retry(why))) => cause = why,
@@ -82,21 +84,26 @@ impl Link {
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
                 _ = leaders.changed() => {}
+                _ = detours.changed() => {}
                 () = sleep_until(deadline) => return Err(self.unavailable(&cause)),
                 () = grow_doubtful => {}
             }
         }
     }
 
-    /// Asks around for the leader whenever a call is in doubt.
+    /// Asks around for the leader, and for a way to it, whenever a call is in doubt.
     pub async fn scout(self: Arc<Self>) {
-        let mut greetings = JoinSet::new();
+        let (mut greetings, mut search) = (JoinSet::new(), JoinSet::new());
         loop {
             self.doubt.notified().await;
             while greetings.try_join_next().is_some() {}
             for addr in self.contacts().into_iter().take(MOST_GREETINGS - greetings.len()) {
                 let link = self.clone();
                 greetings.spawn(async move { drop(link.greet(addr).await) });
+            }
+            search.try_join_next();
+            if search.is_empty() {
+                search.spawn(self.clone().keep_detour());
             }
             sleep(self.retry_pause()).await;
         }

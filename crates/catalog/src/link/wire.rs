@@ -14,7 +14,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<R> {
     pub from: Peer,
-    /// The cluster and node that it is meant for. Only a greeting goes to whoever is there.
+    /// The cluster and node that it is meant for. Greetings and relays go to whoever is there.
     pub to: Option<(u64, NodeId)>,
     pub request: R,
 }
@@ -25,6 +25,8 @@ pub(crate) enum Request {
     Hello(Greeting),
     Voter(Message),
     Leader(Errand),
+    /// An envelope to pass to the leader. Its reply is passed back as it is.
+    Relay(Bytes),
 }
 
 /// What a node knows of the cluster.
@@ -81,7 +83,7 @@ pub(crate) enum Query {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Beat {
     pub roster_stamp: u64,
-    /// Whether it has a log, and is taking part in consensus.
+    /// Whether it has a log, and is taking part in consensus, which cannot be relayed.
     pub seated: bool,
     /// Whether that log is eating into its reserve.
     pub cramped: bool,
