@@ -36,3 +36,25 @@ can start, so a cumsum suffers from traffic sooner than a smoothing does.
 faster, though their runs varied most. And arithmetic put their carries at about half of the input, but they sent 118%,
 with 48 hedges. Faces of 8 MiB may overflow the cache of carries, and each hedge sends them again; the cause
 was not traced. [tree.md](tree.md) has what slicing does for such faces.
+
+## Depth
+
+Bricks were first an eighth as deep as they were wide, to keep their other sides long. A running total along 50 levels, as
+for heat content, then had carries a quarter the size of its bricks. Seconds on the same kind of VMs, for 6 GiB, in all runs
+after the source was cached:
+
+| 120 x 50 x 512 x 512 | cumsum along depth | along time | smooth |
+|---|---|---|---|
+| Thin bricks (0f60924) | 29.0, 26.5 | | |
+| With carries compressed, and more of them in flight | 10.5, 8.7 | 1.34, 1.24, 1.38 | 1.78, 1.77 |
+| **Whole in depth** | 2.01, 1.92 | 1.30, 1.32 | 2.43, 2.75 |
+
+| 1024 x 50 x 128 x 256 | cumsum along depth | along time | smooth |
+|---|---|---|---|
+| Thin bricks, carries compressed | 10.0 | 1.81, 1.31 | 2.16, 2.12 |
+| **Whole in depth** | 2.33, 2.24 | 1.53, 1.63 | 3.65, 3.68 |
+
+Depth is now cut only once it is twice a brick's width. Smoothing such arrays takes 45 to 70% longer, since their bricks are
+narrower, but the worst job takes 3.7 s and not 10. Thin bricks also made each total three times over (286 for 112 bricks),
+which points to the cache of faces overflowing; large faces still would. Keeping a column of thin bricks in one group would
+give both speeds on arrays large enough to stay balanced, and was not built.

@@ -12,7 +12,7 @@ writes almost nothing. Like for like it mostly holds on one machine: over the fl
 
 | Case | Behind | Why |
 |---|---|---|
-| `cumsum` along depth, on separate machines | 16x a scan along time | Bricks are about 8 levels thick, so a total or carry is a quarter of its brick. Not profiled there. Bricks that held every level would need no exchange, but would send more in every scan along time and every smoothing. That was not tried |
+| `cumsum` along depth, on separate machines | 16x a scan along time | Bricks were about 8 levels thick, so a total or carry was a quarter of its brick. [Since fixed](brick-shape.md#depth) | Bricks that held every level would need no exchange, but would send more in every scan along time and every smoothing. That was not tried |
 | 16 smoothing passes | about 3x one pass | It is 16 times the arithmetic, and a tile's halo adds 64% |
 | Smoothing 8- and 16-bit integers | 5x to 9x float32 | Each cell becomes 8 bytes, which hardly compress. A cell takes two to three times as long |
 | One long series | 2.5x to 5x a grid, on one core | A single column cannot fill a vector |

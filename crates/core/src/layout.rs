@@ -80,13 +80,16 @@ impl Layout {
     pub fn choose(schema: &Schema, brick_bytes: u64, shards: u32) -> Self {
         let (shape, time_axis) = (schema.region.shape(), schema.time_axis());
         let axes = 0..shape.len();
-        // Scans mostly follow time, and stencils the last two of the other axes.
-        let is_horizontal = |axis| {
-            axis != time_axis && (axis + 1..shape.len()).filter(|&a| a != time_axis).count() < 2
-        };
-        let weights = |time: f64, other: f64| -> Vec<f64> {
-            let weight = |axis| if is_horizontal(axis) { 1.0 } else { other };
-            axes.clone().map(|axis| if axis == time_axis { time } else { weight(axis) }).collect()
+        // Scans mostly follow time, and stencils the last two of the other axes. Before those comes
+        // depth, which is short: a brick of a few levels would have carries nearly its own size.
+        let weights = |time: f64, depth: f64, other: f64| -> Vec<f64> {
+            let weight = |axis| match (axis + 1..shape.len()).filter(|&a| a != time_axis).count() {
+                _ if axis == time_axis => time,
+                0 | 1 => 1.0,
+                2 => depth,
+                _ => other,
+            };
+            axes.clone().map(weight).collect()
         };
 
         let whole = |(&chunk, &len): (&u64, &u64)| Cut {
@@ -98,14 +101,14 @@ impl Layout {
         let extents = |cuts: &[Cut]| -> Vec<u64> {
             cuts.iter().zip(&shape).map(|(cut, &len)| cut.brick.min(len)).collect()
         };
-        let brick_weights = weights(8.0, 0.125);
+        let brick_weights = weights(8.0, 2.0, 0.125);
         let brick_cells = (brick_bytes / schema.dtype.size() as u64).max(1);
         while let Some(axis) = axis_to_halve(&extents(&cuts), &brick_weights, brick_cells) {
             cuts[axis] = cuts[axis].halved();
         }
 
         let mut tile = extents(&cuts);
-        let mut tile_weights = weights(0.5, 1.0 / 32.0);
+        let mut tile_weights = weights(0.5, 1.0 / 32.0, 1.0 / 32.0);
         // Long rows keep vectors full.
         tile_weights[shape.len() - 1] = 4.0;
         while let Some(axis) =

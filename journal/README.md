@@ -1,0 +1,34 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Figures here belong to the commits that they name. The current ones are in [docs/performance.md](../docs/performance.md).
+
+The tag `first-version` is **d5ac753**, the first commit that was run through the whole job. Later speed is measured
+against it. The losing sides of the trade-offs are in a7839ef, and the rival codecs in 7eab3bd.
+
+| Decision | Chosen |
+|---|---|
+| [Protecting an output](protection.md) | Three keepers each compute it |
+| [A fourth copy](fourth-copy.md) | No |
+| [The tree's shape](tree.md) | An owner for each block of three levels |
+| [Where carries are kept](carries.md) | In memory, with one file of totals a job |
+| [The exchange](exchange.md) | Pulled, and hedged on silence |
+| [Summaries](summaries.md) | Made on demand |
+| [A brick's shape](brick-shape.md) | Long in time, and whole in depth |
+| [Thin outputs](thin-outputs.md) | Left in place |
+| [Kernels](kernels.md), [compression](compression.md) | Vectors across cells, and a codec of our own |
+| [Sources larger than memory](cold-reads.md) | Read around the page cache |
+| [Small jobs](small-jobs.md) | Millisecond turns, and a short queue at the disk |
+| [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
+| [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
+| [Stand-ins](stand-ins.md) | They copy, and make a new group |
+| [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |
+| [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
+
+| Check | What it found |
+|---|---|
+| [Fault tests](fault-tests.md) | Real processes |
+| [Simulation](simulation.md) | The real catalog and engine, from seeds |
+| [History check](history-check.md) | What clients saw, against each promise |
+| [Untuned shapes](wide.md) | Every operation, type and axis |
+| [Peers](peers.md) | Dask, on one machine and on twelve |
