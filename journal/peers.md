@@ -1,0 +1,70 @@
+# Halocline against Dask
+
+The question was how much faster Halocline is than the best that Dask can do, on the same cells, with every output on
+disk. The driver is in [`benchmarks/`](../benchmarks/README.md). All times are seconds, all runs are listed in order,
+and ratios are of medians. Halocline's reuse is off. A sample of every answer was checked, on both sides.
+
+## One machine
+
+A 32-core VM (AMD EPYC, ext4 without a journal, on a virtual disk) that ran nothing else. Both sides start with the
+source in the page cache, and Halocline imports Dask's store. Dask's time includes a `sync`. There were three sittings,
+each on a fresh VM: A at `2de3b03`, B at `d8abd3f` and C at `76b5925`. Rows are from C unless marked.
+
+```sh
+python -m peer generate DATA SHAPE [--codec lz4] [--sharded]
+python -m peer run DATA SHAPE FLAGS
+./halocline.sh DATA/SHAPE-none.zarr "--nodes 1 --copies 1"    # or "--nodes 5"; each also with --no-compress
+```
+
+| Shape | System | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|---|
+| wide | Dask `--codec lz4` | 2.77 2.69 2.63 | 2.44 2.22 2.36 | 2.49 2.56 2.64 | 2.57 1.89 1.55 |
+| | the same (A) | 2.41 2.18 2.48 | | | 1.42 1.63 1.32 |
+| | the same (B) | 2.86 3.06 3.10 | 2.67 2.75 2.71 | 2.86 2.90 2.75 | 1.74 1.90 1.68 |
+| | Dask, uncompressed (B) | 3.09 2.86 2.74 | 2.92 2.86 3.11 | 3.23 3.35 3.51 | 2.16 2.08 1.88 |
+| | Dask `--codec zstd` (A) | 3.17 3.37 3.39 | | | 2.93 2.94 3.14 |
+| | Dask `--as-typed`, uncompressed (A) | 3.67 | 5.22 | 2.90 | 13.38 |
+| | Halocline, one copy | 0.39 0.44 0.44 | 0.55 0.55 0.60 | 0.19 0.18 0.20 | 0.65 0.76 0.72 |
+| | one copy, uncompressed | 1.20 1.42 1.20 | 1.37 1.42 1.42 | 1.23 1.28 1.20 | 1.52 1.38 1.42 |
+| | three copies | 1.11 1.13 1.06 | 1.53 1.80 1.72 | 0.44 0.43 0.43 | 1.83 1.77 1.73 |
+| | three copies, uncompressed | 20.54 4.07 3.87 | 3.83 3.87 4.15 | 4.00 3.97 3.78 | 3.77 4.02 4.10 |
+| long | Dask `--workers 16 --threads 2 --flat --keep` (B) | 1.85 1.66 1.77 | 1.71 1.73 1.71 | 1.95 1.80 2.25 | 4.03 4.30 4.57 |
+| | Dask `--sharded --codec lz4 --keep` (B) | 2.24 1.03 1.23 | 1.05 1.07 1.19 | 0.82 1.12 0.86 | 0.71 0.71 0.84 |
+| | Halocline, one copy | 0.16 0.14 0.13 | 0.24 0.23 0.23 | 0.10 0.09 0.08 | 0.24 0.22 0.23 |
+| | three copies | 0.30 0.30 0.33 | 0.59 0.62 0.58 | 0.17 0.17 0.16 | 0.63 0.61 0.62 |
+| | three copies, uncompressed | 1.17 1.32 1.29 | 1.23 1.31 1.26 | 1.16 1.19 1.41 | 1.34 1.32 1.35 |
+| lab | Dask `--workers 16 --threads 2 --keep` | 8.23 8.02 7.34 | 6.98 7.41 8.17 | 9.60 10.24 11.12 | 9.71 10.55 10.96 |
+| | Dask `--sharded --codec lz4` | 1.78 1.69 1.80 | 1.81 2.00 2.19 | 1.70 1.54 1.56 | 1.67 1.66 1.58 |
+| | Halocline, one copy | 0.30 0.33 0.30 | 0.56 0.56 0.53 | 0.17 0.17 0.20 | 0.56 0.65 0.62 |
+| | one copy, uncompressed | 1.23 1.28 1.19 | 1.32 1.28 1.39 | 1.37 1.26 1.33 | 1.18 1.20 1.24 |
+| | three copies | 0.83 0.82 0.82 | 1.55 1.43 1.60 | 0.38 0.38 0.38 | 1.48 1.51 1.42 |
+
+How many times faster Halocline is, for cumsum, ffill, cummax and smooth. Dask always keeps one copy.
+
+| Against | One copy | One copy, uncompressed | Three copies | Three copies, uncompressed |
+|---|---|---|---|---|
+| wide, lz4 | 6.1, 4.3, 13, 2.6 | 2.2, 1.7, 2.1, 1.3 | 2.4, 1.4, 6.0, 1.1 | 0.7, 0.6, 0.6, 0.5 |
+| long, a file a chunk | 13, 7.4, 22, (19) | not measured | 5.9, 2.9, 11, (6.9) | 1.4, 1.4, 1.6, (3.2) |
+| long, sharded | 8.8, 4.7, 9.6, 3.1 | not measured | 4.1, 1.8, 5.1, 1.1 | 1.0, 0.8, 0.7, 0.5 |
+| lab, a file a chunk | 27, 13, 60, 17 | 6.5, 5.6, 7.7, 8.8 | 9.8, 4.8, 27, 7.1 | not measured |
+| lab, sharded | 5.9, 3.6, 9.2, 2.7 | 1.4, 1.5, 1.2, 1.4 | 2.2, 1.3, 4.1, 1.1 | not measured |
+
+- **Most of the gain is from writing fewer bytes.** On wide, a copy of the four outputs is 26%, 39%, 4% and 37% of the
+  input. Uncompressed, Halocline writes 3 to 3.5 GB/s on wide, whatever the job and the number of copies.
+- **The data is no easier for us.** Imported, wide takes 1,675,624,448 bytes; from `generate`, 1,675,091,968 (A). Zarr
+  takes 2,021 MiB with lz4 and 2,115 MiB with zstd.
+- **zstd was the wrong guess for Dask's best.** Blosc's lz4 with a shuffle is faster and smaller. Sharding makes Dask
+  about five times faster on lab, so the sharded rows are the hard comparison.
+- **Nodes and memory hardly matter** (A). A warm cumsum on wide took 0.44 on one node, 0.41 with `--memory 8GiB`, 0.40
+  on four nodes and 0.43 on eight. Five nodes with `--memory 4GiB` were slower than with the default, 2.58 against 1.08,
+  while the host was short of CPU. The tables use the defaults.
+- **A source that was just imported is not in the page cache**, because writes are direct. The first cumsum on wide
+  then took 1.11 (A). `halocline.sh` now reads the files first.
+- **The driver is about level with an independent script** that uses Dask's own `cumreduction` (A, uncompressed, ours
+  first). Wide cumsum: 2.68-2.81 against 2.46-2.78. Wide smooth: 1.54-2.88 against 1.72-1.86. Long cumsum: 1.80-3.41
+  against 2.61-3.18. Lab cumsum: 8.07-9.32 against 9.50-11.05.
+- **Doubts.** Long's ratios compare two VMs, and Dask's wide times differ by up to 30% between VMs. Its smoothing of long,
+  in brackets, spent 3.1 s in `sync` where the scans spent 0.5, so that ratio is too kind. On another VM the independent
+  script did lab's cumsum in about 6. The run of 20.54 is unexplained. Two rows ran out of time, and "as typed" ran
+  once, on wide alone.
+
