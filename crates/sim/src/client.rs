@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use futures::future::try_join_all;
 use halocline_catalog::{Job, JobState, Version};
-use halocline_core::{ErrorKind, Labels, Op, Region, Result, Step, ensure, plan};
+use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Region, Result, Step, ensure, plan};
 use halocline_engine::{Engine, Part, Request, Work};
 use halocline_reference::Array;
 use serde_json::Value;
@@ -30,6 +30,11 @@ impl<'a> Client<'a> {
     /// A client that knows nothing yet.
     pub fn new(cluster: &'a Cluster, rng: Rng) -> Self {
         Self { cluster, ledger: RefCell::default(), rng: RefCell::new(rng) }
+    }
+
+    /// From now on a request may be refused, or a job may fail, for want of room.
+    pub fn expect_full_disks(&self) {
+        self.ledger.borrow_mut().disk_was_full = true;
     }
 
     /// Asks one random node, once.
@@ -89,7 +94,8 @@ impl<'a> Client<'a> {
         Ok(job)
     }
 
-    async fn create(&self, name: &str, op: Op, array: Array) -> Job {
+    /// Submits a job that is to make this array from nothing.
+    pub async fn create(&self, name: &str, op: Op, array: Array) -> Job {
         let mut labels = Labels::default();
         // Long labels make the catalog take snapshots, and send them to voters that lag.
         let (letter, is_long) = {
@@ -112,9 +118,17 @@ impl<'a> Client<'a> {
     pub async fn upload(&self, name: &str, array: Array) -> Job {
         let job = self.create(name, Op::Upload, array.clone()).await;
         let id = job.id;
-        let send = async |Part { brick, region, .. }| {
+        let send = async |Part { brick, region, keepers }| {
             let cells = Bytes::from(arrays::cells(&array, &region));
-            self.insist("a hash", async move |engine| engine.upload(id, brick, cells).await).await
+            let hash =
+                self.insist("a hash", async move |engine| engine.upload(id, brick, cells).await);
+            let hash = hash.await;
+            let mut nodes = Vec::from_iter(keepers.iter().map(|it| self.cluster.node_at(&it.addr)));
+            if let Ok(hash) = hash {
+                nodes.retain(|&node| self.has_part(node, id, hash));
+            }
+            self.ledger.borrow_mut().part_depends_on(&job, nodes);
+            hash
         };
         let sent = async {
             let parts = self.insist("the parts", async move |engine| engine.upload_parts(id).await);
@@ -126,9 +140,17 @@ impl<'a> Client<'a> {
         };
         if let Err(cause) = sent.await {
             assert_eq!(cause.kind, ErrorKind::Conflict, "{cause}");
-            self.cancel(&job).await;
+            let was_open = self.cancel(&job).await.state == JobState::Cancelled;
+            let excused = self.ledger.borrow().may_have_lost_a_part(&job);
+            assert!(!was_open || excused, "upload {id} was refused for no good reason: {cause}");
         }
         job
+    }
+
+    fn has_part(&self, node: usize, job: JobId, hash: Digest) -> bool {
+        let (folder, name) = (format!("shards/{job}."), hash.to_string());
+        let files = self.cluster.machines[node].drive().files();
+        files.iter().any(|(path, _)| path.starts_with(&folder) && path.ends_with(&name))
     }
 
     /// Starts a job that runs JSON steps on a version, unless that has gone.
@@ -169,8 +191,8 @@ impl<'a> Client<'a> {
         job
     }
 
-    /// Asks for a job to stop.
-    pub async fn cancel(&self, job: &Job) {
+    /// Asks for a job to stop, and gives its end.
+    pub async fn cancel(&self, job: &Job) -> Job {
         self.ledger.borrow_mut().cancelling(job);
         let id = job.id;
         let job =
@@ -178,6 +200,7 @@ impl<'a> Client<'a> {
         let job = job.await.expect("a job can be cancelled");
         assert_ne!(job.state, JobState::Running);
         self.ledger.borrow_mut().saw_job(&job);
+        job
     }
 
     /// A name's current version.

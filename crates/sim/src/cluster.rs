@@ -185,6 +185,12 @@ impl Cluster {
         self.processes.borrow_mut()[node] = Some(process);
     }
 
+    /// The node that listens at an address.
+    pub fn node_at(&self, addr: &str) -> usize {
+        let node = self.machines.iter().position(|machine| machine.addr() == addr);
+        node.expect("every address is a machine's")
+    }
+
     /// Stops or resumes all of a node's tasks. Its clock runs on.
     pub fn pause(&self, node: usize, paused: bool) {
         self.processes.borrow_mut()[node].iter_mut().for_each(|process| process.paused = paused);

@@ -68,7 +68,7 @@ impl Fault {
                 }
             }
             Self::Fill => {
-                client.ledger.borrow_mut().disk_was_full = true;
+                client.expect_full_disks();
                 let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
                 let capacity = Some(used + rng.u64(..4) * 4096);
                 drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use halocline_catalog::{Input, Job, JobState, Version};
-use halocline_core::{Error, ErrorKind, JobId, Op};
+use halocline_core::{Error, ErrorKind, JobId};
 use halocline_reference::Array;
 
 use crate::arrays;
@@ -21,6 +21,9 @@ struct Asked {
     job: Option<JobId>,
     end: Option<JobState>,
     cancelled: bool,
+    /// For each part of an upload, the keepers that had it when it was acknowledged, or all its
+    /// keepers if it was refused.
+    holders: Vec<Vec<usize>>,
 }
 
 struct Removal {
@@ -38,8 +41,8 @@ pub struct Ledger {
     removals: Vec<Removal>,
     /// Whether any disk has been full, which excuses a failure that says so.
     pub disk_was_full: bool,
-    /// The nodes that are failing now, and when one last stopped.
-    faults: (usize, Moment),
+    /// When each node's latest fault ended, or the end of time while it lasts.
+    faulty_until: BTreeMap<usize, Moment>,
 }
 
 impl Ledger {
@@ -65,8 +68,14 @@ impl Ledger {
     /// Notes a job that is about to be submitted, and gives its request's id.
     pub fn request(&mut self, expected: Option<Array>) -> String {
         let (id, at) = (format!("r{}", self.requests.len()), self.now());
-        let asked =
-            Asked { at, expected: expected.map(Rc::new), job: None, end: None, cancelled: false };
+        let asked = Asked {
+            at,
+            expected: expected.map(Rc::new),
+            job: None,
+            end: None,
+            cancelled: false,
+            holders: Vec::new(),
+        };
         self.requests.insert(id.clone(), asked);
         id
     }
@@ -75,12 +84,25 @@ impl Ledger {
         self.requests.get_mut(request).expect("every job was asked for")
     }
 
-    pub fn fault_begins(&mut self) {
-        self.faults.0 += 1;
+    pub fn fault_begins(&mut self, node: usize) {
+        self.faulty_until.insert(node, Moment::MAX);
     }
 
-    pub fn fault_ends(&mut self) {
-        self.faults = (self.faults.0 - 1, self.now());
+    pub fn fault_ends(&mut self, node: usize) {
+        let now = self.now();
+        self.faulty_until.insert(node, now);
+    }
+
+    pub fn part_depends_on(&mut self, job: &Job, holders: Vec<usize>) {
+        self.asked(&job.submission.request_id).holders.push(holders);
+    }
+
+    /// Whether every holder of some part has failed since the upload began.
+    pub fn may_have_lost_a_part(&self, job: &Job) -> bool {
+        let Asked { at, holders, .. } = &self.requests[&job.submission.request_id];
+        let has_failed = |node| self.faulty_until.get(node).is_some_and(|until| until > at);
+        let met_fault = self.faulty_until.keys().any(has_failed);
+        met_fault && holders.iter().any(|nodes| nodes.iter().all(has_failed))
     }
 
     pub fn cancelling(&mut self, job: &Job) {
@@ -149,10 +171,9 @@ impl Ledger {
             }
             JobState::Failed { error, .. } => {
                 let op = &job.submission.program.stages[0].op;
-                let met_fault = self.faults.0 > 0 || self.faults.1 > self.requests[request].at;
                 let excused = match error.kind {
                     // Until its upload is committed, a part may be on just one keeper.
-                    ErrorKind::Unavailable => *op == Op::Upload && met_fault,
+                    ErrorKind::Unavailable => self.may_have_lost_a_part(job),
                     ErrorKind::Invalid => self.asked(request).expected.is_none(),
                     ErrorKind::Conflict => {
                         rewrites.is_some() || self.may_be_removed(output, request)

@@ -88,7 +88,7 @@ impl Nemesis<'_> {
     /// One fault on one node, from start to end.
     async fn spell(&self, node: usize, fault: Fault, image: &Snapshot, mut rng: Rng) {
         let (cluster, ledger) = (self.client.cluster, &self.client.ledger);
-        ledger.borrow_mut().fault_begins();
+        ledger.borrow_mut().fault_begins(node);
         // Jobs are brief, so a fault at a random time would seldom meet one.
         let longest_wait = Duration::from_millis(rng.u64(..4000));
         if matches!(fault, Fault::Crash | Fault::PowerCut | Fault::Erase | Fault::RollBack)
@@ -111,7 +111,7 @@ impl Nemesis<'_> {
             _ => cluster.sleep(Duration::from_millis(rng.u64(..100) << rng.u8(..7))).await,
         }
         fault.end(cluster, node);
-        ledger.borrow_mut().fault_ends();
+        ledger.borrow_mut().fault_ends(node);
     }
 
     async fn crash_at_a_step(&self, node: usize, longest_wait: Duration, rng: &mut Rng) {
@@ -153,6 +153,7 @@ impl Nemesis<'_> {
                 _ => panic!("node {node} did not start: {refusal:?}"),
             }
             cluster.boot(node);
+            self.client.ledger.borrow_mut().fault_ends(node);
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Disks that fill up. This needs the right to mount, which the simulator's full disks do not.
+//! Disks that fill up. This needs the right to mount, and checks nothing without it. The test of the
+//! same name in `crates/sim/tests/scripts/disks.rs` always runs, and asserts the same promises.
 
 use std::{fs, path::PathBuf, process::Command};
 

@@ -1,0 +1,127 @@
+//! Messages that are repeated, wrong or late.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use halocline_engine::Engine;
+use halocline_platform::{Channel, Handler, sim::NetFaults};
+use halocline_sim::{Cluster, Setup};
+use parking_lot::Mutex;
+
+use crate::{SECOND, cumsum, derive, everything, on_reached, play};
+
+/// Answers as the engine would, and lets a test see or change each reply.
+struct Tap<F>(Engine, F);
+
+impl<F: Fn(Bytes) -> Bytes + Clone + Send + Sync + 'static> Handler for Tap<F> {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        self.0.handle(channel, request).map(self.1.clone()).boxed()
+    }
+}
+
+#[test]
+fn every_message_may_arrive_twice() {
+    let replies = |duplicate| {
+        let count = Arc::new(Mutex::new(0.0));
+        let counter = count.clone();
+        let tap = move |reply| {
+            *counter.lock() += 1.0;
+            reply
+        };
+        let cluster =
+            Cluster::with_handler(Setup::new(0), move |engine| Arc::new(Tap(engine, tap.clone())));
+        cluster.net.set_faults(NetFaults { duplicate, ..NetFaults::default() });
+        play(&cluster, async |client, source| everything(client, &source).await);
+        *count.lock() / cluster.net.messages() as f64
+    };
+    // A call is two messages and one answer. Repeated, it is two messages and two answers.
+    assert!(replies(0.0) < 0.6 && replies(1.0) > 0.8);
+}
+
+#[test]
+fn a_wrong_brick_is_never_committed() {
+    // A node marks the step just before it replies with a carry, and the tap then spoils that one.
+    let spoil = Arc::new(AtomicBool::new(false));
+    let armed = spoil.clone();
+    let tap = move |reply: Bytes| {
+        if !armed.swap(false, Relaxed) {
+            return reply;
+        }
+        let ((ok, mut lanes), rest) =
+            postcard::take_from_bytes::<(u8, Vec<Vec<u8>>)>(&reply).unwrap();
+        lanes[0][6] ^= 1;
+        [&postcard::to_stdvec(&(ok, lanes)).unwrap(), rest].concat().into()
+    };
+    let cluster =
+        Cluster::with_handler(Setup::new(0), move |engine| Arc::new(Tap(engine, tap.clone())));
+    // With so few bricks, each carry goes straight to one keeper.
+    play(&cluster, async |client, source| {
+        let fired = Arc::new(AtomicBool::new(false));
+        on_reached(&cluster, move |_, step| {
+            if step == "carry.before_send" && !fired.swap(true, Relaxed) {
+                spoil.store(true, Relaxed);
+            }
+        });
+        let steps = cumsum();
+        let (_, job) = derive(client, &source, &steps).await;
+        assert_eq!(job.stats.counts["disagreements"], 1);
+        // The wrong brick is still on a disk, where the next job must not find it.
+        let (_, again) = derive(client, &source, &steps).await;
+        assert_eq!(again.stats.counts["disagreements"], 0);
+    });
+}
+
+/// Holds back the catalog's account of what a node should keep, and counts those in flight.
+struct StaleHoldings(Engine, Arc<Mutex<u32>>);
+
+impl Handler for StaleHoldings {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let (is_held, in_flight) = (request.ends_with(b"Holdings"), self.1.clone());
+        let reply = self.0.handle(channel, request);
+        Box::pin(async move {
+            let reply = reply.await;
+            if is_held {
+                *in_flight.lock() += 1;
+                tokio::time::sleep(SECOND + Duration::from_millis(400)).await;
+                *in_flight.lock() -= 1;
+            }
+            reply
+        })
+    }
+}
+
+#[test]
+fn deletion_spares_a_job_that_is_newer_than_its_snapshot() {
+    let in_flight = Arc::new(Mutex::new(0));
+    let counter = in_flight.clone();
+    let cluster = Cluster::with_handler(Setup::new(0), move |engine| {
+        Arc::new(StaleHoldings(engine, counter.clone()))
+    });
+    play(&cluster, async |client, source| {
+        derive(client, &source, &cumsum()).await;
+        cluster.sleep(5 * SECOND).await;
+        client.remove("b", true).await;
+        let asked = cluster.within(5 * SECOND, cluster.until(|| *in_flight.lock() >= 3)).await;
+        asked.expect("a purge makes nodes ask what to keep");
+        let (_, job) = derive(client, &source, &cumsum()).await;
+        assert!(*in_flight.lock() >= 3, "the job must commit before the snapshots arrive");
+
+        // Repair would put a copy back, so every tick is watched.
+        let folder = format!("shards/{}.", job.id);
+        let copies = || {
+            let files = cluster.machines.iter().flat_map(|machine| machine.drive().files());
+            files.filter(|(path, _)| path.starts_with(&folder)).count()
+        };
+        let committed = copies();
+        assert!(committed > 0);
+        let loss = cluster.within(5 * SECOND, cluster.until(|| copies() < committed)).await;
+        assert!(loss.is_none(), "a committed copy was deleted");
+    });
+}
