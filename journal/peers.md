@@ -68,3 +68,43 @@ How many times faster Halocline is, for cumsum, ffill, cummax and smooth. Dask a
   script did lab's cumsum in about 6. The run of 20.54 is unexplained. Two rows ran out of time, and "as typed" ran
   once, on wide alone.
 
+## Separate machines
+
+Twelve one-core VMs (AMD EPYC, 4 GiB), used by each system in turn, with 512 MiB of wide on each. Their network runs
+through tunnels that use the same core, which costs Dask more, since it moves every byte. Halocline was built from the
+working tree just after `ed754d7`, and generated its own source.
+
+Dask kept its Zarr in SeaweedFS 4.18, with three copies (`-defaultReplication=002`) in 84 volumes made beforehand. Each
+VM ran a volume server, an S3 gateway and a worker with three threads. The scheduler, the master and the filer had a
+four-core VM besides. One `sync` on every VM ended each run.
+
+```sh
+python -m peer generate s3://BUCKET wide --time 1536 --codec lz4 --flat --scheduler tcp://HOST:8786 --workers 12
+python -m peer run s3://BUCKET wide --codec lz4 --flat --scheduler tcp://HOST:8786 --workers 12
+halocline bench --preset wide --mib-per-node 512 --no-floor
+halocline bench day --preset wide --mib-per-node 512 --seed 7
+```
+
+| System | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| Dask, lz4 | 43.57 35.40 34.26 | 30.39 29.54 29.11 | not measured | not measured |
+| Dask, zstd | 42.85 | | | 51.48 |
+| Dask, uncompressed | 66.33 | | | |
+| Halocline | 3.53 1.21 1.30 | 1.02 1.13 0.91 | 0.92 0.87 0.87 | 2.20 1.95 1.73 |
+| Times faster | 27 | 29 | | 26, against one run |
+
+Dask was not tuned to the end here. Only one thread count was tried, and two looks during its first job found the VMs
+idle for about 40% of the time, so a better setting may be up to twice as fast. Its runs were stopped by a time limit
+before cummax and smoothing with lz4. Halocline was not run uncompressed.
+
+Halocline's lab day, with 1,000 small jobs at 20 a second and no failures:
+
+| | Alone | All together | Ratio |
+|---|---|---|---|
+| Small jobs' p50, p95 and p99, ms | 32, 58, 76 | 66, 166, 239 | 2.1, 2.9, 3.1 |
+| Whole-array cumsum, mean | 1.50 | 1.81 | 1.21 |
+
+**There is no figure for lab, or for Dask's lab day, on these VMs.** Sharded lab did not finish three runs of cumsum in
+400 s, but that does not count against Dask. A bucket had just been deleted under a stopped run, and a volume server
+then ran out of file descriptors. Time ran out before the day, whose replay has run only at a small size on one machine.
+Next time, restart SeaweedFS between settings.
