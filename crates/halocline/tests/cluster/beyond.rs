@@ -51,7 +51,11 @@ impl Doomed {
     }
 
     /// `reach` gives the cells whose results depend on a lost brick.
-    async fn job_fails_and_resumes(mut self, steps: Value, reach: impl Fn(&Region) -> Region) {
+    async fn job_fails_and_resumes(
+        mut self,
+        steps: Value,
+        reach: impl Fn(&Region) -> Region,
+    ) -> Stored {
         let (lab, sea) = (&mut self.lab, &self.sea);
         let schema = Schema::from(&sea.info.schema);
         let is_blocked =
@@ -79,6 +83,7 @@ impl Doomed {
         lab.check_copies(&output).await;
         assert_eq!(output.count("chunks_computed"), blocked.len() as u64);
         assert_eq!(output.count("chunks_reused"), possible);
+        output
     }
 }
 
@@ -95,7 +100,8 @@ async fn zarr_chunk(lab: &Lab, node: usize, sea: &Stored, cell: &[u64]) -> Strin
 #[tokio::test]
 async fn a_scan_names_its_unfinished_chunks_and_later_computes_only_those() {
     let onwards = |lost: &Region| lost.with(0, lost.0[0].start..u64::MAX);
-    Doomed::start().await.job_fails_and_resumes(cumsum(), onwards).await;
+    let output = Doomed::start().await.job_fails_and_resumes(cumsum(), onwards).await;
+    assert!(output.count("totals_reused") > 0);
 }
 
 #[tokio::test]
