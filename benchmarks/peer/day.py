@@ -27,6 +27,8 @@ LONGEST_WAIT = 120
 CHECKED = 40
 IN_FLIGHT = 4096
 RUNS_ALONE = 3
+# The first small jobs can be slow, so this many are played beforehand and reported apart.
+WARM_UP = 60
 SMALL_PRIORITY, MEDIUM_PRIORITY = 2, 1
 
 
@@ -43,8 +45,9 @@ def replay(bench: Bench, schedule: Path) -> None:
     alone = [_whole(bench) for _ in range(RUNS_ALONE)]
     print("whole-array cumsum, alone:", _seconds(alone), flush=True)
 
-    small = [arrival for arrival in _load(schedule, bench.source, earlier) if arrival.is_small]
-    _report(bench, "alone", small, _play(bench, small))
+    for phase, count in (("warm-up", WARM_UP), ("alone", None)):
+        small = [one for one in _load(schedule, bench.source, earlier) if one.is_small][:count]
+        _report(bench, phase, small, _play(bench, small))
 
     arrivals, is_over = _load(schedule, bench.source, earlier), threading.Event()
     with ThreadPoolExecutor(1) as pool:
