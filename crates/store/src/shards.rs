@@ -122,7 +122,12 @@ impl Store {
         let brick = self.brick(shard, entry, account)?;
         let fits =
             brick.stored_bytes().saturating_mul(count) < self.platform.host.memory_bytes() / 2;
-        if fits { Ok(brick) } else { self.open_brick(shard, entry, Access::Stream, account) }
+        if fits { Ok(brick) } else { self.brick_uncached(shard, entry, account) }
+    }
+
+    /// Opens a brick whose tiles are to come from the disk itself.
+    pub fn brick_uncached(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
+        self.open_brick(shard, entry, Access::Stream, account)
     }
 
     fn open_brick(

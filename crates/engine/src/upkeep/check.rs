@@ -74,7 +74,7 @@ impl Engine {
         Ok(sound)
     }
 
-    /// Reads and checks every tile of a brick.
+    /// Reads and checks every tile of a brick, from the disk: the page cache could hide rot.
     pub(crate) async fn check_brick(
         &self,
         shard: ShardId,
@@ -83,7 +83,7 @@ impl Engine {
     ) -> Result<Brick> {
         let reader = account.clone();
         let mut brick =
-            self.store.blocking(move |store| store.brick(shard, entry, &reader)).await?;
+            self.store.blocking(move |store| store.brick_uncached(shard, entry, &reader)).await?;
         let positions = brick.contents().tiling.positions();
         brick.read_ahead(positions.points());
         let state = (brick, positions.points(), Buffer::default());
