@@ -45,6 +45,7 @@ its order (`Cases::delicate_sum`).
 - **Waiting** is always for a condition. The one deadline only turns a hang into a failure.
 - **Two cores.** A semaphore lets one cluster run for every four cores.
 - **A full disk** needs a small tmpfs, and so the right to mount. Without it, that test says so and checks nothing.
+  A scripted case in the simulator asserts the same promises, and always runs.
 
 ## What they found
 
@@ -59,3 +60,22 @@ its order (`Cases::delicate_sum`).
 
 One test expected 200 from the Zarr URL for a healthy brick's chunk while another brick was lost. A Zarr URL chooses
 its own chunks, and one of them may span both bricks, so 503 was right. The test now reads the grid from the metadata.
+
+## Were tests weakened to pass?
+
+Someone who had written none of them read the changes to the simulator's checks, the cluster tests and the history check.
+
+| Change | Verdict |
+|---|---|
+| The simulator let an upload fail if any node had any fault meanwhile | **Too loose; tightened.** Every holder of one part must have failed. A fault of any length still counts |
+| It cancelled an upload that was refused with `conflict`, and asked no more | **Too loose; tightened.** Every keeper of that part must have failed |
+| The test of lost bricks stopped checking `totals_reused` when stencils came to share it | **Too loose; restored.** No other cluster test checked it. It passes |
+| `reads_and_jobs_go_round_damaged_copies` takes a new cluster for each operation, so as not to damage files that repair is replacing | Strict enough. Every file of two nodes is still damaged, and the assertions are the same. New damage in mid-repair is left to the simulator's rot |
+| The simulator's audit waits for a node to start, where it had asserted that none refused | As strict. A refusal that the fault does not explain still fails the seed, and so does one that lasts |
+| The history check dates a retried delete from its first attempt | Right: a retry is promised the first outcome. The same commit made "one request, one outcome" stricter |
+| `erase-in-repair` waits for the lost node to leave the list, and erases with `rm` | Stricter: the second loss now has a chance to land during the repair |
+| The test of 200 MB chunks compares 2 rows, not 6 | Enough. Three passes reach three rows, and it is a test of memory |
+| Vector widths that the CPU lacks are skipped | Stricter: each width that runs is now checked in the node's log |
+
+The history check accepts any job's failure as `unavailable`, `full` or `corrupt`, as promise 5 does. Only the simulator
+demands a reason for those.

@@ -18,8 +18,12 @@ catalog, store and engine under thousands of fault schedules, each replayed exac
 - **Checks go beyond the promises.** A job may fail only for a reason that the record explains: an overflow, a conflict
   or a full disk. One fault in sixteen lasts until the users have finished, so a stall is a failure too. These two rules
   found most of the bugs below.
-- **An upload that meets a fault may also fail.** The first rule forbade that, and a tenth of the seeds broke it.
-  Until the commit a part may be on only one keeper, so that uploads go on while two are down. We kept that design.
+- **An upload may also fail, if every holder of one of its parts has failed since it began.** The first rule forbade
+  that, and a tenth of the seeds broke it. Until the commit a part may be on only one keeper, so that uploads go on while
+  two are down. We kept that design. The holders are read from the disks when the part is acknowledged, and a blackout
+  is no excuse. An upload failed in 9 of 400 seeds.
+- **A crashed node takes one last step.** Tokio drops tasks in an order that depends on their ids, which one program's
+  runs share. A seed then ran alike in every new process, but differently twice in one. The last step ends its calls first.
 
 A seed is 5 to 9 nodes, about 20 commits and a minute or two of virtual time. It took 0.9 s of CPU on a busy machine.
 
@@ -45,10 +49,22 @@ None gave a wrong cell or lost a committed version.
 | A failed write was reported as a full catalog | Only a full disk is |
 | One full disk refused every job while its node led | Only a full majority does |
 | `status` counted a voter that had just been replaced, so it promised two more losses too early | Only active voters count |
+| A leader that had lost half its links kept its quorum. Nodes that could not reach it could not rejoin, and a job failed, naming them | Their calls are relayed by another node |
+| A node that lost power within 2 s of joining knew only its seeds, and so no node to relay through | It saves the voters as soon as they change |
+| After a power cut, one keeper's rotten copy failed a job as `Corrupt` while a good copy's keeper was rejoining | Damage gets the same patience as absence |
 
-At commit 9ab37e2, 9,998 of seeds 0 to 9,999 passed. Seed 6615 was the last row above. **Seed 6877 is open.** A leader
-that has lost half its links keeps its quorum, so it stays. The three nodes that cannot reach it cannot rejoin after a
-power cut, and a job that needs them fails, naming them. Relaying calls to the leader through another node should cure it.
+We chose relaying over having the leader step down. The leader cannot tell a node that it cannot reach from a dead one,
+and the next leader's links may be no better. A node greets the leader, then greets it through the voters, and keeps the
+first way that answers. In the scripted case it had rejoined 1.6 s after booting. Raft's own messages are not relayed,
+so such a voter reports that it is not taking part, and `status` does not count on it.
+
+## Long runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 9ab37e2 | 0 to 9,999 | 2: the replaced voter in `status`, and the leader with half its links |
+| 0f60924 | 0 to 2,499 | 1: the rotten copy |
+| 232cde7 | 0 to 9,999 | 0 |
 
 ## Can it fail?
 
@@ -62,10 +78,12 @@ We planted seven bugs, and ran 100 seeds on each.
 | The leader reads without a quorum | 2 |
 | Stale receipts are accepted | 1 |
 | A restarted voter votes at once | 0; a scripted case was added, and catches it |
-| Deletion ignores jobs newer than its snapshot | 0 |
+| Deletion ignores jobs newer than its snapshot | 0; a scripted case was added, and catches it |
 
-Repair probably hides the last: it restores the copy before any check looks. The simulator does not count copies at
-the instant of a commit.
+The last needs a whole job to fit between the taking of a snapshot and its use, so the scripted case holds snapshots
+back for 1.4 s. The random runs do not count copies at the instant of a commit.
+
+To try the rule for uploads, we took out the sync of an uploaded part's name: 12 of 300 seeds failed.
 
 ## What it does not cover
 
