@@ -65,6 +65,7 @@ so such a voter reports that it is not taking part, and `status` does not count 
 | 9ab37e2 | 0 to 9,999 | 2: the replaced voter in `status`, and the leader with half its links |
 | 0f60924 | 0 to 2,499 | 1: the rotten copy |
 | 232cde7 | 0 to 9,999 | 0 |
+| b668135 | 0 to 9,999 | 0 |
 
 ## Can it fail?
 
