@@ -43,3 +43,21 @@ messages:
   way led to the first bug above.
 - The driver erased folders with `shutil`. Beside fifteen busy client threads that took 50 s, by when the repair that it
   meant to interrupt was over.
+
+## On separate machines
+
+Twelve one-core VMs, with 275 s of load. In turn: two nodes lost power; two were cut off; one stopped hearing the rest; two were
+paused; clocks were moved by up to 40 days; one disk was held to 30 operations a second; all lost power; the leader was paused;
+two were destroyed; and two more were cut off for longer than `--dead-after`.
+
+The first run, at 7d1f112, failed:
+
+| Rule broken | Cause |
+|---|---|
+| `lost`, 309 times | 199 were valid Zarr URLs, refused as expired by nodes whose date was wrong. URLs now expire by the catalog's clock. |
+| `no-reuse`, once | A resubmitted `generate` was placed at random, away from its first try's bricks. On 5 to 9 nodes the two had always overlapped. |
+| `outcome-changed`, twice | The refused submit above, which that build still had |
+| `unsettled`, `uncommitted-visible`, `not-linearizable`, `unexpected-error`, and probably the rest of `lost` | The recorder had been given the destroyed nodes' URLs. It spent its quiet phase waiting 20 s on each, and never learnt how 12 jobs ended. We traced two of those. |
+
+The same faults and seed passed at 3aab398, with the two doomed nodes left out of the URLs and 300 s for each quiet step, not 180:
+2,500 commits, 148 of them with stand-ins, and 12,198 reads checked. A run at 0f60924 that emptied two disks instead passed too.
