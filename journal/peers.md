@@ -108,3 +108,27 @@ Halocline's lab day, with 1,000 small jobs at 20 a second and no failures:
 400 s, but that does not count against Dask. A bucket had just been deleted under a stopped run, and a volume server
 then ran out of file descriptors. Time ran out before the day, whose replay has run only at a small size on one machine.
 Next time, restart SeaweedFS between settings.
+
+## The lab day on one machine
+
+A 32-core VM (AMD EPYC) that ran nothing else, at `ead0e20`, with one run of each row. Both systems played the same
+schedule, each on a source that it generated. Halocline had 8 nodes on one disk, and synced three copies of every output.
+Dask had 8 workers of 4 threads and one copy, and does not sync a small job. No job failed.
+
+```sh
+halocline up --nodes 8
+halocline bench day --preset wide --rate 10 --jobs 600 --seed 7 --save-schedule day.json
+python -m peer generate DATA wide --codec lz4 [--sharded]
+python -m peer day DATA wide --codec lz4 [--sharded] --schedule day.json
+```
+
+| System | Small jobs alone: p50, p95, p99, ms | Beside cumsum | Mean cumsum alone, s | Beside |
+|---|---|---|---|---|
+| Halocline | 16, 26, 35 | 616, 1,156, 1,431 | 1.92 (median 1.46) | 1.95 |
+| Dask, lz4 | 47, 143, 185 | 155, 490, 786 | 3.00 | 3.29 |
+| Dask, lz4, sharded | 35, 64, 78 | 249, 540, 707 | 2.86 | 4.21 |
+
+**Beside the whole-array job, Halocline's small jobs wait longer than Dask's here**: over twice as long at p95, and 45
+times their own p95 alone. The cause was not measured. The shared disk is the suspect, as in
+[small-jobs.md](small-jobs.md). Dask first played 60 jobs to warm up (p95 758 and 624 ms), and Halocline did not. The
+host was short of CPU in the minutes after these runs, and its state during them is unknown.
