@@ -18,7 +18,7 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [Thin outputs](thin-outputs.md) | Left in place |
 | [Kernels](kernels.md), [compression](compression.md) | Vectors across cells, and a codec of our own |
 | [Sources larger than memory](cold-reads.md) | Read around the page cache |
-| [Small jobs](small-jobs.md) | Millisecond turns, and a short queue at the disk |
+| [Small jobs](small-jobs.md) | Millisecond turns. A shared disk is unsolved |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |

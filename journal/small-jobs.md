@@ -10,6 +10,13 @@ a whole-array job.
 ten 2 MiB writes in flight, so the disk's queue held 160 MB, and a small job makes a dozen writes and syncs one after
 another. A node now keeps two to eight large writes in flight, and a brick's last write skips that limit.
 
+That was reasoned, not measured, and **it did not cure the problem**: a later day on a quiet machine gave 26 ms alone and
+1,156 ms beside the large job. So the queue's depth is not the whole cause. Next to try: time each sync of a small job, and see
+whether the large job's flushes, or the deletion of its last output, are what they wait for.
+
+**A dead keeper** takes the median from 41 to 159 ms. A stand-in is chosen only at the coordinator's next 100 ms tick, and
+could be chosen as soon as the shard's first receipt comes.
+
 **Round trips.** On one-core VMs a round trip is 2 to 7 ms and a sync 0.6 ms, so a tiny job's 33 ms was nearly all network:
 the client 1, opening the name 2, submitting 2, locating the source 2, the order 1, and the commit 2.
 
