@@ -11,8 +11,10 @@ ten 2 MiB writes in flight, so the disk's queue held 160 MB, and a small job mak
 another. A node now keeps two to eight large writes in flight, and a brick's last write skips that limit.
 
 That was reasoned, not measured, and **it did not cure the problem**: a later day on a quiet machine gave 26 ms alone and
-1,156 ms beside the large job. So the queue's depth is not the whole cause. Next to try: time each sync of a small job, and see
-whether the large job's flushes, or the deletion of its last output, are what they wait for.
+1,156 ms beside the large job. A probe beside such a job shows why. A 64 KiB direct write took 12.9 ms (0.3 when idle) and its
+sync 37 ms (0.5), as medians of 48. That is what 8 nodes with two 2 MiB writes each would cause at 2.5 GB/s, on a disk that serves in
+order. One small job at a time then took 281 ms, or about twenty such waits. The limit on each node is too high when nodes share a
+disk. Next to try: let each node shrink and space its large writes while they are slow, and cut the syncs on a small job's path.
 
 **A dead keeper** takes the median from 41 to 159 ms. A stand-in is chosen only at the coordinator's next 100 ms tick, and
 could be chosen as soon as the shard's first receipt comes.
