@@ -5,16 +5,16 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Digest, JobId, NodeId, ShardId};
+use halocline_core::{Digest, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{GroupId, HeldGroup, Holdings, Standing};
+use crate::{GroupId, Standing};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Group {
-    epoch: u64,
-    keepers: BTreeMap<NodeId, Standing>,
+    pub(super) epoch: u64,
+    pub(super) keepers: BTreeMap<NodeId, Standing>,
     /// Each shard, with the hash of its page. A group with none is dropped.
     pub(super) shards: BTreeMap<ShardId, Digest>,
 }
@@ -173,29 +173,6 @@ impl State {
                 *load += group.shards.len();
                 self.start_filling(id, node);
             }
-        }
-    }
-
-    pub fn holdings(&self, node: NodeId, silent: &BTreeSet<NodeId>) -> Holdings {
-        let held = |&id: &GroupId| {
-            let group = &self.groups[&id];
-            let others = group.sources().filter(|&other| other != node);
-            let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();
-            others.sort_by_key(|peer| silent.contains(&peer.id));
-            HeldGroup {
-                id,
-                epoch: group.epoch,
-                standing: group.keepers[&node],
-                safe_copies: group.safe_copies(silent),
-                others,
-                shards: group.shards.iter().map(|(&shard, &page)| (shard, page)).collect(),
-            }
-        };
-        Holdings {
-            groups: self.nodes.get(&node).iter().flat_map(|node| &node.groups).map(held).collect(),
-            running: self.running.keys().copied().collect(),
-            reusable: self.reusable.iter().map(|(&job, work)| (job, work.stages)).collect(),
-            next_job: JobId(self.last_job + 1),
         }
     }
 }

@@ -7,6 +7,7 @@
 mod command;
 mod commit;
 mod groups;
+mod holdings;
 mod jobs;
 mod labels;
 mod names;
