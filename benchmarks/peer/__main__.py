@@ -27,6 +27,7 @@ def arguments() -> argparse.Namespace:
     add("--runs", type=int, default=3, help="run: the runs of each job")
     add("--as-typed", action="store_true", help="run: plain xarray, and Zarr's own pipeline")
     add("--keep", action="store_true", help="run: leave the outputs, as deleting slows the next")
+    add("--check-times", type=int, help="run: check only this many of a scan's first time steps")
     add("--schedule", type=Path, default="day.json", help="day: the jobs to replay")
     return parser.parse_args()
 
@@ -45,7 +46,7 @@ def main() -> None:
             day.replay(bench, given.schedule)
         else:
             for job in given.jobs:
-                print(bench.measure(job, given.runs, given.keep), flush=True)
+                print(bench.measure(job, given.runs, given.keep, given.check_times), flush=True)
 
 
 if __name__ == "__main__":

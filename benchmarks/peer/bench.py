@@ -48,14 +48,14 @@ class Bench:
         end = time.perf_counter()
         return end - start, end - written
 
-    def measure(self, name: str, runs: int, keep: bool) -> str:
+    def measure(self, name: str, runs: int, keep: bool, checked_times: int | None) -> str:
         """Times and checks a job, and returns a line with every run."""
         times = []
         for _ in range(runs):
             job = self.whole_job(name)
             cluster.sync(self.client)
             times.append(self.time(job))
-            self.client.submit(check, job, pure=False).result()
+            self.client.submit(check, job, checked_times, pure=False).result()
             if not keep:
                 job.output.remove()
         seconds = " ".join(f"{total:.2f}" for total, _ in times)

@@ -10,13 +10,14 @@ SUM_TOLERANCE = 1e-3
 MEAN_TOLERANCE = 1e-6
 
 
-def check(job: Job) -> None:
+def check(job: Job, times: int | None = None) -> None:
     """Raises unless three planes of a smoothing, or a pencil of a scan, are right."""
     sides = sides_of(job.window)
     if job.name != "smooth":
         # Whole chunks are read fastest, so take the last one of each plane and crop it.
         chunk = zip(sides[1:], job.source.open().chunks[1:], strict=True)
-        _check_scan(job, (slice(0, sides[0]), *(slice(max(0, n - c), n) for n, c in chunk)))
+        first = slice(0, min(times or sides[0], sides[0]))
+        _check_scan(job, (first, *(slice(max(0, n - c), n) for n, c in chunk)))
         return
     for time in (0, sides[0] // 2, sides[0] - 1):
         box = (slice(time, time + 1), *whole(sides[1:]))
