@@ -49,6 +49,8 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
         schema: (&version.schema).into(),
         bytes: version.schema.bytes(),
         stored_bytes: version.stored_bytes,
+        brick_shape: version.layout.cuts.iter().map(|cut| cut.brick).collect(),
+        tile_shape: version.layout.cuts.iter().map(|cut| cut.tile).collect(),
         user: version.user.clone(),
         created_ms: version.created_ms,
         made_by: origin(&version.description)?,

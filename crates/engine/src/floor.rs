@@ -35,7 +35,7 @@ pub struct FloorRun {
 
 impl Engine {
     /// Times each way of writing. The floor is the least of them.
-    pub async fn floor(&self, version: &Version) -> Result<Vec<FloorRun>> {
+    pub async fn floor(&self, version: &Version, direct_only: bool) -> Result<Vec<FloorRun>> {
         let located = self.catalog.locate(version.cells, None).await?;
         let mut shares = std::collections::BTreeMap::<_, Vec<_>>::new();
         for (&index, &page) in &located.pages {
@@ -47,9 +47,8 @@ impl Engine {
         }
         let mut runs = Vec::new();
         // The first run also brings the source into the page cache, so its way is timed again.
-        for (direct, writers) in
-            [(true, 4), (false, 1), (false, 4), (true, 1), (true, 16), (true, 4)]
-        {
+        let ways = [(true, 4), (false, 1), (false, 4), (true, 1), (true, 16), (true, 4)];
+        for (direct, writers) in ways.into_iter().filter(|&(direct, _)| direct || !direct_only) {
             let start = Instant::now();
             let times = try_join_all(shares.iter().map(|(keeper, shards)| {
                 let call = Floor { shards: shards.clone(), direct, writers };

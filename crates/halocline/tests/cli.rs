@@ -247,6 +247,20 @@ fn down_leaves_alone_a_stranger_with_a_nodes_old_pid() {
 }
 
 #[test]
+fn the_parts_of_a_check_cover_a_kept_output_and_find_a_wrong_one() {
+    let shell = Shell::with_sea("up --nodes 2 --copies 1 --brick-bytes 64KiB");
+    let data = "--shape time=200,lat=90,lon=50 --chunks time=8,lat=35";
+    shell.json(&format!("bench {data} --repeats 1 --check none --direct-floor --keep kept"));
+    for op in ["cumsum", "smooth"] {
+        let part = |i| shell.json(&format!("bench check kept kept-{op} --op {op} --part {i}/3"));
+        let compared = [0, 1, 2].map(|i| part(i)["cells_compared"].as_u64().unwrap());
+        assert!(!compared.contains(&0));
+        assert_eq!(compared.iter().sum::<u64>(), 200 * 90 * 50);
+    }
+    shell.refuses("bench check kept kept-ffill --op cummax", "differs from the reference");
+}
+
+#[test]
 fn benchmarks_check_their_answers_and_purge_what_they_made() {
     let shell = Shell::with_sea("up --nodes 2 --copies 1 --brick-bytes 64KiB");
     let data = "--shape time=200,lat=40,lon=50 --chunks time=8";

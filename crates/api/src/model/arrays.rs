@@ -59,6 +59,10 @@ pub struct ArrayInfo {
     pub bytes: u64,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
+    /// The lengths of a whole brick, which is kept in one file.
+    pub brick_shape: Vec<u64>,
+    /// The lengths of a whole tile, which is the least that a read decodes.
+    pub tile_shape: Vec<u64>,
     /// Who made it.
     pub user: String,
     /// When it was committed.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
 use halocline_core::{Digest, check_name, ensure};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
-use super::arrays::Which;
 use crate::{
     Api,
     extract::{Admin, Path, Payload, Query},
@@ -88,17 +89,27 @@ pub async fn create_token(
     Ok(Json(Token { user, token }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Ways {
+    /// The version, or else the current one.
+    version: Option<u64>,
+    /// Whether to leave out the ways that write through the page cache.
+    #[serde(default)]
+    direct_only: bool,
+}
+
 /// Times the nodes as they just read a version and write its copies. For the administrator only.
-#[utoipa::path(post, path = "/v1/arrays/{name}/floor", params(("name" = String, Path), Which),
+#[utoipa::path(post, path = "/v1/arrays/{name}/floor", params(("name" = String, Path), Ways),
     responses((status = OK, body = Floor)))]
 pub async fn floor(
     State(api): State<Api>,
     _: Admin,
     Path(name): Path<String>,
-    Query(which): Query<Which>,
+    Query(ways): Query<Ways>,
 ) -> Reply<Json<Floor>> {
-    let version = api.catalog().open(&name, which.version).await?;
-    let runs = api.engine.floor(&version).await?;
+    let version = api.catalog().open(&name, ways.version).await?;
+    let runs = api.engine.floor(&version, ways.direct_only).await?;
     let seconds = runs.iter().map(|run| run.seconds).reduce(f64::min).unwrap_or_default();
     let runs = runs.into_iter().map(|run| FloorRun {
         direct: run.direct,

@@ -1,27 +1,29 @@
-//! Comparing an output with the sequential reference, one piece at a time.
-//!
-//! A scan's piece is a pencil through the whole of its axis, so it meets every carry. A smoothing's
-//! is a set of whole planes or, if a plane is too large, a band of whole rows, so it crosses the
-//! edges of bricks and the wrap.
+//! Comparing an output with the sequential reference, one [piece](super::pieces) at a time.
+
+use std::{cell::Cell, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Region, Schema, Step};
+use halocline_core::{Region, Schema, Step, copy_cells};
 use halocline_reference::Array;
 use serde_json::json;
 
+use super::pieces::Reach;
 use crate::{
     client::{Client, blocking},
     model::{ArrayInfo, Ranges},
     node::cores,
 };
 
-const PIECE_CELLS: u64 = 1 << 19;
 /// Pieces in a sample, which always has the first and the last.
 const SAMPLE: usize = 12;
+/// Pieces in memory at once, whatever the number of cores.
+const MOST_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Coverage {
+    /// Nothing, as when `bench check` follows
+    None,
     /// Random pencils through the scan's axis, or random planes
     Sample,
     /// Every cell
@@ -36,113 +38,88 @@ pub struct Check<'a> {
     pub output: &'a ArrayInfo,
 }
 
-/// How a step ties cells together.
-struct Reach {
-    /// The axis that a piece spans.
-    whole: usize,
-    /// The axis on which a piece needs a margin, and its width.
-    margin: Option<(usize, u64)>,
+/// Cells that have been read, in C order.
+struct Cells {
+    region: Region,
+    bytes: Vec<u8>,
 }
 
 impl Check<'_> {
     /// Fails unless the bits are the reference's. Returns the share of the cells that it compared.
     pub async fn run(&self, client: &Client, coverage: Coverage) -> Result<f64> {
+        let (whole, compared) = (Region::of_shape(&self.window.shape()), Cell::new(0));
+        let pieces = match coverage {
+            Coverage::None => Vec::new(),
+            Coverage::Sample => self.reach()?.small(&whole).sample(SAMPLE),
+            Coverage::All => self.pieces()?,
+        };
+        self.compare_all(client, pieces, &compared).await?;
+        Ok(compared.get() as f64 / whole.cells() as f64)
+    }
+
+    /// The whole output, in pieces that are cheap to read. Neighbours in the list share bricks.
+    pub(super) fn pieces(&self) -> Result<Vec<Region>> {
+        Ok(self.reach()?.aligned(self.output))
+    }
+
+    /// Adds to `compared` as it goes, so that a caller may stop it at any time.
+    pub(super) async fn compare_all(
+        &self,
+        client: &Client,
+        pieces: Vec<Region>,
+        compared: &Cell<u64>,
+    ) -> Result<()> {
+        let comparisons = stream::iter(pieces).map(|piece| self.compare(client, piece, compared));
+        // Even one core has a second piece on its way while it compares the first.
+        comparisons.buffer_unordered(cores().clamp(2, MOST_AT_ONCE)).try_collect().await
+    }
+
+    fn reach(&self) -> Result<Reach> {
         let (shape, wanted) = (&self.output.schema.shape, self.window.shape());
         ensure!(*shape == wanted, "{} has shape {shape:?}, not {wanted:?}", self.output.name);
-        let reach = &Reach::of(self.step, &Schema::from(&self.source.schema))?;
-        let whole = Region::of_shape(shape);
-        let sides = reach.piece_shape(shape);
-        let grid: Region =
-            shape.iter().zip(&sides).map(|(len, &side)| 0..len.div_ceil(side)).collect();
-        let piece = |place| -> Region {
-            let axes = grid.point(place).into_iter().zip(&sides).zip(shape);
-            axes.map(|((i, side), &len)| i * side..len.min((i + 1) * side)).collect()
-        };
-        let compared = stream::iter(coverage.places(grid.cells()))
-            .map(|place| self.compare(client, reach, piece(place)))
-            .buffer_unordered(cores().min(16));
-        let cells = compared.try_fold(0, |sum, cells| async move { Ok(sum + cells) }).await?;
-        Ok(cells as f64 / whole.cells() as f64)
+        Reach::of(self.step, &Schema::from(&self.source.schema))
     }
 
-    async fn compare(&self, client: &Client, reach: &Reach, piece: Region) -> Result<u64> {
-        let (axis, margin) = reach.margin.unwrap_or((reach.whole, 0));
-        let kept = piece.0[axis].clone();
-        let needed =
-            kept.start.saturating_sub(margin)..self.window.len(axis).min(kept.end + margin);
-        let input = piece.with(axis, needed.clone()).plus(&self.window.start());
-        let (before, after) =
-            tokio::try_join!(client.read(self.source, &input), client.read(self.output, &piece))?;
-        let (schema, steps) = (self.source.schema.clone(), json!([self.step]));
-        let difference = blocking(move || {
-            let dtype = schema.dtype.to_string();
-            Array::from_bytes(&schema.dims, &dtype, &input.shape(), &schema.chunks, before)?
-                .at_origin(&input.plus(&schema.grid_origin).start())
-                .apply(&steps)?
-                .isel(&schema.dims[axis], kept.start - needed.start..kept.end - needed.start)
-                .map(|expected| expected.difference(&after))
-        });
-        if let Some(difference) = difference.await? {
-            let (name, ranges) = (&self.output.name, Ranges::from(&piece));
-            bail!("{name} differs from the reference: in box {ranges}, {difference}");
-        }
-        Ok(piece.cells())
-    }
-}
-
-impl Coverage {
-    fn places(self, count: u64) -> Vec<u64> {
-        if self == Self::All || count <= SAMPLE as u64 {
-            return (0..count).collect();
-        }
-        let mut places = std::collections::BTreeSet::from([0, count - 1]);
-        while places.len() < SAMPLE {
-            places.insert(fastrand::u64(..count));
-        }
-        places.into_iter().collect()
-    }
-}
-
-impl Reach {
-    fn of(step: &Step, schema: &Schema) -> Result<Self> {
-        match step {
-            Step::Cumsum { dim, .. } | Step::Cummax { dim } | Step::Ffill { dim, .. } => {
-                Ok(Self { whole: schema.axis(dim)?, margin: None })
+    async fn compare(&self, client: &Client, piece: Region, compared: &Cell<u64>) -> Result<()> {
+        let (reach, start) = (self.reach()?, self.window.start());
+        let input = |part: &Region| reach.needed(part, self.window).plus(&start);
+        let (before, after) = tokio::try_join!(
+            Cells::read(client, self.source, input(&piece)),
+            Cells::read(client, self.output, piece.clone())
+        )?;
+        // The reference is quickest, and takes least memory, on a few cells at a time.
+        for part in reach.small(&piece).all() {
+            let (before, after, cells) = (before.clone(), after.clone(), part.cells());
+            let (schema, steps) = (self.source.schema.clone(), json!([self.step]));
+            let (input, axis, ranges) = (input(&part), reach.banded(), Ranges::from(&part));
+            let kept = part.plus(&start).minus(&input.start()).0[axis].clone();
+            let difference = blocking(move || {
+                let (dtype, bytes) = (schema.dtype.to_string(), before.part(&input));
+                Array::from_bytes(&schema.dims, &dtype, &input.shape(), &schema.chunks, bytes)?
+                    .at_origin(&input.plus(&schema.grid_origin).start())
+                    .apply(&steps)?
+                    .isel(&schema.dims[axis], kept)
+                    .map(|expected| expected.difference(&after.part(&part)))
+            });
+            if let Some(difference) = difference.await? {
+                let name = &self.output.name;
+                bail!("{name} differs from the reference: in box {ranges}, {difference}");
             }
-            Step::Smooth { dims, passes, .. } => {
-                let margin = Some((schema.axis(&dims[0])?, u64::from(*passes)));
-                Ok(Self { whole: schema.axis(&dims[1])?, margin })
-            }
-            _ => bail!("the benchmark does not run {step:?}"),
+            compared.set(compared.get() + cells);
         }
-    }
-
-    /// Halves the longest free axis, and only then the one with a margin, until a piece is small.
-    fn piece_shape(&self, shape: &[u64]) -> Vec<u64> {
-        let mut sides = shape.to_vec();
-        let is_free = |axis| self.margin.is_none_or(|(banded, _)| axis != banded);
-        while Region::of_shape(&sides).cells() > PIECE_CELLS {
-            let cuttable = (0..sides.len()).filter(|&axis| axis != self.whole && sides[axis] > 1);
-            let Some(axis) = cuttable.max_by_key(|&axis| (is_free(axis), sides[axis])) else {
-                break;
-            };
-            sides[axis] = sides[axis].div_ceil(2);
-        }
-        sides
+        Ok(())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl Cells {
+    async fn read(client: &Client, array: &ArrayInfo, region: Region) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { bytes: client.read(array, &region).await?, region }))
+    }
 
-    #[test]
-    fn pieces_span_the_scan_or_the_plane() {
-        let (scan, smooth) =
-            (Reach { whole: 0, margin: None }, Reach { whole: 3, margin: Some((2, 1)) });
-        assert_eq!(scan.piece_shape(&[1024, 4, 256, 1024]), [1024, 4, 16, 8]);
-        assert_eq!(scan.piece_shape(&[1 << 30, 1, 2, 2]), [1 << 30, 1, 1, 1]);
-        assert_eq!(smooth.piece_shape(&[1024, 4, 256, 1024]), [2, 1, 256, 1024]);
-        assert_eq!(smooth.piece_shape(&[9, 4, 4096, 8192]), [1, 1, 64, 8192]);
+    fn part(&self, part: &Region) -> Vec<u8> {
+        let size = self.bytes.len() / self.region.cells() as usize;
+        let mut bytes = vec![0; part.cells() as usize * size];
+        copy_cells((&self.region, &self.bytes), (part, &mut bytes), size);
+        bytes
     }
 }

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use halocline_core::{DType, Schema};
+use halocline_core::{DType, Schema, check_name};
 
-use super::Bench;
+use super::{Bench, Coverage};
 use crate::{
     cli::values::{self, Length, Named},
     client::{Client, committed},
@@ -15,6 +15,11 @@ use crate::{
 
 /// With no size given, enough to time, and little enough for any disk.
 const USUAL_MIB_PER_NODE: u64 = 128;
+/// Two axes of every preset.
+const LAT: usize = 2;
+const LON: usize = 3;
+/// A chunk's rows are a multiple of this at any size, so that sizes can be compared.
+const ROW_CELLS: u64 = 16;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Data")]
@@ -28,7 +33,7 @@ pub struct Data {
     /// Chunk lengths. A dimension that is left out keeps the preset's, or is not cut
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<Length>,
-    /// Stretch or shrink time, to give each node this much input
+    /// Give each node this much input. The chunks of `long` and `lab` grow; else time does
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     mib_per_node: Option<u64>,
     /// Read an array that is there already, and generate nothing
@@ -37,6 +42,12 @@ pub struct Data {
     /// The seed of the data and of the small jobs [default: random]
     #[arg(long)]
     seed: Option<u64>,
+    /// How much of each answer to compare with the sequential reference
+    #[arg(long, default_value = "sample")]
+    check: Coverage,
+    /// Leave the generated source as NAME, and each operation's last output as NAME-OP
+    #[arg(long, value_name = "NAME")]
+    pub keep: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -63,20 +74,21 @@ impl Preset {
 
 impl Data {
     pub(super) async fn prepare<'a>(
-        &self,
+        &'a self,
         client: &'a Client,
         prefix: &'a str,
         out: Output,
     ) -> Result<Bench<'a>> {
+        let keep = self.keep.as_deref();
+        keep.map(check_name).transpose()?;
         let status = client.status().await?;
         let nodes = status.nodes.iter().filter(|node| node.alive).count().max(1);
         let (seed, start) = (self.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)), Instant::now());
         let (source, whence) = match &self.source {
             Some(named) => (named.open(client).await?, format!("the array {}", named.name)),
             None => {
-                let source =
-                    generate(client, &format!("{prefix}source"), &self.schema(nodes)?, seed)
-                        .await?;
+                let name = self.keep.clone().unwrap_or(format!("{prefix}source"));
+                let source = generate(client, &name, &self.schema(nodes)?, seed).await?;
                 (
                     source,
                     format!("generated just now, with seed {seed}, in {:.1?}", start.elapsed()),
@@ -96,7 +108,8 @@ impl Data {
             size(source.bytes / nodes as u64),
             size(source.stored_bytes),
         ));
-        Ok(Bench { client, out, prefix, nodes, copies: status.copies, seed, source })
+        let (coverage, copies) = (self.check, status.copies);
+        Ok(Bench { client, out, prefix, keep, coverage, nodes, copies, seed, source })
     }
 
     fn schema(&self, nodes: usize) -> halocline_core::Result<Schema> {
@@ -106,10 +119,32 @@ impl Data {
         };
         let usual = (self.preset.is_none() && self.shape.is_empty()).then_some(USUAL_MIB_PER_NODE);
         let Some(mib) = self.mib_per_node.or(usual) else { return Ok(schema) };
-        let (mut shape, time) = (schema.region.shape(), schema.time_axis());
-        shape[time] = ((mib << 20) * nodes as u64).div_ceil(schema.bytes() / shape[time]);
-        Schema::new(schema.dims, schema.dtype, &shape, schema.chunks)
+        let bytes = (mib << 20) * nodes as u64;
+        match self.preset {
+            Some(preset @ (Preset::Long | Preset::Lab)) => {
+                values::rechunked(&widened(preset.schema()?, bytes)?, &self.chunks)
+            }
+            _ => stretched(schema, bytes),
+        }
     }
+}
+
+/// The same planes and chunks, over enough time to make `bytes`.
+fn stretched(schema: Schema, bytes: u64) -> halocline_core::Result<Schema> {
+    let (mut shape, time) = (schema.region.shape(), schema.time_axis());
+    shape[time] = bytes.div_ceil(schema.bytes() / shape[time]);
+    Schema::new(schema.dims, schema.dtype, &shape, schema.chunks)
+}
+
+/// A preset with as many chunks on each axis, whose planes are large enough to make `bytes`.
+fn widened(schema: Schema, bytes: u64) -> halocline_core::Result<Schema> {
+    let (mut shape, mut chunks) = (schema.region.shape(), schema.chunks.clone());
+    let area = bytes.div_ceil(schema.bytes() / (chunks[LAT] * chunks[LON]));
+    let columns = area.isqrt().next_multiple_of(ROW_CELLS).min(area);
+    for (axis, side) in [(LAT, area.div_ceil(columns)), (LON, columns)] {
+        (shape[axis], chunks[axis]) = (shape[axis] / chunks[axis] * side, side);
+    }
+    Schema::new(schema.dims, schema.dtype, &shape, chunks)
 }
 
 /// Makes synthetic sea temperatures, and waits until they are committed.
@@ -121,4 +156,19 @@ pub async fn generate(
 ) -> Result<ArrayInfo> {
     let job = client.generate(&Client::generation(name, schema, seed), Duration::ZERO).await?;
     Ok(committed(&client.wait(job).await?)?.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lab_keeps_its_chunk_counts_at_any_size() {
+        for nodes in [1, 12, 300, 1000] {
+            let bytes = nodes * (512 << 20);
+            let lab = widened(Preset::Lab.schema().unwrap(), bytes).unwrap();
+            assert_eq!(lab.chunks_of(&lab.region).shape(), [20_000, 1, 2, 5]);
+            assert!((bytes..bytes + bytes / 20).contains(&lab.bytes()), "{nodes}: {lab:?}");
+        }
+    }
 }

@@ -40,9 +40,10 @@ impl Options {
             fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
         }
 
+        let scratch = bench.name("whole");
         let space = Space::now(bench.client).await?;
-        let (alone, last) = repeat(bench, &step, |runs| runs == RUNS_ALONE).await?;
-        bench.check(&step, &last, Coverage::Sample).await?;
+        let (alone, last) = repeat(bench, &step, &scratch, |runs| runs == RUNS_ALONE).await?;
+        bench.check(&step, &last).await?;
         bench.client.remove(&last.output, true).await?;
         space.regained(bench.client).await?;
         out.say(format_args!("\nWhole-array {op}, alone:  {}", summary(&alone)));
@@ -50,13 +51,13 @@ impl Options {
         let idle = traffic.idle(count).await?;
         out.say(format_args!("Small jobs, {} a second, alone:  {}", self.rate, idle.small));
 
-        let is_over = Cell::new(false);
+        let (is_over, output) = (Cell::new(false), bench.kept(op).unwrap_or(scratch));
         let day = traffic.all(count).inspect(|_| is_over.set(true));
         let ((mut beside, last), played) =
-            tokio::try_join!(repeat(bench, &step, |_| is_over.get()), day)?;
+            tokio::try_join!(repeat(bench, &step, &output, |_| is_over.get()), day)?;
         // The last run had the cluster to itself for a while.
         beside.truncate((beside.len() - 1).max(1));
-        bench.check(&step, &last, Coverage::Sample).await?;
+        bench.check(&step, &last).await?;
         let busy = traffic.settle(played).await?;
 
         let slowdown = mean(&beside) / mean(&alone) - 1.0;
@@ -65,14 +66,16 @@ impl Options {
         out.say(format_args!(
             "\nAll together:\n  whole-array {op}:  {}\n  small jobs:  {}\n  jobs of 1 to 10%:  {}\n\n\
              The small jobs' p95 is {p95:.2}x and their p99 {p99:.2}x of that alone. \
-             The whole-array job's mean time changed by {:+.0}%.\n\
-             Samples of {} outputs equal the sequential reference, bit for bit.",
+             The whole-array job's mean time changed by {:+.0}%.",
             summary(&beside),
             busy.small,
             busy.medium,
             slowdown * 100.0,
-            idle.outputs_checked + busy.outputs_checked + 2,
         ));
+        if bench.coverage != Coverage::None {
+            let outputs = idle.outputs_checked + busy.outputs_checked + 2;
+            out.say(format_args!("Every checked cell of {outputs} outputs equals the sequential reference, bit for bit."));
+        }
         let failed = idle.small.failed + busy.small.failed + busy.medium.failed;
         let whole = json!({"op": op, "seconds_alone": alone, "seconds_beside": beside, "slowdown": slowdown});
         let report = json!({
@@ -88,11 +91,12 @@ impl Options {
 async fn repeat(
     bench: &Bench<'_>,
     step: &Step,
+    output: &str,
     is_done: impl Fn(usize) -> bool,
 ) -> Result<(Vec<f64>, Job)> {
     let mut times = Vec::new();
     loop {
-        let (job, seconds) = bench.time(step).await?;
+        let (job, seconds) = bench.time(step, output).await?;
         times.push(seconds);
         if is_done(times.len()) {
             return Ok((times, job));

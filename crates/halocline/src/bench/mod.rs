@@ -1,12 +1,15 @@
 //! `bench`: timings of a running cluster, with every answer checked.
 //!
 //! Every timed job is cold (no reuse) and is timed from submit to committed. All that a benchmark
-//! makes has a name with its own prefix, and is purged at the end, however it ends.
+//! makes has a name with its own prefix, and is purged at the end, however it ends. Only what
+//! `--keep` names is left.
 
 mod check;
 mod data;
 mod day;
 mod operation;
+mod part;
+mod pieces;
 mod schedule;
 mod space;
 mod traffic;
@@ -50,6 +53,8 @@ enum Command {
         #[command(flatten)]
         data: data::Data,
     },
+    /// Compare an output with the sequential reference, or one machine's part of it
+    Check(part::Options),
 }
 
 /// What every benchmark runs on.
@@ -62,6 +67,11 @@ struct Bench<'a> {
     /// Starts the name of everything that this benchmark makes.
     #[serde(skip)]
     prefix: &'a str,
+    /// Starts the names of what is left at the end, if anything is.
+    #[serde(skip)]
+    keep: Option<&'a str>,
+    #[serde(skip)]
+    coverage: Coverage,
     /// Those that are alive.
     nodes: usize,
     copies: u32,
@@ -71,22 +81,32 @@ struct Bench<'a> {
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
-        let prefix = &format!("bench-{:08x}-", fastrand::u32(..));
-        let measure = async {
-            match &self.command {
-                None => self.whole.run(&self.data.prepare(client, prefix, out).await?).await,
-                Some(Command::Day { day, data }) => {
-                    day.run(&data.prepare(client, prefix, out).await?).await
-                }
+        match &self.command {
+            None => {
+                measure(client, out, &self.data, async |bench| self.whole.run(bench).await).await
             }
-        };
-        let (space, mut interrupt) = (Space::now(client).await?, Interrupt::catch()?);
-        let measured = interrupt.or(measure).await;
-        let tidied = interrupt.or(purge_all(client, prefix)).await;
-        measured??;
-        tidied??;
-        interrupt.or(space.regained(client)).await?
+            Some(Command::Day { day, data }) => {
+                measure(client, out, data, async |bench| day.run(bench).await).await
+            }
+            Some(Command::Check(part)) => part.run(client, out).await,
+        }
     }
+}
+
+async fn measure(
+    client: &Client,
+    out: Output,
+    data: &data::Data,
+    benchmark: impl AsyncFnOnce(&Bench<'_>) -> Result<()>,
+) -> Result<()> {
+    let prefix = &format!("bench-{:08x}-", fastrand::u32(..));
+    let measure = async { benchmark(&data.prepare(client, prefix, out).await?).await };
+    let (space, mut interrupt) = (Space::now(client).await?, Interrupt::catch()?);
+    let measured = interrupt.or(measure).await;
+    let tidied = interrupt.or(purge_all(client, prefix)).await;
+    measured??;
+    tidied??;
+    if data.keep.is_some() { Ok(()) } else { interrupt.or(space.regained(client)).await? }
 }
 
 impl Bench<'_> {
@@ -94,13 +114,18 @@ impl Bench<'_> {
         format!("{}{part}", self.prefix)
     }
 
+    /// The name under which an operation's last output is left, if it is.
+    fn kept(&self, op: Operation) -> Option<String> {
+        self.keep.map(|name| format!("{name}-{op}"))
+    }
+
     fn whole(&self) -> Region {
         Region::of_shape(&self.source.schema.shape)
     }
 
     /// Runs a step on the whole source. Returns the committed job, and the seconds that it took.
-    async fn time(&self, step: &Step) -> Result<(Job, f64)> {
-        let request = cold(&self.source, vec![step.clone()], &self.name("whole"));
+    async fn time(&self, step: &Step, output: &str) -> Result<(Job, f64)> {
+        let request = cold(&self.source, vec![step.clone()], output);
         let start = Instant::now();
         let job = self.client.run(&request).await?;
         let seconds = start.elapsed().as_secs_f64();
@@ -109,9 +134,9 @@ impl Bench<'_> {
     }
 
     /// Checks the output of [`Bench::time`], and returns the share of its cells that were compared.
-    async fn check(&self, step: &Step, job: &Job, coverage: Coverage) -> Result<f64> {
+    async fn check(&self, step: &Step, job: &Job) -> Result<f64> {
         let (source, output) = (&self.source, committed(job)?);
-        Check { source, window: &self.whole(), step, output }.run(self.client, coverage).await
+        Check { source, window: &self.whole(), step, output }.run(self.client, self.coverage).await
     }
 }
 

@@ -140,11 +140,12 @@ impl<'a> Traffic<'a> {
     pub async fn settle(&self, Played { jobs, seconds }: Played) -> Result<Phase> {
         let outputs =
             jobs.iter().filter_map(|(arrival, outcome)| Some((arrival, &outcome.as_ref().ok()?.1)));
-        let sample = fastrand::choose_multiple(outputs, CHECKED);
+        let checked = if self.bench.coverage == Coverage::None { 0 } else { CHECKED };
+        let sample = fastrand::choose_multiple(outputs, checked);
         for &(arrival, output) in &sample {
             let (source, step) = self.work(arrival)?;
             let check = Check { source, window: &arrival.window, step: &step, output };
-            check.run(self.bench.client, Coverage::Sample).await?;
+            check.run(self.bench.client, self.bench.coverage).await?;
         }
         purge_all(self.bench.client, &self.bench.name("job-")).await?;
         let waits = |small| {

@@ -48,8 +48,9 @@ impl Client {
     }
 
     /// Times the nodes just reading a version and writing it. It needs the administrator's token.
-    pub async fn floor(&self, array: &ArrayInfo) -> Result<Floor> {
-        self.json(about(array, Method::POST, "floor").long()).await
+    pub async fn floor(&self, array: &ArrayInfo, direct_only: bool) -> Result<Floor> {
+        self.json(about(array, Method::POST, "floor").query("direct_only", direct_only).long())
+            .await
     }
 
     /// What these steps would make. Nothing runs.

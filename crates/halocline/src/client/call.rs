@@ -98,7 +98,7 @@ impl Client {
     }
 
     pub(super) async fn bytes(&self, call: Call) -> Result<Bytes> {
-        if self.nodes.begin_refresh() {
+        if self.learns && self.nodes.begin_refresh() {
             tokio::spawn(self.clone().learn_nodes());
         }
         self.fail_over(&call).await

@@ -44,6 +44,8 @@ pub struct Client {
     nodes: Arc<Nodes>,
     connections: Arc<Connections>,
     patience: Duration,
+    /// Whether it asks the cluster for its other nodes.
+    learns: bool,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             nodes: Arc::new(Nodes::new(urls)?),
             connections: Arc::new(Connections::new(token)),
             patience: Duration::from_secs(30),
+            learns: true,
         })
     }
 
@@ -97,6 +100,11 @@ impl Client {
     /// Sets how long a call keeps trying after its first failure. The default is 30 seconds.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Stops it from looking for more nodes than it was given, so that every read goes through those.
+    pub fn with_given_nodes_only(self) -> Self {
+        Self { learns: false, ..self }
     }
 
     /// How the cluster stands.
