@@ -12,7 +12,7 @@ use halocline_core::{
     BrickId, Digest, Error, ErrorKind, JobId, Op, Peer, Placement, Region, Result, StageId,
     copy_cells, ensure, error,
 };
-use halocline_store::{Entry, Page};
+use halocline_store::{Entry, Key, Page};
 
 use crate::{
     Engine,
@@ -21,9 +21,6 @@ use crate::{
     node::{errand, user_number},
     wire::{Take, Watch},
 };
-
-/// An uploaded brick is made from nothing that a key could name.
-const KEY: Digest = Digest([0; 16]);
 
 /// One brick of an upload.
 #[derive(Clone, Debug)]
@@ -72,7 +69,14 @@ impl Engine {
             copy_cells((&region, &cells), (tile, into), size);
         });
         let (entry, _, _) = self
-            .write_brick(shard, KEY, (schema.dtype, tiling), Box::new(tiles), &account, None)
+            .write_brick(
+                shard,
+                Key::default(),
+                (schema.dtype, tiling),
+                Box::new(tiles),
+                &account,
+                None,
+            )
             .await
             .map_err(lost_part)?;
 
@@ -119,7 +123,7 @@ impl Engine {
                 .entry(layout.shard_of(brick))
                 .or_default()
                 .0
-                .insert(brick, Entry { key: KEY, hash });
+                .insert(brick, Entry { key: Key::default(), hash });
         }
         // A retry must not start the work again while an earlier try is still at it.
         if let Some(peer) = &record.coordinator {

@@ -9,12 +9,12 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use halocline_core::{DType, Digest, Region, Result, Tiling, copy_cells, ensure, error};
+use halocline_core::{DType, Digest, Region, Result, ShardId, Tiling, copy_cells, ensure, error};
 use halocline_kernels::tile;
 use halocline_platform::File;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Buffer, STAMP_BYTES, after_stamp, stamp};
+use crate::{Account, Buffer, Entry, STAMP_BYTES, after_stamp, layers::layer_path, shards, stamp};
 
 const KIND: &[u8; 4] = b"HLbr";
 const FOOTER_BYTES: usize = STAMP_BYTES + 4 + size_of::<Digest>();
@@ -35,6 +35,8 @@ pub struct Contents {
     pub tiles: Vec<Digest>,
     /// For a scan's output, the hash of the total of the cells that it scanned.
     pub witness: Digest,
+    /// For a computed brick, the key of each *slab*: its tiles at one position along time.
+    pub slabs: Vec<Digest>,
 }
 
 impl Contents {
@@ -48,13 +50,18 @@ impl Contents {
         self.tiling.positions().place(position) as usize
     }
 
+    /// The hash of the cells of the tile at this position.
+    pub fn tile_hash(&self, position: &[u64]) -> Digest {
+        self.tiles[self.number(position)]
+    }
+
     /// Decodes the tile at this position into `cells`, checks it, and gives its region.
     pub fn decode(&self, position: &[u64], encoded: &[u8], cells: &mut Buffer) -> Result<Region> {
         let region = self.tiling.tile(position);
         let cells = cells.reset(region.cells() as usize * self.dtype.size());
         tile::decode(self.dtype, &region.shape(), encoded, cells)?;
         ensure!(
-            tile::hash(cells) == self.tiles[self.number(position)],
+            tile::hash(cells) == self.tile_hash(position),
             Corrupt,
             "a tile failed its checksum"
         );
@@ -62,11 +69,20 @@ impl Contents {
     }
 }
 
+/// Where a tile is.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    /// 0 for the brick's own file, and from 1 its layers.
+    pub file: usize,
+    pub bytes: Range<u64>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {
     pub contents: Contents,
-    /// Where each tile is in the file.
-    pub extents: Vec<Range<u64>>,
+    pub extents: Vec<Extent>,
+    /// The index hashes of the earlier files that hold some of its tiles, newest first.
+    pub layers: Vec<Digest>,
 }
 
 impl Index {
@@ -78,31 +94,54 @@ impl Index {
         bytes
     }
 
-    fn read(file: &dyn File, size: u64) -> Result<Self> {
-        let before = |end: u64, len: usize| -> Result<Vec<u8>> {
-            let start = end.checked_sub(len as u64).filter(|_| len <= INDEX_BYTES);
-            let start = start.ok_or_else(|| error!(Corrupt, "a brick is cut short"))?;
-            let mut bytes = vec![0; len];
-            file.read_at(&mut bytes, start)?;
-            Ok(bytes)
-        };
-        let footer = before(size, FOOTER_BYTES)?;
-        let (len, hash) =
-            after_stamp(KIND, &footer)?.split_first_chunk().expect("a footer has a length");
-        let bytes = before(size - FOOTER_BYTES as u64, u32::from_le_bytes(*len) as usize)?;
-        ensure!(Digest::of(&bytes).0 == hash, Corrupt, "a brick's index failed its checksum");
+    fn read(part: &Part) -> Result<Self> {
+        let bytes = bytes_before(&*part.file, part.size - FOOTER_BYTES as u64, part.index_len)?;
+        ensure!(Digest::of(&bytes) == part.id, Corrupt, "a brick's index failed its checksum");
         Ok(postcard::from_bytes(&bytes)?)
+    }
+}
+
+fn bytes_before(file: &dyn File, end: u64, len: usize) -> Result<Vec<u8>> {
+    let start = end.checked_sub(len as u64).filter(|_| len <= INDEX_BYTES);
+    let start = start.ok_or_else(|| error!(Corrupt, "a brick is cut short"))?;
+    let mut bytes = vec![0; len];
+    file.read_at(&mut bytes, start)?;
+    Ok(bytes)
+}
+
+/// One of an open brick's files.
+struct Part {
+    path: String,
+    file: Arc<dyn File>,
+    size: u64,
+    index_len: usize,
+    /// The hash of its index.
+    id: Digest,
+}
+
+/// Opens the file at a path.
+type Opener<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn File>>;
+
+impl Part {
+    fn open(path: String, open: Opener) -> Result<Self> {
+        let file = open(&path)?;
+        let size = file.size()?;
+        let footer = bytes_before(&*file, size, FOOTER_BYTES)?;
+        let (len, id) =
+            after_stamp(KIND, &footer)?.split_first_chunk().expect("a footer has a length");
+        let id = Digest(id.try_into().expect("a footer ends in a hash"));
+        Ok(Self { path, file, size, index_len: u32::from_le_bytes(*len) as usize, id })
     }
 }
 
 /// An open brick. Its methods block.
 pub struct Brick {
-    file: Arc<dyn File>,
+    /// Its own file, then its layers.
+    parts: Vec<Part>,
     index: Index,
-    size: u64,
     account: Account,
     on_damage: Box<dyn Fn() + Send>,
-    upcoming: VecDeque<Range<u64>>,
+    upcoming: VecDeque<Extent>,
     tiles_ahead: usize,
     encoded: Buffer,
     whole_tile: Buffer,
@@ -110,22 +149,26 @@ pub struct Brick {
 
 impl Brick {
     pub(crate) fn open(
-        file: Arc<dyn File>,
-        hash: Digest,
+        (shard, entry): (ShardId, Entry),
+        open: Opener,
         account: Account,
         on_damage: Box<dyn Fn() + Send>,
     ) -> Result<Self> {
-        let size = file.size()?;
-        let index = Index::read(&*file, size)?;
+        let mut parts = vec![Part::open(shards::path(shard, entry), open)?];
+        let index = Index::read(&parts[0])?;
         ensure!(
-            index.contents.hash() == hash,
+            index.contents.hash() == entry.hash,
             Corrupt,
             "a brick is not the one that its name says"
         );
+        for &id in &index.layers {
+            let layer = Part::open(layer_path(shard, id), open)?;
+            ensure!(layer.id == id, Corrupt, "a layer is not the one that its name says");
+            parts.push(layer);
+        }
         Ok(Self {
-            file,
+            parts,
             index,
-            size,
             account,
             on_damage,
             upcoming: VecDeque::new(),
@@ -135,21 +178,36 @@ impl Brick {
         })
     }
 
+    /// What each of its files is called as a layer.
+    pub(crate) fn layers(&self) -> impl Iterator<Item = Digest> {
+        self.parts.iter().map(|part| part.id)
+    }
+
+    pub(crate) fn path(&self, file: usize) -> &str {
+        &self.parts[file].path
+    }
+
+    pub(crate) fn extent(&self, position: &[u64]) -> &Extent {
+        &self.index.extents[self.index.contents.number(position)]
+    }
+
+    pub(crate) fn account(&self) -> &Account {
+        &self.account
+    }
+
     /// What it holds.
     pub fn contents(&self) -> &Contents {
         &self.index.contents
     }
 
-    /// The size of its file.
+    /// The size of its files.
     pub fn stored_bytes(&self) -> u64 {
-        self.size
+        self.parts.iter().map(|part| part.size).sum()
     }
 
     /// Says in what order tiles will be read, so that the disk can keep ahead of the reads.
     pub fn read_ahead(&mut self, positions: impl Iterator<Item = Vec<u64>>) {
-        let extent =
-            |position: Vec<u64>| self.index.extents[self.index.contents.number(&position)].clone();
-        self.upcoming = positions.map(extent).collect();
+        self.upcoming = positions.map(|position| self.extent(&position).clone()).collect();
         self.tiles_ahead = 0;
     }
 
@@ -157,31 +215,38 @@ impl Brick {
     fn prefetch(&mut self) {
         self.tiles_ahead = self.tiles_ahead.saturating_sub(1);
         while self.tiles_ahead < TILES_AHEAD
-            && let Some(mut extent) = self.upcoming.pop_front()
+            && let Some(Extent { file, mut bytes }) = self.upcoming.pop_front()
         {
             self.tiles_ahead += 1;
-            let joins = |next: &mut Range<u64>, run: &Range<u64>| {
-                next.start == run.end && next.end - run.start <= PREFETCH_BYTES
+            let joins = |next: &mut Extent, run: &Range<u64>| {
+                (next.file, next.bytes.start) == (file, run.end)
+                    && next.bytes.end - run.start <= PREFETCH_BYTES
             };
-            while let Some(next) = self.upcoming.pop_front_if(|next| joins(next, &extent)) {
-                (extent.end, self.tiles_ahead) = (next.end, self.tiles_ahead + 1);
+            while let Some(next) = self.upcoming.pop_front_if(|next| joins(next, &bytes)) {
+                (bytes.end, self.tiles_ahead) = (next.bytes.end, self.tiles_ahead + 1);
             }
-            self.file.prefetch(extent);
+            self.parts[file].file.prefetch(bytes);
         }
     }
 
-    /// Reads bytes of the file as they are, for timing the disk.
-    pub fn read_unchecked(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        Ok(self.file.read_at(buffer, offset)?)
+    /// Reads bytes of its files as they are, as if joined end to end, for timing the disk.
+    pub fn read_unchecked(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<()> {
+        for Part { file, size, .. } in &self.parts {
+            let len = buffer.len().min(size.saturating_sub(offset) as usize);
+            let (here, rest) = buffer.split_at_mut(len);
+            file.read_at(here, offset.min(*size))?;
+            (buffer, offset) = (rest, offset.saturating_sub(*size));
+        }
+        Ok(())
     }
 
     /// Reads and checks the tile at this position. Gives its region, and its stored form.
     pub fn read_tile(&mut self, position: &[u64], cells: &mut Buffer) -> Result<(Region, &[u8])> {
         self.prefetch();
-        let extent = &self.index.extents[self.index.contents.number(position)];
-        let encoded = self.encoded.reset((extent.end - extent.start) as usize);
+        let Extent { file, bytes } = self.extent(position).clone();
+        let encoded = self.encoded.reset((bytes.end - bytes.start) as usize);
         self.account.add("bytes_read", encoded.len() as u64);
-        let read = self.file.read_at(encoded, extent.start).map_err(Into::into);
+        let read = self.parts[file].file.read_at(encoded, bytes.start).map_err(Into::into);
         let region = read.and_then(|()| self.index.contents.decode(position, encoded, cells));
         Ok((region.inspect_err(|_| (self.on_damage)())?, encoded))
     }

@@ -7,7 +7,10 @@ use halocline_core::{DType, Digest, Result, ShardId, TILE_CELLS, Tiling, ensure}
 use halocline_kernels::tile;
 use halocline_platform::{Access, DIRECT_ALIGN, File};
 
-use crate::{Account, Buffer, Contents, Entry, Store, brick::Index};
+use crate::{
+    Account, Buffer, Contents, Entry, Key, Store,
+    brick::{Extent, Index},
+};
 
 /// A buffer goes to the disk once it holds this much.
 const WRITE_BYTES: usize = 2 << 20;
@@ -49,7 +52,7 @@ impl Packer {
     fn record(&mut self, position: &[u64], len: usize, hash: Digest) {
         let (number, start) = (self.index.contents.number(position), self.offset + self.len as u64);
         self.index.contents.tiles[number] = hash;
-        self.index.extents[number] = start..start + len as u64;
+        self.index.extents[number] = Extent { file: 0, bytes: start..start + len as u64 };
         self.len += len;
     }
 
@@ -66,7 +69,7 @@ impl Packer {
     /// The rest of the file, and its place.
     fn end(mut self) -> (Buffer, u64) {
         assert!(
-            self.index.extents.iter().all(|extent| !extent.is_empty()),
+            self.index.extents.iter().all(|extent| !extent.bytes.is_empty()),
             "a tile was never added"
         );
         let index = self.index.encode();
@@ -145,15 +148,33 @@ impl Draft {
             tiling,
             tiles: vec![Digest::default(); count],
             witness: Digest::default(),
+            slabs: Vec::new(),
         };
         let packer = Packer {
-            index: Index { contents, extents: vec![0..0; count] },
+            index: Index { contents, extents: vec![Extent::default(); count], layers: Vec::new() },
             compress: store.compress,
             buffer: store.buffers.take(buffer_bytes()),
             offset: 0,
             len: 0,
         };
         Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.file.store
+    }
+
+    pub(crate) fn shard(&self) -> ShardId {
+        self.file.shard
+    }
+
+    pub(crate) fn index(&mut self) -> &mut Index {
+        &mut self.packer.as_mut().expect("a draft is dropped after an error").index
+    }
+
+    /// Records [`Contents::slabs`].
+    pub fn set_slabs(&mut self, slabs: Vec<Digest>) {
+        self.index().contents.slabs = slabs;
     }
 
     /// Runs `work`, which adds tiles while there is room, on a computing thread.
@@ -185,7 +206,7 @@ impl Draft {
     }
 
     /// Writes the rest, syncs it and names it. Gives its entry and its size.
-    pub async fn finish(mut self, key: Digest, witness: Digest) -> Result<(Entry, u64)> {
+    pub async fn finish(mut self, key: Key, witness: Digest) -> Result<(Entry, u64)> {
         let store = self.file.store.clone();
         if let Some(spare) = self.written().await? {
             store.buffers.give(spare);
@@ -193,6 +214,7 @@ impl Draft {
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         packer.index.contents.witness = witness;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
+        let (is_layered, account) = (!packer.index.layers.is_empty(), self.account.clone());
         let size = store.blocking(move |store| {
             store.platform.host.reached("brick.half_written");
             let (tail, offset) = packer.end();
@@ -205,11 +227,14 @@ impl Draft {
             let mut path = draft.path.lock();
             store.adopt(path.as_deref().expect("a draft is named once"), draft.shard, entry)?;
             *path = None;
-            Ok(size)
+            // Opening it proves that the layers which were linked are those that it points at.
+            let stored =
+                is_layered.then(|| store.brick(draft.shard, entry, &account)).transpose()?;
+            Ok((size, stored.map_or(size, |brick| brick.stored_bytes())))
         });
-        let size = size.await?;
+        let (size, stored_bytes) = size.await?;
         self.account.add("fsyncs", 1);
         self.account.add("bytes_written", size);
-        Ok((entry, size))
+        Ok((entry, stored_bytes))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! shards/JOB.STAGE.SHARD/KEY-HASH     a brick: its tiles, then their index
+//! shards/JOB.STAGE.SHARD/layer-HASH   an earlier brick, some of whose tiles a brick here shares
 //! shards/JOB.STAGE.SHARD/page-HASH    the list of the shard's bricks
 //! totals/JOB                          the bricks' totals that this node made for a job
 //! ```
@@ -14,6 +15,8 @@ mod account;
 mod brick;
 mod buffer;
 mod draft;
+mod known;
+mod layers;
 mod page;
 mod shards;
 mod totals;
@@ -22,7 +25,8 @@ pub use account::{Account, Counts};
 pub use brick::{Brick, Contents};
 pub use buffer::Buffer;
 pub use draft::{Draft, Packer};
-pub use page::{Entry, Page};
+pub use layers::Inheritance;
+pub use page::{Entry, Key, Page};
 pub use shards::Store;
 pub use totals::Totals;
 

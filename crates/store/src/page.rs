@@ -9,23 +9,34 @@ use crate::{after_stamp, stamp};
 
 const KIND: &[u8; 4] = b"HLpg";
 
-/// What names a stored brick.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Entry {
+/// Where a brick came from. The default is for one that no job could make again, such as an upload's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
     /// The hash of all that it was made from.
-    pub key: Digest,
+    pub recipe: Digest,
+    /// The same for this brick in each run of the same steps on an array of the same name. It is
+    /// only a hint at where to find slabs to reuse.
+    pub line: u64,
+}
+
+/// What names a stored brick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where it came from.
+    pub key: Key,
     /// The hash of its [`Contents`](crate::Contents).
     pub hash: Digest,
 }
 
 impl Entry {
     pub(crate) fn file_name(&self) -> String {
-        format!("{}-{}", self.key, self.hash)
+        format!("{}-{:x}-{}", self.key.recipe, self.key.line, self.hash)
     }
 
     pub(crate) fn from_file_name(name: &str) -> Option<Self> {
-        let (key, hash) = name.split_once('-')?;
-        Some(Self { key: key.parse().ok()?, hash: hash.parse().ok()? })
+        let [recipe, line, hash] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let key = Key { recipe: recipe.parse().ok()?, line: u64::from_str_radix(line, 16).ok()? };
+        Some(Self { key, hash: hash.parse().ok()? })
     }
 }
 

@@ -8,7 +8,7 @@ use halocline_platform::{Access, Platform};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{Account, Brick, Entry, Page, buffer::Pool};
+use crate::{Account, Brick, Entry, Page, buffer::Pool, known::Known};
 
 const ROOT: &str = "shards";
 
@@ -22,8 +22,7 @@ pub struct Shared {
     pub(crate) buffers: Pool,
     /// Turns at writing a full buffer. A short queue at the disk keeps small jobs' syncs quick.
     pub(crate) write_turns: Arc<Semaphore>,
-    /// Every brick that is not known to be damaged, by key.
-    bricks: Mutex<BTreeSet<(Entry, ShardId)>>,
+    bricks: Mutex<Known>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -52,7 +51,7 @@ impl Store {
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = Entry::from_file_name(&name) {
-                    store.bricks.lock().insert((entry, shard));
+                    store.remember(shard, entry);
                 } else if name.starts_with("draft.") {
                     store.platform.disk.remove_file(&format!("{}/{name}", folder(shard)))?;
                 }
@@ -78,31 +77,17 @@ impl Store {
 
     /// Whether the shard has this brick, with no known damage. It does not block.
     pub fn has(&self, shard: ShardId, entry: Entry) -> bool {
-        self.bricks.lock().contains(&(entry, shard))
+        self.bricks.lock().contains(shard, entry)
     }
 
-    /// The newest brick with this key, in any shard. It does not block.
-    pub fn find(&self, key: Digest) -> Option<(Entry, ShardId)> {
-        let first = (
-            Entry { key, hash: Digest::default() },
-            ShardId { stage: StageId { job: JobId(0), index: 0 }, index: 0 },
-        );
-        let bricks = self.bricks.lock();
-        bricks
-            .range(first..)
-            .take_while(|(entry, _)| entry.key == key)
-            .max_by_key(|(_, shard)| *shard)
-            .copied()
+    /// The newest brick with this [`Key::recipe`](crate::Key), in any shard. It does not block.
+    pub fn find(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
+        self.bricks.lock().with_recipe(recipe)
     }
 
-    /// Gives a shard a brick that another has.
-    pub fn link(&self, from: ShardId, to: ShardId, entry: Entry) -> Result<()> {
-        if !self.has(to, entry) {
-            self.create_shard(to)?;
-            self.platform.disk.link(&path(from, entry), &path(to, entry))?;
-            self.bricks.lock().insert((entry, to));
-        }
-        Ok(())
+    /// The newest brick with this [`Key::line`](crate::Key), in any shard. It does not block.
+    pub fn latest_in(&self, line: u64) -> Option<(Entry, ShardId)> {
+        self.bricks.lock().latest_in(line)
     }
 
     /// Opens a brick.
@@ -140,14 +125,12 @@ impl Store {
         let store = self.clone();
         let on_damage = move || {
             // The file stays, since its other tiles may be the last good ones.
-            store.bricks.lock().remove(&(entry, shard));
+            store.bricks.lock().remove(shard, entry);
             (store.on_damage)(shard);
         };
-        let file = self.platform.disk.open(&path(shard, entry), access).map_err(missing);
-        file.and_then(|file| {
-            Brick::open(file, entry.hash, account.clone(), Box::new(on_damage.clone()))
-        })
-        .inspect_err(|_| on_damage())
+        let open = |path: &str| self.platform.disk.open(path, access).map_err(missing);
+        Brick::open((shard, entry), &open, account.clone(), Box::new(on_damage.clone()))
+            .inspect_err(|_| on_damage())
     }
 
     /// Reads a shard's page.
@@ -210,7 +193,7 @@ impl Store {
             .iter()
             .filter_map(|name| Entry::from_file_name(name))
         {
-            self.bricks.lock().remove(&(entry, shard));
+            self.bricks.lock().remove(shard, entry);
         }
         Ok(self.platform.disk.remove_dir(&folder(shard))?)
     }
@@ -226,10 +209,14 @@ impl Store {
         Ok(folder)
     }
 
+    pub(crate) fn remember(&self, shard: ShardId, entry: Entry) {
+        self.bricks.lock().insert(shard, entry);
+    }
+
     /// Names a draft that has been synced.
     pub(crate) fn adopt(&self, draft: &str, shard: ShardId, entry: Entry) -> Result<()> {
         self.platform.disk.rename(draft, &path(shard, entry))?;
-        self.bricks.lock().insert((entry, shard));
+        self.remember(shard, entry);
         Ok(())
     }
 }
@@ -244,7 +231,7 @@ fn missing(cause: io::Error) -> Error {
     }
 }
 
-fn folder(shard: ShardId) -> String {
+pub(crate) fn folder(shard: ShardId) -> String {
     format!("{ROOT}/{}.{}.{}", shard.stage.job, shard.stage.index, shard.index)
 }
 
@@ -256,7 +243,7 @@ fn parse_folder(name: &str) -> Option<ShardId> {
     )
 }
 
-fn path(shard: ShardId, entry: Entry) -> String {
+pub(crate) fn path(shard: ShardId, entry: Entry) -> String {
     format!("{}/{}", folder(shard), entry.file_name())
 }
 

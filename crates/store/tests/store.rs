@@ -12,7 +12,7 @@ use halocline_platform::{
     Share,
     sim::{Machine, Net},
 };
-use halocline_store::{Account, Buffer, Draft, Entry, Page, Store, Totals};
+use halocline_store::{Account, Buffer, Draft, Entry, Inheritance, Key, Page, Store, Totals};
 
 const KEY: Digest = Digest([7; 16]);
 
@@ -49,7 +49,7 @@ async fn write(store: &Store, shard: ShardId, tiling: &Tiling) -> Entry {
         });
         add.await.unwrap();
     }
-    draft.finish(KEY, Digest::default()).await.unwrap().0
+    draft.finish(Key { recipe: KEY, line: 1 }, Digest::default()).await.unwrap().0
 }
 
 /// Whether every tile reads back as it was written.
@@ -90,12 +90,47 @@ async fn a_reused_brick_outlives_the_shard_that_made_it() {
     let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(100));
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();
     let entry = write(&store, shard(1), &tiling).await;
-    store.link(shard(1), shard(2), entry).unwrap();
+    store.link(&store.brick(shard(1), entry, &account()).unwrap(), shard(2), entry).unwrap();
     store.remove(shard(1)).unwrap();
     assert_eq!(store.find(KEY), Some((entry, shard(2))));
     assert!(read(&store, shard(2), entry, &tiling).unwrap());
     store.remove(shard(2)).unwrap();
     assert_eq!((store.find(KEY), machine.drive().files()), (None, vec![]));
+}
+
+#[tokio::test]
+async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
+    let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(2000));
+    let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+    let entry = write(&store, shard(0), &tiling).await;
+    let (whole, changes) = (machine.drive().files()[0].1, tiling.positions().cells());
+    let writer = account();
+    for (job, changed) in (1..).zip(tiling.positions().points()) {
+        assert_eq!(store.latest_in(1), Some((entry, shard(job - 1))));
+        let brick = store.brick(shard(job - 1), entry, &account()).unwrap();
+        let tiles = tiling.positions().points().filter(|other| *other != changed).collect();
+        let mut draft =
+            Draft::new(&store, shard(job), DType::UInt8, tiling.clone(), &writer).await.unwrap();
+        draft.inherit(Inheritance { brick, tiles }).await.unwrap();
+        let cells = cells(&tiling, &changed);
+        let add = draft.pack(move |packer| {
+            packer.add(&changed, &cells);
+            Ok(())
+        });
+        add.await.unwrap();
+        assert_eq!(draft.finish(entry.key, Digest::default()).await.unwrap().0, entry);
+        store.remove(shard(job - 1)).unwrap();
+        assert!(read(&store, shard(job), entry, &tiling).unwrap());
+        assert!(machine.drive().files().len() as u32 <= changes.ilog2() + 1);
+    }
+    assert!(writer.counts()["bytes_written"] < whole * u64::from(changes.ilog2()));
+
+    store.link(&store.brick(shard(changes), entry, &writer).unwrap(), shard(99), entry).unwrap();
+    store.seal(shard(99), &Page([(BrickId(0), entry)].into()), &writer).await.unwrap();
+    store.remove(shard(changes)).unwrap();
+    machine.power_cut();
+    let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+    assert!(read(&store, shard(99), entry, &tiling).unwrap());
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
-use halocline_store::{Account, Brick, Buffer, Draft, Entry, Packer};
+use halocline_store::{Account, Brick, Buffer, Draft, Entry, Key, Packer};
 use tokio::sync::SemaphorePermit;
 
 use crate::Engine;
@@ -90,7 +90,7 @@ impl Engine {
     pub(crate) async fn write_brick(
         &self,
         shard: ShardId,
-        key: Digest,
+        key: Key,
         (dtype, tiling): (DType, Tiling),
         mut producer: Box<dyn Producer>,
         account: &Account,

@@ -7,7 +7,7 @@ use halocline_core::{
     BrickId, Digest, Error, ErrorKind, Op, Peer, Region, Result, Scan, ShardId, error,
 };
 use halocline_kernels::Generator;
-use halocline_store::{Brick, Entry, Page};
+use halocline_store::{Brick, Entry, Key, Page};
 use tokio::time::Instant;
 
 use super::{
@@ -180,7 +180,14 @@ impl Run {
                 let producer = start(opened.await.transpose()?);
                 let form = (self.stage.output_dtype(), self.layout.tiling(&cells));
                 self.engine
-                    .write_brick(shard, key, form, producer, &self.account, Some(turn))
+                    .write_brick(
+                        shard,
+                        Key { recipe: key, line: 0 },
+                        form,
+                        producer,
+                        &self.account,
+                        Some(turn),
+                    )
                     .await?
             }
         };
@@ -246,7 +253,8 @@ impl Run {
             let _turn = self.apply_turns.acquire().await;
             self.engine.check_brick(from, entry, &self.account).await.ok()?
         };
-        self.engine.store.blocking(move |store| store.link(from, shard, entry)).await.ok()?;
+        let linking = self.engine.store.blocking(move |store| store.link(&brick, shard, entry));
+        let brick = linking.await.ok()?;
         Some((entry, brick.stored_bytes(), brick.contents().witness))
     }
 }

@@ -1,0 +1,47 @@
+//! The bricks on a node's disk that are not known to be damaged.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{Digest, JobId, ShardId, StageId};
+
+use crate::{Entry, Key};
+
+const FIRST_SHARD: ShardId = ShardId { stage: StageId { job: JobId(0), index: 0 }, index: 0 };
+
+#[derive(Default)]
+pub(crate) struct Known {
+    by_recipe: BTreeSet<(Entry, ShardId)>,
+    /// Those that have a line.
+    by_line: BTreeSet<(u64, ShardId, Entry)>,
+}
+
+impl Known {
+    pub fn insert(&mut self, shard: ShardId, entry: Entry) {
+        self.by_recipe.insert((entry, shard));
+        if entry.key.line != 0 {
+            self.by_line.insert((entry.key.line, shard, entry));
+        }
+    }
+
+    pub fn remove(&mut self, shard: ShardId, entry: Entry) {
+        self.by_recipe.remove(&(entry, shard));
+        self.by_line.remove(&(entry.key.line, shard, entry));
+    }
+
+    pub fn contains(&self, shard: ShardId, entry: Entry) -> bool {
+        self.by_recipe.contains(&(entry, shard))
+    }
+
+    pub fn with_recipe(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
+        let first = Entry { key: Key { recipe, line: 0 }, ..Entry::default() };
+        let found = self.by_recipe.range((first, FIRST_SHARD)..);
+        let found = found.take_while(|(entry, _)| entry.key.recipe == recipe);
+        found.max_by_key(|(_, shard)| *shard).copied()
+    }
+
+    pub fn latest_in(&self, line: u64) -> Option<(Entry, ShardId)> {
+        let found = self.by_line.range((line, FIRST_SHARD, Entry::default())..);
+        let latest = found.take_while(|(other, ..)| *other == line).last();
+        latest.map(|&(_, shard, entry)| (entry, shard))
+    }
+}

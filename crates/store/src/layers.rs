@@ -1,0 +1,147 @@
+//! Bricks that share tiles with earlier ones.
+//!
+//! A brick that differs from an earlier one in a few tiles stores only those, and its index points
+//! at the earlier files for the rest. They are its *layers*, hard-linked into its own folder.
+//!
+//! Each layer must hold more of the brick than all newer files together, or else it is merged into
+//! the new file with them. So a growing brick is a few runs that merge as they fill, like the digits
+//! of a binary counter, and a tile is copied only a logarithmic number of times.
+
+use std::io;
+
+use halocline_core::{Digest, Result, ShardId};
+
+use crate::{
+    Brick, Buffer, Draft, Entry, Store,
+    shards::{folder, path},
+};
+
+/// Tiles copied in one turn on a core.
+const STEP_TILES: usize = 24;
+
+/// Tiles of an earlier brick that a new one has too.
+pub struct Inheritance {
+    /// The earlier brick.
+    pub brick: Brick,
+    /// The tiles' positions, in the order in which they are likely to be read.
+    pub tiles: Vec<Vec<u64>>,
+}
+
+impl Draft {
+    /// Takes over tiles of an earlier brick. Call it before adding any others.
+    pub async fn inherit(&mut self, Inheritance { brick, tiles }: Inheritance) -> Result<()> {
+        let mut live = vec![0; brick.layers().count()];
+        tiles.iter().for_each(|position| live[brick.extent(position).file] += 1);
+        let merged = files_to_merge(&live, self.index().extents.len() - tiles.len());
+        let shared: Vec<usize> = (merged..live.len()).filter(|&file| live[file] > 0).collect();
+
+        let (store, shard, files) = (self.store(), self.shard(), shared.clone());
+        let linking = store.blocking(move |store| {
+            store.link_layers(&brick, shard, files.into_iter()).map(|()| brick)
+        });
+        let mut brick = linking.await?;
+
+        let (index, ids): (_, Vec<Digest>) = (self.index(), brick.layers().collect());
+        index.layers = shared.iter().map(|&file| ids[file]).collect();
+        let mut copied = Vec::new();
+        for position in tiles {
+            let mut extent = brick.extent(&position).clone();
+            let Ok(place) = shared.binary_search(&extent.file) else {
+                copied.push(position);
+                continue;
+            };
+            extent.file = place + 1;
+            let number = index.contents.number(&position);
+            index.extents[number] = extent;
+            index.contents.tiles[number] = brick.contents().tile_hash(&position);
+        }
+
+        brick.read_ahead(copied.iter().cloned());
+        let mut state = (brick, copied.into_iter(), Buffer::default());
+        while state.1.len() > 0 {
+            let step = self.pack(move |packer| {
+                let ((brick, positions, cells), mut turn) = (&mut state, 0..STEP_TILES);
+                while packer.has_room()
+                    && turn.next().is_some()
+                    && let Some(position) = positions.next()
+                {
+                    let hash = brick.contents().tile_hash(&position);
+                    packer.add_encoded(&position, brick.read_tile(&position, cells)?.1, hash);
+                }
+                Ok(state)
+            });
+            state = step.await?;
+        }
+        Ok(())
+    }
+}
+
+/// How many of the newest files to merge with `new` tiles, given the tiles that each still holds.
+fn files_to_merge(live: &[usize], new: usize) -> usize {
+    let (mut newer, mut merged) = (new, 0);
+    for (file, &tiles) in live.iter().enumerate() {
+        if (1..=newer).contains(&tiles) {
+            merged = file + 1;
+        }
+        newer += tiles;
+    }
+    merged
+}
+
+impl Store {
+    /// Gives a shard an open brick that another has, under a name with the same hash.
+    pub fn link(&self, brick: &Brick, to: ShardId, entry: Entry) -> Result<Brick> {
+        if !self.has(to, entry) {
+            self.link_layers(brick, to, 1..brick.layers().count())?;
+            self.platform.disk.link(brick.path(0), &path(to, entry))?;
+            self.remember(to, entry);
+        }
+        // Repair may have replaced the file since it was opened, so see what was linked.
+        self.brick(to, entry, brick.account())
+    }
+
+    /// Links some of a brick's files into a shard as layers.
+    fn link_layers(
+        &self,
+        brick: &Brick,
+        to: ShardId,
+        files: impl ExactSizeIterator<Item = usize>,
+    ) -> Result<()> {
+        let (disk, folder) = (&self.platform.disk, self.create_shard(to)?);
+        if files.len() == 0 {
+            return Ok(());
+        }
+        let ids: Vec<Digest> = brick.layers().collect();
+        for file in files {
+            match disk.link(brick.path(file), &layer_path(to, ids[file])) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                linked => linked?,
+            }
+        }
+        // A brick's name stands for all of it, so it must not outlast its layers' in a power cut.
+        brick.account().add("fsyncs", 1);
+        Ok(disk.sync_dir(&folder)?)
+    }
+}
+
+/// Where a shard keeps the layer whose index has this hash.
+pub(crate) fn layer_path(shard: ShardId, id: Digest) -> String {
+    format!("{}/layer-{id}", folder(shard))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_growing_brick_stays_in_few_files_and_copies_little() {
+        let (mut files, mut copied) = (Vec::new(), 0);
+        for _ in 0..1024 {
+            let merged: usize = files.drain(..files_to_merge(&files, 1)).sum();
+            files.insert(0, merged + 1);
+            copied += merged;
+            assert!(files.len() <= 10);
+        }
+        assert_eq!((files, copied), (vec![1024], 5 * 1024));
+    }
+}
