@@ -1,4 +1,4 @@
-"""Python's slices, as the API's ranges."""
+"""Python's indices, labels and slices, in the API's form. The cluster decides what they select."""
 
 import datetime
 import operator
@@ -7,16 +7,21 @@ from typing import Any
 
 import numpy as np
 
-from ._session import Json
 from .errors import Invalid
 
+#: JSON's numbers are exact up to here.
+EXACT_INTEGERS = 1 << 53
 
-def as_range(dim: str, selection: object, end: Callable[[Any], object]) -> Json:
-    """A slice with no stride, with each end passed through `end`."""
+
+def pick(dim: str, selection: Any, end: Callable[[Any], object]) -> object:
+    """One place, or a slice with no stride, with each passed through `end`."""
     if not isinstance(selection, slice):
-        raise Invalid(
-            f"select {dim!r} with a slice, not {selection!r}; a selection keeps every dimension"
-        )
+        if selection is None or np.ndim(selection) != 0:
+            raise Invalid(
+                f"select {dim!r} with a slice or one value, not {selection!r:.60}; "
+                "for anything else, select on to_xarray()"
+            )
+        return end(selection)
     if selection.step not in (None, 1):
         raise Invalid(f"the selection on {dim!r} has a stride, {selection.step}; use a plain range")
     ends = {"start": selection.start, "stop": selection.stop}
@@ -25,17 +30,38 @@ def as_range(dim: str, selection: object, end: Callable[[Any], object]) -> Json:
 
 def index(value: Any) -> int:
     try:
-        return operator.index(value)
+        return operator.index(_scalar(value))
     except TypeError:
         raise Invalid(f"isel takes whole numbers, not {value!r}; use sel for labels") from None
 
 
 def label(value: Any) -> object:
     """A number, or text. A time becomes an exact instant, and not the period that it starts."""
-    if isinstance(value, np.datetime64):
-        return str(value + np.timedelta64(0, "us"))
+    value = _scalar(value)
+    if hasattr(value, "asm8"):
+        value = value.asm8  # pandas' times have nanoseconds.
     if isinstance(value, datetime.datetime) and value.tzinfo is not None:
         value = value.astimezone(datetime.UTC).replace(tzinfo=None)
-    if hasattr(value, "microsecond"):
-        return value.isoformat(timespec="microseconds")
-    return value.isoformat() if isinstance(value, datetime.date) else value
+    match value:
+        case datetime.timedelta() | np.timedelta64():
+            return f"{np.timedelta64(value).astype('m8[ns]').astype(int)}ns"
+        case np.datetime64():
+            whole, fraction = str(value + np.timedelta64(0, "us")).partition(".")[::2]
+            return f"{whole}.{fraction:0<9}"
+        case _ if hasattr(value, "microsecond"):
+            return value.isoformat(timespec="microseconds") + "000"
+        case datetime.date():
+            return value.isoformat()
+        case bool() | np.bool_():
+            return int(value)
+        case int() | np.integer() if abs(int(value)) > EXACT_INTEGERS:
+            return str(value)
+        case float() | np.floating() if not np.isfinite(value):
+            return str(value)
+        case _:
+            return value
+
+
+def _scalar(value: Any) -> Any:
+    """What an array with no dimensions holds, such as `sst.time[0]`."""
+    return np.asarray(value)[()] if hasattr(value, "__array__") else value

@@ -34,7 +34,7 @@ class Plan:
     @property
     def dims(self) -> tuple[str, ...]:
         """The name of each axis."""
-        return tuple(self._source["dims"])
+        return tuple(self._schema["dims"])
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -61,13 +61,31 @@ class Plan:
         """Cell `x` of an axis is in chunk `(grid_origin + x) // chunk`."""
         return tuple(self._schema["grid_origin"])
 
-    def isel(self, ranges: Mapping[str, slice] | None = None, /, **more: slice) -> Plan:
-        """Selects half-open ranges of indices, such as `time=slice(100, 900)`."""
-        return self._select("isel", {**(ranges or {}), **more}, _select.index)
+    def isel(self, indexers: Mapping[str, Any] | None = None, /, **more: Any) -> Plan:
+        """Selects by index: `time=slice(100, 900)` is half-open, and `depth=0` drops `depth`."""
+        return self._select("isel", {**(indexers or {}), **more}, _select.index)
 
-    def sel(self, ranges: Mapping[str, slice] | None = None, /, **more: slice) -> Plan:
-        """Selects ranges of labels with both ends included: `time=slice("2007", "2009-06")`."""
-        return self._select("sel", {**(ranges or {}), **more}, _select.label)
+    def sel(
+        self,
+        indexers: Mapping[str, Any] | None = None,
+        /,
+        method: Literal["nearest", "pad", "ffill", "backfill", "bfill"] | None = None,
+        tolerance: object = None,
+        **more: Any,
+    ) -> Plan:
+        """Selects by label, as xarray does.
+
+        `time=slice("2007", "2009-06")` includes both ends, `time="2007"` takes a whole year, and
+        `depth=5.0` drops `depth`.
+
+        Args:
+            indexers: For dimensions whose names cannot be keywords.
+            method: What a single label takes if it has no exact match.
+            tolerance: How far `method` may go: a number, a `timedelta`, or text such as "36h".
+            **more: A label, or a slice of labels, for any of the dimensions.
+        """
+        near = {"method": method, "tolerance": _select.label(tolerance)}
+        return self._select("sel", {**(indexers or {}), **more}, _select.label, **near)
 
     def cumsum(
         self,
@@ -143,14 +161,15 @@ class Plan:
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""
-        return _read.read(self._session, self._source, self._box())
+        return _read.read(self._session, self._source, self._box()).reshape(self.shape)
 
     def to_xarray(self) -> xr.DataArray:
         """A lazy DataArray with coordinates and attributes. It reads only what is indexed."""
         from ._lazy import data_array  # noqa: PLC0415 - xarray is slow to import.
 
-        box = tuple(slice(axis.start, axis.stop) for axis in self._box())
-        return data_array(self._session, self._source)[box]
+        axes = zip(self._source["dims"], self._box(), strict=True)
+        key = {dim: slice(r.start, r.stop) if dim in self.dims else r.start for dim, r in axes}
+        return data_array(self._session, self._source).isel(key)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.read(), dtype)
@@ -174,17 +193,20 @@ class Plan:
         for step in self._steps:
             if step["op"] not in ("isel", "sel"):
                 raise Invalid(f"{step['op']} has not run; read plan.submit(NAME).result() instead")
-        axes = zip(self.grid_origin, self._source["grid_origin"], self.shape, strict=True)
-        return tuple(range(ours - its, ours - its + length) for ours, its, length in axes)
+        whole = [(0, length) for length in self._source["shape"]]
+        return tuple(range(*axis) for axis in self._schema.get("source_box", whole))
 
-    def _select(self, op: str, ranges: Mapping[str, slice], end: Callable[[Any], object]) -> Plan:
-        sent = {dim: _select.as_range(dim, selection, end) for dim, selection in ranges.items()}
-        return self._then(op, list(ranges), ranges=sent)
+    def _select(
+        self, op: str, indexers: Mapping[str, Any], end: Callable[[Any], object], **more: object
+    ) -> Plan:
+        ranges = {dim: _select.pick(dim, selection, end) for dim, selection in indexers.items()}
+        return self._then(op, list(indexers), ranges=ranges, **more)
 
     def _then(self, op: str, named_dims: Sequence[str], /, **arguments: object) -> Plan:
+        dims = self._source["dims"]
         for dim in named_dims:
-            if dim not in self.dims:
-                raise Invalid(f"no dimension {dim!r}; the array has {', '.join(self.dims)}")
+            if dim not in dims:
+                raise Invalid(f"no dimension {dim!r}; the array has {', '.join(dims) or 'none'}")
         return Plan(self._session, self._source, (*self._steps, {"op": op, **arguments}))
 
 
@@ -238,9 +260,9 @@ class Array(Plan):
 
 
 def _describe(step: Json) -> str:
-    if "ranges" in step:
-        ends = step["ranges"].items()
-        shown = [f"{dim}={r.get('start', '')}:{r.get('stop', '')}" for dim, r in ends]
-    else:
-        shown = [f"{name}={value!r}" for name, value in step.items() if name != "op" and value]
+    shown = [
+        f"{dim}={r.get('start', '')}:{r.get('stop', '')}" if isinstance(r, dict) else f"{dim}={r}"
+        for dim, r in step.get("ranges", {}).items()
+    ]
+    shown += [f"{k}={value!r}" for k, value in step.items() if k not in ("op", "ranges") and value]
     return f"{step['op']}({', '.join(shown)})"

@@ -7,7 +7,9 @@ mod cluster;
 mod jobs;
 mod labels;
 
-pub use arrays::{ArrayInfo, ArraySchema, Origin, Ranges, UrlRequest, Verification, ZarrUrl};
+pub use arrays::{
+    ArrayInfo, ArraySchema, Origin, Planned, Ranges, UrlRequest, Verification, ZarrUrl,
+};
 pub use cluster::{Floor, FloorRun, Health, Node, Status, Token, TokenRequest};
 pub use jobs::{
     FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,

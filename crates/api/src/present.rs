@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
-use halocline_core::{Attrs, CoordValues, Labels, Result, error};
+use halocline_core::{Attrs, CoordValues, Labels, Region, Result, error};
 
 use crate::model::{ArrayInfo, Job, JobState, Origin, Progress, Ranges, Stats};
 
@@ -73,8 +73,8 @@ pub fn labels(version: &Version, stored: &Labels) -> Result<Labels> {
     let (schema, whole) = (&version.schema, &version.labels.region);
     let mut labels = stored.select(whole, schema)?;
     labels.attrs = attrs(version, stored)?;
-    for coord in &mut labels.coords {
-        if coord.project(schema, whole)? != coord.project(schema, &schema.region)? {
+    for (coord, stored) in labels.coords.iter_mut().zip(&stored.coords) {
+        if stored.project(schema, whole)? != stored.project(schema, &schema.region)? {
             drop_ranges(&mut coord.attrs);
         }
     }
@@ -122,7 +122,9 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         catalog::JobState::Failed { error, unfinished } => {
             shown.state = JobState::Failed;
             shown.error = Some(error.into());
-            shown.unfinished = unfinished.iter().map(Ranges::from).collect();
+            let output = &job.submission.program.output;
+            let ranges = |chunks: &Region| Ranges::from(&Region(output.squeeze(&chunks.0)));
+            shown.unfinished = unfinished.iter().map(ranges).collect();
         }
     }
     Ok(shown)

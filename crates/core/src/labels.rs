@@ -44,7 +44,7 @@ pub enum CoordValues {
 impl Coord {
     /// The part of an array's region that lies along this coordinate's dimensions.
     pub fn project(&self, schema: &Schema, region: &Region) -> Result<Region> {
-        self.dims.iter().map(|dim| Ok(region.0[schema.axis(dim)?].clone())).collect()
+        self.dims.iter().map(|dim| Ok(region.0[schema.stored_axis(dim)?].clone())).collect()
     }
 }
 
@@ -84,6 +84,7 @@ impl Labels {
     }
 
     /// The labels of `schema`'s region, given that these label the wider region `whole`.
+    /// Coordinates lose the dimensions that have been dropped, and may so become scalars.
     pub fn select(&self, whole: &Region, schema: &Schema) -> Result<Self> {
         let coords = self.coords.iter().map(|coord| {
             let (from, to) =
@@ -101,7 +102,7 @@ impl Labels {
             Ok(Coord {
                 values,
                 name: coord.name.clone(),
-                dims: coord.dims.clone(),
+                dims: coord.dims.iter().filter(|dim| schema.axis(dim).is_ok()).cloned().collect(),
                 attrs: coord.attrs.clone(),
             })
         });

@@ -33,5 +33,5 @@ pub use planner::{Locate, plan};
 pub use program::{Op, Program, Scan, ScanKind, Smooth, Stage};
 pub use region::{Region, copy_cells};
 pub use schema::{Schema, check_name};
-pub use step::{IndexRange, Label, LabelRange, Missing, Step};
+pub use step::{IndexRange, Label, LabelRange, Lookup, Method, Missing, Pick, Step};
 pub use tree::{Column, Subtree};

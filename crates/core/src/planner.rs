@@ -3,16 +3,15 @@
 use std::ops::Range;
 
 use crate::{
-    DType, IndexRange, LabelRange, Missing, Op, Program, Result, Scan, ScanKind, Schema, Smooth,
+    DType, IndexRange, Lookup, Missing, Op, Pick, Program, Result, Scan, ScanKind, Schema, Smooth,
     Stage, Step, ensure, limits,
 };
 
 /// Passes in one stage. The cost of a wider halo grows with its square.
 const STAGE_PASSES: u32 = 16;
 
-/// Finds the indices that a range of labels covers on one dimension of a selection, counted from
-/// the selection's start.
-pub type Locate<'a> = &'a dyn Fn(&Schema, &str, &LabelRange) -> Result<Range<u64>>;
+/// Finds the indices that labels name on one dimension of a selection, counted from its start.
+pub type Locate<'a> = &'a dyn Fn(&Schema, &str, Lookup) -> Result<Pick<u64, Range<u64>>>;
 
 /// Checks the steps against the source, and orders only the work that the final selection needs.
 pub fn plan(source: &Schema, steps: &[Step], locate: Locate) -> Result<Program> {
@@ -53,13 +52,14 @@ struct Planner<'a> {
 impl Planner<'_> {
     fn add(&mut self, step: &Step, locate: Locate) -> Result<()> {
         match step {
-            Step::Isel { ranges } => ranges.iter().try_for_each(|(dim, range)| {
+            Step::Isel { ranges } => ranges.iter().try_for_each(|(dim, pick)| {
                 let len = self.current.region.len(self.current.axis(dim)?);
-                self.select(dim, clip(*range, len))
+                self.select(dim, indices(dim, pick, len)?)
             }),
-            Step::Sel { ranges } => ranges.iter().try_for_each(|(dim, range)| {
+            Step::Sel { ranges, method, tolerance } => ranges.iter().try_for_each(|(dim, pick)| {
                 self.current.axis(dim)?;
-                self.select(dim, locate(&self.current, dim, range)?)
+                let lookup = Lookup { pick, method: *method, tolerance: tolerance.as_ref() };
+                self.select(dim, locate(&self.current, dim, lookup)?)
             }),
             Step::Cumsum { dim, missing, dtype, reverse } => {
                 self.scan(dim, sum(self.current.dtype, *missing, *dtype)?, *reverse)
@@ -81,8 +81,15 @@ impl Planner<'_> {
         self.stages.push(stage);
     }
 
-    fn select(&mut self, dim: &str, range: Range<u64>) -> Result<()> {
+    fn select(&mut self, dim: &str, pick: Pick<u64, Range<u64>>) -> Result<()> {
         let axis = self.current.axis(dim)?;
+        let range = match pick {
+            Pick::Range(range) => range,
+            Pick::One(index) => {
+                self.current.dropped.push(axis);
+                index..index + 1
+            }
+        };
         let (len, Range { start, end }) = (self.current.region.len(axis), range);
         ensure!(
             start < end && end <= len,
@@ -173,6 +180,16 @@ fn sum(input: DType, missing: Missing, asked: Option<DType>) -> Result<ScanKind>
         "a sum of {input} is exact, and gives {output}; leave out dtype"
     );
     Ok(ScanKind::Sum { missing: Missing::Skip, output })
+}
+
+fn indices(dim: &str, pick: &Pick<i64, IndexRange>, len: u64) -> Result<Pick<u64, Range<u64>>> {
+    let index = match *pick {
+        Pick::Range(range) => return Ok(Pick::Range(clip(range, len))),
+        Pick::One(index) => index,
+    };
+    let is_inside = (-(len as i64)..len as i64).contains(&index);
+    ensure!(is_inside, Invalid, "index {index} is outside {dim:?}, which has length {len}");
+    Ok(Pick::One(index.rem_euclid(len as i64) as u64))
 }
 
 fn clip(range: IndexRange, len: u64) -> Range<u64> {

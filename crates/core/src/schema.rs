@@ -15,6 +15,8 @@ pub struct Schema {
     pub region: Region,
     /// The chunk length on each axis. Cell `x` is in chunk `x / length`.
     pub chunks: Vec<u64>,
+    /// Axes of one cell that users no longer see. They stay in the grid, so no cell has to move.
+    pub dropped: Vec<usize>,
 }
 
 impl Schema {
@@ -47,7 +49,7 @@ impl Schema {
                 );
             }
         }
-        let schema = Self { dims, dtype, region: Region::of_shape(shape), chunks };
+        let schema = Self { dims, dtype, region: Region::of_shape(shape), chunks, dropped: vec![] };
         ensure!(
             schema.bytes() <= limits::ARRAY_BYTES,
             Invalid,
@@ -61,12 +63,45 @@ impl Schema {
         self.region.cells().saturating_mul(self.dtype.size() as u64)
     }
 
-    /// The axis with this name.
+    /// The axis that users know by this name.
     pub fn axis(&self, dim: &str) -> Result<usize> {
-        let found = self.dims.iter().position(|name| name == dim);
-        found.ok_or_else(|| {
-            error!(Invalid, "no dimension {dim:?}; the array has {}", self.dims.join(", "))
+        let axis = self.stored_axis(dim)?;
+        let is_shown = !self.dropped.contains(&axis);
+        ensure!(is_shown, Invalid, "a selection dropped dimension {dim:?}; a range would keep it");
+        Ok(axis)
+    }
+
+    /// The axis with this name, even if it has been dropped.
+    pub(crate) fn stored_axis(&self, dim: &str) -> Result<usize> {
+        self.dims.iter().position(|name| name == dim).ok_or_else(|| {
+            let dims = self.squeeze(&self.dims).join(", ");
+            let dims = if dims.is_empty() { "none" } else { &dims };
+            error!(Invalid, "no dimension {dim:?}; the array has {dims}")
         })
+    }
+
+    /// Of one item for each axis, those that users see.
+    pub fn squeeze<T: Clone>(&self, items: &[T]) -> Vec<T> {
+        let shown = items.iter().enumerate().filter(|(axis, _)| !self.dropped.contains(axis));
+        shown.map(|(_, item)| item.clone()).collect()
+    }
+
+    /// The array as users see it, which may have no axes. Its cells are in the same C order.
+    pub fn shown(&self) -> Self {
+        Self {
+            dims: self.squeeze(&self.dims),
+            dtype: self.dtype,
+            region: Region(self.squeeze(&self.region.0)),
+            chunks: self.squeeze(&self.chunks),
+            dropped: Vec::new(),
+        }
+    }
+
+    /// Where a box of the [shown](Self::shown) array, counted from 0, lies in the grid.
+    pub fn stored(&self, shown: &Region) -> Region {
+        let mut ranges = shown.0.iter().cloned();
+        let range = |axis| if self.dropped.contains(&axis) { Some(0..1) } else { ranges.next() };
+        (0..self.dims.len()).filter_map(range).collect::<Region>().plus(&self.region.start())
     }
 
     /// The axis that most scans follow: time, or else the first.

@@ -13,10 +13,14 @@ use crate::DType;
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Step {
     Isel {
-        ranges: BTreeMap<String, IndexRange>,
+        ranges: BTreeMap<String, Pick<i64, IndexRange>>,
     },
     Sel {
-        ranges: BTreeMap<String, LabelRange>,
+        ranges: BTreeMap<String, Pick<Label, LabelRange>>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        method: Option<Method>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        tolerance: Option<Label>,
     },
     Cumsum {
         dim: String,
@@ -53,6 +57,41 @@ pub enum Step {
 
 fn one<T: From<u8>>() -> T {
     T::from(1)
+}
+
+/// What a selection takes on one dimension.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a selection is one index or label, or a start and a stop")]
+pub enum Pick<O, R> {
+    /// One place. The dimension is dropped.
+    One(O),
+    /// A range. The dimension stays.
+    Range(R),
+}
+
+/// What a single label finds when the coordinate does not have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Method {
+    /// The closest label. Of two that are as close, the greater.
+    Nearest,
+    /// The label before it, in the coordinate's order.
+    #[serde(alias = "ffill")]
+    Pad,
+    /// The label after it.
+    #[serde(alias = "bfill")]
+    Backfill,
+}
+
+/// One dimension's share of a [`Step::Sel`].
+#[derive(Clone, Copy, Debug)]
+pub struct Lookup<'a> {
+    /// What to find.
+    pub pick: &'a Pick<Label, LabelRange>,
+    /// With none, a single label must match exactly. Ranges do not use it.
+    pub method: Option<Method>,
+    /// How far a method may go: a number, or for times a duration such as `36h`.
+    pub tolerance: Option<&'a Label>,
 }
 
 /// A Python slice with no stride: half-open, clipped to the axis, and negative from the end.

@@ -2,7 +2,7 @@
 //!
 //! - A [`Source`] reads one variable of a NetCDF file or a Zarr store, decoded by the CF conventions.
 //! - A [`ZarrExport`] writes an array as a Zarr v3 store, and a [`ZarrView`] serves it as one.
-//! - [`locate`] turns a range of labels into a range of indices.
+//! - [`locate`] turns labels into indices.
 
 mod cf;
 mod grid;

@@ -24,13 +24,8 @@ pub struct ArraySchema {
 
 impl From<&Schema> for ArraySchema {
     fn from(schema: &Schema) -> Self {
-        Self {
-            dims: schema.dims.clone(),
-            shape: schema.region.shape(),
-            dtype: schema.dtype,
-            chunks: schema.chunks.clone(),
-            grid_origin: schema.region.start(),
-        }
+        let Schema { dims, dtype, region, chunks, .. } = schema.shown();
+        Self { dims, shape: region.shape(), dtype, chunks, grid_origin: region.start() }
     }
 }
 
@@ -41,8 +36,19 @@ impl From<&ArraySchema> for Schema {
             dtype: schema.dtype,
             region: Region::of_shape(&schema.shape).plus(&schema.grid_origin),
             chunks: schema.chunks.clone(),
+            dropped: Vec::new(),
         }
     }
+}
+
+/// The array that some steps would make.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Planned {
+    /// What it would be.
+    #[serde(flatten)]
+    pub schema: ArraySchema,
+    /// The source's cells that it lies over. A dimension that it drops has one.
+    pub source_box: Ranges,
 }
 
 /// One version of an array.
@@ -129,7 +135,7 @@ impl FromStr for Ranges {
             let (start, stop) = axis.split_once(':')?;
             Some([start.parse().ok()?, stop.parse().ok()?])
         };
-        let ranges = text.split(',').map(range).collect::<Option<_>>();
+        let ranges = text.split_terminator(',').map(range).collect::<Option<_>>();
         ranges.map(Self).ok_or_else(|| error!(Invalid, "write box {text:?} like 0:10,5:8"))
     }
 }

@@ -97,7 +97,7 @@ pub async fn cells(
     Query(read): Query<Read>,
 ) -> Reply<Bytes> {
     let version = api.catalog().open(&name, Some(read.version)).await?;
-    let (schema, shape) = (&version.schema, version.schema.region.shape());
+    let (schema, shape) = (&version.schema, version.schema.shown().region.shape());
     let whole = Region::of_shape(&shape);
     let ranges = read.ranges.map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
     let region = Region::from(&ranges);
@@ -111,7 +111,7 @@ pub async fn cells(
         limits::READ_BYTES >> 20
     );
     let room = api.engine.reserve(bytes).await;
-    let cells = api.engine.read(&user.name, &version, &region.plus(&schema.region.start())).await?;
+    let cells = api.engine.read(&user.name, &version, &schema.stored(&region)).await?;
     Ok(body::held(cells, room))
 }
 

@@ -3,7 +3,7 @@
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::{self as catalog, User, Version};
 use halocline_core::{
-    DType, ErrorKind, JobId, LabelRange, Labels, Op, Program, Result, Schema, Step, check_name,
+    DType, ErrorKind, JobId, Labels, Lookup, Op, Program, Region, Result, Schema, Step, check_name,
     ensure, error, limits,
 };
 use halocline_engine::{Request, Work};
@@ -13,7 +13,7 @@ use crate::{
     Api, blocking,
     extract::{Path, Payload, Query},
     failure::Reply,
-    model::{ArraySchema, Generate, Job, Origin, Plan, Resubmit, Submit},
+    model::{Generate, Job, Origin, Plan, Planned, Resubmit, Submit},
     present, synthetic,
 };
 
@@ -79,8 +79,8 @@ async fn program(api: &Api, source: &Version, steps: &[Step]) -> Result<Program>
     let (schema, whole, steps) =
         (source.schema.clone(), source.labels.region.clone(), steps.to_vec());
     blocking(move || {
-        let locate = |current: &Schema, dim: &str, range: &LabelRange| {
-            halocline_formats::locate(&stored.select(&whole, current)?, current, dim, range)
+        let locate = |current: &Schema, dim: &str, lookup: Lookup| {
+            halocline_formats::locate(&stored.select(&whole, current)?, current, dim, lookup)
         };
         halocline_core::plan(&schema, &steps, &locate)
     })
@@ -102,13 +102,13 @@ async fn generated(schema: Schema, seed: u64) -> (Origin, Work) {
 
 /// The array that some steps would make. Nothing runs.
 #[utoipa::path(post, path = "/v1/plan", request_body = Plan,
-    responses((status = OK, body = ArraySchema)))]
-pub async fn plan(
-    State(api): State<Api>,
-    Payload(plan, _): Payload<Plan>,
-) -> Reply<Json<ArraySchema>> {
+    responses((status = OK, body = Planned)))]
+pub async fn plan(State(api): State<Api>, Payload(plan, _): Payload<Plan>) -> Reply<Json<Planned>> {
     let source = api.catalog().open(&plan.source, plan.version).await?;
-    Ok(Json((&program(&api, &source, &plan.steps).await?.output).into()))
+    let output = program(&api, &source, &plan.steps).await?.output;
+    let cells = output.region.minus(&source.schema.region.start());
+    let source_box = (&Region(source.schema.squeeze(&cells.0))).into();
+    Ok(Json(Planned { schema: (&output).into(), source_box }))
 }
 
 /// Starts a job that computes one array from another.

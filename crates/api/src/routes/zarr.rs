@@ -64,7 +64,7 @@ async fn view(api: &Api, version: &Version) -> Result<Arc<ZarrView>> {
         let (stored, version) = (api.catalog().labels(&version.labels).await?, version.clone());
         blocking(move || {
             let labels = present::labels(&version, &stored)?;
-            let view = ZarrView::new(&version.name, &version.schema, &labels)?;
+            let view = ZarrView::new(&version.name, &version.schema.shown(), &labels)?;
             Ok::<_, Error>((Arc::new(view), METADATA_BYTES + present::label_bytes(&labels)))
         })
         .await
@@ -149,8 +149,7 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     };
     let schema = &version.schema;
     let room = api.engine.reserve(region.cells() * schema.dtype.size() as u64).await;
-    let cells =
-        api.engine.read(&grant.user, &version, &region.plus(&schema.region.start())).await?;
+    let cells = api.engine.read(&grant.user, &version, &schema.stored(&region)).await?;
     Ok(Some(body::held(blocking(move || view.pad(&region, cells)).await, room)))
 }
 

@@ -6,7 +6,7 @@ mod time;
 
 pub use calendar::Calendar;
 pub use decode::{Decoder, PACKING, strip_encoding};
-pub use time::{Date, TimeUnits};
+pub use time::{Date, TimeUnits, duration, resolution};
 
 use halocline_core::Attrs;
 

@@ -92,21 +92,19 @@ impl TimeUnits {
         let (unit, origin) =
             lower.split_once(" since ").ok_or_else(|| refuse("they have no origin"))?;
         let step = match (unit.trim().trim_end_matches('s'), calendar) {
-            ("nanosecond" | "nanosec" | "nsec" | "n", _) => 1,
-            ("microsecond" | "microsec" | "usec" | "u", _) => 1_000,
-            ("millisecond" | "millisec" | "msec" | "m", _) if unit.trim() != "m" => 1_000_000,
-            ("second" | "sec" | "", _) => SECOND,
-            ("minute" | "min", _) => MINUTE,
-            ("hour" | "hr" | "h", _) => HOUR,
-            ("day" | "d", _) => DAY,
-            ("week", _) => 7 * DAY,
-            ("month", Calendar::Days360) => 30 * DAY,
-            ("common_year", Calendar::NoLeap) => 365 * DAY,
-            _ => return Err(refuse("the unit has no fixed length")),
+            ("month", Calendar::Days360) => Some(30 * DAY),
+            ("common_year", Calendar::NoLeap) => Some(365 * DAY),
+            _ => length(unit),
         };
+        let step = step.ok_or_else(|| refuse("the unit has no fixed length"))?;
         let origin = Date::parse(origin).and_then(|date| date.span(calendar));
         let origin = origin.ok_or_else(|| refuse("the origin is not in the calendar"))?;
         Ok(Self { step, origin: *origin.start() })
+    }
+
+    /// Reads the units of a duration, such as `hours`.
+    pub fn elapsed(units: &str) -> Option<Self> {
+        Some(Self { step: length(units)?, origin: 0 })
     }
 
     /// The instant `whole + fraction` steps after the origin.
@@ -116,4 +114,45 @@ impl TimeUnits {
         let fraction = (fraction * (self.step / grain) as f64).round() as i128 * grain;
         whole.saturating_mul(self.step).saturating_add(self.origin).saturating_add(fraction)
     }
+}
+
+/// The nanoseconds in a unit whose length is the same in every calendar.
+fn length(unit: &str) -> Option<i128> {
+    let unit = unit.trim().to_lowercase();
+    Some(match unit.trim_end_matches('s') {
+        _ if ["", "m", "n", "u"].contains(&&*unit) => return None,
+        "nanosecond" | "nanosec" | "nsec" | "n" => 1,
+        "microsecond" | "microsec" | "usec" | "u" => 1_000,
+        "millisecond" | "millisec" | "msec" | "m" => 1_000_000,
+        "second" | "sec" | "" => SECOND,
+        "minute" | "min" => MINUTE,
+        "hour" | "hr" | "h" => HOUR,
+        "day" | "d" => DAY,
+        "week" => 7 * DAY,
+        _ => return None,
+    })
+}
+
+/// Reads `36h`, `1.5 days` and the like, as nanoseconds.
+pub fn duration(text: &str) -> Option<i128> {
+    let (count, unit) = text.split_at(text.find(char::is_alphabetic)?);
+    let (count, unit) = (count.trim(), length(unit)?);
+    let exact = count.parse::<i64>().map(|count| i128::from(count) * unit);
+    exact.or_else(|_| count.parse().map(|count: f64| (count * unit as f64).round() as i128)).ok()
+}
+
+/// The longest period that a date can name and still stand, in xarray, for one of these instants.
+///
+/// pandas holds Gregorian times of recent centuries, and takes the unit that they are all whole
+/// numbers of. cftime holds the others, and takes every written date for a period.
+pub fn resolution(instants: impl Iterator<Item = i128> + Clone, calendar: Calendar) -> i128 {
+    let midnight = |(year, month, day)| calendar.day(year, month, day).map(|n| i128::from(n) * DAY);
+    let is_in_pandas = match (calendar, [(1677, 9, 22), (2262, 4, 12)].map(midnight)) {
+        (Calendar::Standard | Calendar::Gregorian, [Some(first), Some(end)]) => {
+            instants.clone().all(|instant| (first..end).contains(&instant))
+        }
+        _ => false,
+    };
+    let divides = |unit: &i128| is_in_pandas && instants.clone().all(|instant| instant % unit == 0);
+    [DAY, HOUR, MINUTE, SECOND, 1_000_000, 1_000].into_iter().find(divides).unwrap_or(1)
 }

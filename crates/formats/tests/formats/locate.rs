@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use halocline_core::{CoordValues, DType, Label, LabelRange, Labels, Result, Schema};
+use halocline_core::{CoordValues, DType, Label, LabelRange, Labels, Lookup, Pick, Result, Schema};
 use halocline_formats::locate;
 use serde_json::{Value, json};
 
@@ -18,7 +18,11 @@ fn selector(values: CoordValues, attrs: Value) -> impl Fn(&str, &str) -> Result<
     let labels = Labels { coords: vec![coord("x", &["x"], values, attrs)], ..Labels::default() };
     move |start, stop| {
         let label = |text: &str| (!text.is_empty()).then(|| Label::Text(text.into()));
-        locate(&labels, &schema, "x", &LabelRange { start: label(start), stop: label(stop) })
+        let pick = &Pick::Range(LabelRange { start: label(start), stop: label(stop) });
+        match locate(&labels, &schema, "x", Lookup { pick, method: None, tolerance: None })? {
+            Pick::Range(found) => Ok(found),
+            Pick::One(index) => panic!("a range dropped the dimension, at {index}"),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{FutureExt, future::try_join_all};
-use halocline_core::{IndexRange, Region, Schema, Step};
+use halocline_core::{IndexRange, Pick, Region, Schema, Step};
 use serde::Serialize;
 use tokio::{
     sync::Semaphore,
@@ -180,5 +180,7 @@ fn isel(dims: &[String], window: &Region) -> Step {
         start: Some(cells.start as i64),
         stop: Some(cells.end as i64),
     };
-    Step::Isel { ranges: dims.iter().cloned().zip(window.0.iter().map(range)).collect() }
+    Step::Isel {
+        ranges: dims.iter().cloned().zip(window.0.iter().map(range).map(Pick::Range)).collect(),
+    }
 }

@@ -1,7 +1,10 @@
 //! `--isel` and `--sel`.
 
-use clap::{Arg, ArgAction, ArgMatches};
-use halocline_core::{IndexRange, Label, LabelRange, Step};
+use clap::{
+    Arg, ArgAction, ArgMatches,
+    builder::{PossibleValuesParser, TypedValueParser},
+};
+use halocline_core::{IndexRange, Label, LabelRange, Method, Pick, Step};
 
 /// The selections of a command, in the order written.
 pub struct Selection(pub Vec<Step>);
@@ -10,14 +13,21 @@ pub struct Selection(pub Vec<Step>);
 impl clap::Args for Selection {
     fn augment_args(command: clap::Command) -> clap::Command {
         let flag = |name| {
-            let flag = Arg::new(name).long(name).value_name("DIM=START:STOP,...");
+            let flag = Arg::new(name).long(name).value_name("DIM=START:STOP|DIM=ONE,...");
             flag.action(ArgAction::Append).value_delimiter(',')
         };
         let by_index = "Select first, by index: STOP is left out, and negatives count from the end";
-        let by_label = "Select first, by coordinate: both ends are included";
+        let by_label = "Select first, by coordinate: both ends are included, and one label \
+                        drops the dimension";
+        let method = Arg::new("method").long("method").value_name("METHOD").requires("sel");
+        let methods = PossibleValuesParser::new(["nearest", "pad", "ffill", "backfill", "bfill"])
+            .try_map(|name| serde_json::from_value::<Method>(name.into()));
+        let tolerance = Arg::new("tolerance").long("tolerance").value_name("DISTANCE");
         command.args([
             flag("isel").value_parser(isel).help(by_index),
             flag("sel").value_parser(sel).help(by_label),
+            method.value_parser(methods).help("What one label takes if it has no exact match"),
+            tolerance.requires("method").help("How far the method may go, as in 0.5 or 36h"),
         ])
     }
 
@@ -34,7 +44,14 @@ impl clap::FromArgMatches for Selection {
         };
         let mut steps: Vec<_> = placed("isel").chain(placed("sel")).collect();
         steps.sort_by_key(|&(place, _)| place);
-        Ok(Self(steps.into_iter().map(|(_, step)| step.clone()).collect()))
+        let mut steps: Vec<Step> = steps.into_iter().map(|(_, step)| step.clone()).collect();
+        for step in &mut steps {
+            if let Step::Sel { method, tolerance, .. } = step {
+                *method = matches.get_one("method").copied();
+                *tolerance = matches.get_one("tolerance").cloned().map(Label::Text);
+            }
+        }
+        Ok(Self(steps))
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
@@ -55,12 +72,9 @@ fn isel(text: &str) -> Result<Step, String> {
             .map_err(|_| format!("{text:?} is not an index; for labels, use --sel")),
     };
     let range = match range.split(':').collect::<Vec<_>>()[..] {
-        [only] => {
-            let start: i64 = index(only)?.ok_or("give an index, or START:STOP")?;
-            IndexRange { start: Some(start), stop: start.checked_add(1).filter(|&stop| stop != 0) }
-        }
+        [only] => Pick::One(index(only)?.ok_or("give an index, or START:STOP")?),
         [start, stop] | [start, stop, "" | "1"] => {
-            IndexRange { start: index(start)?, stop: index(stop)? }
+            Pick::Range(IndexRange { start: index(start)?, stop: index(stop)? })
         }
         _ => return Err(STRIDE.into()),
     };
@@ -71,12 +85,11 @@ fn sel(text: &str) -> Result<Step, &'static str> {
     let (dim, range) = text.split_once('=').ok_or("give DIM=START:STOP, as in lat=-30:30")?;
     let label = |text: &str| (!text.is_empty()).then(|| Label::Text(text.into()));
     let range = match &labels(range)[..] {
-        [only] if only.is_empty() => return Err("give a label, or START:STOP"),
-        [only] => LabelRange { start: label(only), stop: label(only) },
-        [start, stop] => LabelRange { start: label(start), stop: label(stop) },
+        [only] => Pick::One(label(only).ok_or("give a label, or START:STOP")?),
+        [start, stop] => Pick::Range(LabelRange { start: label(start), stop: label(stop) }),
         _ => return Err(STRIDE),
     };
-    Ok(Step::Sel { ranges: [(dim.trim().into(), range)].into() })
+    Ok(Step::Sel { ranges: [(dim.trim().into(), range)].into(), method: None, tolerance: None })
 }
 
 /// Splits at each colon that is not inside a time of day.
@@ -119,13 +132,13 @@ mod tests {
 
     #[test]
     fn indices_read_as_python_slices() {
-        for (text, start, stop) in [
-            ("t=-5:", Some(-5), None),
-            ("t=:-1", None, Some(-1)),
-            ("t=3", Some(3), Some(4)),
-            ("t=-1", Some(-1), None),
+        let range = |start, stop| Pick::Range(IndexRange { start, stop });
+        for (text, pick) in [
+            ("t=-5:", range(Some(-5), None)),
+            ("t=:-1", range(None, Some(-1))),
+            ("t=-1", Pick::One(-1)),
         ] {
-            let ranges = [("t".into(), IndexRange { start, stop })].into();
+            let ranges = [("t".into(), pick)].into();
             assert_eq!(isel(text), Ok(Step::Isel { ranges }));
         }
         assert_eq!(isel("t=0:10:2"), Err(STRIDE.into()));
