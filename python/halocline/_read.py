@@ -27,7 +27,7 @@ def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
         ranges = ",".join(f"{axis.start}:{axis.stop}" for axis in piece)
         target = route("arrays", array["name"], "cells", version=array["version"], box=ranges)
         pairs = zip(piece, box, strict=True)
-        view = cells[tuple(slice(a.start - b.start, a.stop - b.start) for a, b in pairs)]
+        view = cells[tuple(slice(a.start - b.start, a.stop - b.start) for a, b in pairs) or ...]
         prefer = session.shuffled() if len(pieces) > 1 else ()
         session.send("GET", target, None, lambda response: _fill(view, response), prefer=prefer)
 

@@ -27,6 +27,12 @@ def assert_same(actual: NDArray[Any], expected: NDArray[Any]) -> None:
     np.testing.assert_array_equal(actual, expected, strict=True)
 
 
+def without_history(output: xr.DataArray) -> xr.DataArray:
+    """A job's output, less the record of how it was made, which it must have."""
+    assert str(output.name) in output.attrs.pop("history")
+    return output
+
+
 def sea(times: int = 90, lats: int = 40, lons: int = 60) -> xr.DataArray:
     """Temperatures with land and gaps. They are eighths, so sums are exact in any order."""
     random = np.random.default_rng(7)

@@ -16,7 +16,7 @@ from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, Transpos
 
 import halocline
 from conftest import Cluster
-from support import fresh
+from support import fresh, without_history
 
 # The libraries warn of the odd files that these tests write on purpose.
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -298,7 +298,7 @@ def test_dates_and_labels(
     ]
     for ranges in selections:
         part = client[name].sel(ranges).submit(fresh()).result()
-        assert_alike(xr.open_zarr(part.zarr_url())[part.name], due.sel(ranges))
+        assert_alike(without_history(xr.open_zarr(part.zarr_url())[part.name]), due.sel(ranges))
 
 
 def test_an_array_named_as_its_coordinate(

@@ -8,7 +8,7 @@ import pytest
 import xarray as xr
 
 import halocline
-from support import assert_same, fresh, run, sea, smoothed
+from support import assert_same, fresh, run, sea, smoothed, without_history
 
 SEA = sea()
 DIMS = ["time", "lat", "lon"]
@@ -78,7 +78,7 @@ def test_a_chain_on_a_selection_keeps_its_grid_and_labels(sst: halocline.Array) 
     for described in (plan, heat):
         assert (described.shape, described.dtype) == (expected.shape, expected.dtype)
         assert (described.chunks, described.grid_origin) == ((7, 16, 25), (10, 12, 0))
-    xr.testing.assert_identical(heat.to_xarray(), expected.rename(heat.name))
+    xr.testing.assert_identical(without_history(heat.to_xarray()), expected.rename(heat.name))
     assert heat.made_by["source"] == sst.name
 
     later = run(heat.sel(time=slice("2007-01", "2007-01")).cummax("lon"))

@@ -12,7 +12,7 @@ from aiohttp import ClientResponseError
 
 import halocline
 from conftest import Cluster
-from support import assert_same, fresh, run, sea
+from support import assert_same, fresh, run, sea, without_history
 
 
 def refusal(url: str) -> HTTPError:
@@ -33,7 +33,7 @@ def test_a_url_and_an_export_hold_the_version(
     cluster.run("export", filled.name, tmp_path / "filled.zarr")
     client.put(filled.name, [0])
     for store in (url, tmp_path / "filled.zarr"):
-        xr.testing.assert_identical(xr.open_zarr(store)[filled.name], expected)
+        xr.testing.assert_identical(without_history(xr.open_zarr(store)[filled.name]), expected)
 
 
 @pytest.mark.parametrize("name", ["sea ice", "températures", "a+b=c", "100%"])

@@ -8,6 +8,7 @@ mod body;
 mod extract;
 mod failure;
 mod grant;
+mod history;
 pub mod model;
 mod present;
 mod routes;

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use halocline_catalog::{self as catalog, Version};
 use halocline_core::{Attrs, CoordValues, Labels, Region, Result, error};
 
-use crate::model::{ArrayInfo, Job, JobState, Origin, Progress, Ranges, Stats};
+use crate::{
+    history,
+    model::{ArrayInfo, Job, JobState, Origin, Progress, Ranges, Stats},
+};
 
 /// Attributes that state the range of the values that they were written for.
 const RANGE_ATTRS: [&str; 10] = [
@@ -30,12 +33,7 @@ pub fn node_url(addr: &str) -> String {
     format!("{}://{addr}", if loopback { "http" } else { "https" })
 }
 
-/// The form in which the catalog keeps an [`Origin`].
-pub fn description(origin: &Origin) -> String {
-    serde_json::to_string(origin).expect("plain data always serialises")
-}
-
-/// Reads a [`description`].
+/// Reads a job's [description](history::description).
 pub fn origin(description: &str) -> Result<Origin> {
     serde_json::from_str(description)
         .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
@@ -64,6 +62,7 @@ pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
     if matches!(origin(&version.description)?, Origin::Derive { .. }) {
         drop_ranges(&mut attrs);
+        history::record(version, &mut attrs);
     }
     Ok(attrs)
 }

@@ -86,7 +86,7 @@ impl Planner<'_> {
         let range = match pick {
             Pick::Range(range) => range,
             Pick::One(index) => {
-                self.current.dropped.push(axis);
+                self.current.dropped |= 1 << axis;
                 index..index + 1
             }
         };

@@ -15,8 +15,9 @@ pub struct Schema {
     pub region: Region,
     /// The chunk length on each axis. Cell `x` is in chunk `x / length`.
     pub chunks: Vec<u64>,
-    /// Axes of one cell that users no longer see. They stay in the grid, so no cell has to move.
-    pub dropped: Vec<usize>,
+    /// A bit for each axis of one cell that users no longer see. Such an axis stays in the grid,
+    /// so no cell has to move.
+    pub dropped: u8,
 }
 
 impl Schema {
@@ -49,7 +50,7 @@ impl Schema {
                 );
             }
         }
-        let schema = Self { dims, dtype, region: Region::of_shape(shape), chunks, dropped: vec![] };
+        let schema = Self { dims, dtype, region: Region::of_shape(shape), chunks, dropped: 0 };
         ensure!(
             schema.bytes() <= limits::ARRAY_BYTES,
             Invalid,
@@ -66,8 +67,11 @@ impl Schema {
     /// The axis that users know by this name.
     pub fn axis(&self, dim: &str) -> Result<usize> {
         let axis = self.stored_axis(dim)?;
-        let is_shown = !self.dropped.contains(&axis);
-        ensure!(is_shown, Invalid, "a selection dropped dimension {dim:?}; a range would keep it");
+        ensure!(
+            self.shows(axis),
+            Invalid,
+            "a selection dropped dimension {dim:?}; a range would keep it"
+        );
         Ok(axis)
     }
 
@@ -80,9 +84,14 @@ impl Schema {
         })
     }
 
+    fn shows(&self, axis: usize) -> bool {
+        const { assert!(limits::DIMS <= u8::BITS as usize) };
+        self.dropped >> axis & 1 == 0
+    }
+
     /// Of one item for each axis, those that users see.
     pub fn squeeze<T: Clone>(&self, items: &[T]) -> Vec<T> {
-        let shown = items.iter().enumerate().filter(|(axis, _)| !self.dropped.contains(axis));
+        let shown = items.iter().enumerate().filter(|&(axis, _)| self.shows(axis));
         shown.map(|(_, item)| item.clone()).collect()
     }
 
@@ -93,14 +102,14 @@ impl Schema {
             dtype: self.dtype,
             region: Region(self.squeeze(&self.region.0)),
             chunks: self.squeeze(&self.chunks),
-            dropped: Vec::new(),
+            dropped: 0,
         }
     }
 
     /// Where a box of the [shown](Self::shown) array, counted from 0, lies in the grid.
     pub fn stored(&self, shown: &Region) -> Region {
         let mut ranges = shown.0.iter().cloned();
-        let range = |axis| if self.dropped.contains(&axis) { Some(0..1) } else { ranges.next() };
+        let range = |axis| if self.shows(axis) { ranges.next() } else { Some(0..1) };
         (0..self.dims.len()).filter_map(range).collect::<Region>().plus(&self.region.start())
     }
 

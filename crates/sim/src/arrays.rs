@@ -95,7 +95,7 @@ pub fn schema(array: &Array) -> Schema {
         dtype: serde_json::from_value(array.dtype.name().into()).expect("both use NumPy's names"),
         region: Region::of_shape(&array.shape).plus(&array.grid_origin),
         chunks: array.chunks.clone(),
-        dropped: Vec::new(),
+        dropped: 0,
     }
 }
 

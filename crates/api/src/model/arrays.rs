@@ -36,7 +36,7 @@ impl From<&ArraySchema> for Schema {
             dtype: schema.dtype,
             region: Region::of_shape(&schema.shape).plus(&schema.grid_origin),
             chunks: schema.chunks.clone(),
-            dropped: Vec::new(),
+            dropped: 0,
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     Api, blocking,
     extract::{Path, Payload, Query},
     failure::Reply,
+    history,
     model::{Generate, Job, Origin, Plan, Planned, Resubmit, Submit},
     present, synthetic,
 };
@@ -34,7 +35,8 @@ impl Order {
         let submitting = async {
             let (origin, work) = prepared?;
             let (user, request_id) = (user.clone(), request_id.clone());
-            let description = present::description(&origin);
+            let source = if let Work::Derive { source, .. } = &work { Some(source) } else { None };
+            let description = history::description(origin, source);
             api.engine.submit(Request { request_id, user, output, description, reuse, work }).await
         };
         match submitting.await {

@@ -1,0 +1,79 @@
+//! The record of how an array was made, which it carries as CF's `history` attribute.
+//!
+//! Outputs share their source's stored labels, and a source may be purged. So the lines for
+//! earlier jobs are copied into each job's description.
+
+use halocline_catalog::Version;
+use halocline_core::{Attrs, Step};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::model::Origin;
+
+/// The most text that a description keeps about earlier jobs. The oldest lines go first.
+const EARLIER_BYTES: usize = 4096;
+const LEFT_OUT: &str = "halocline: ...";
+
+/// A job's description, as the catalog keeps it.
+#[derive(Serialize, Deserialize)]
+struct Description {
+    #[serde(flatten)]
+    origin: Origin,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<String>,
+}
+
+/// The description of a job, with the history of the version that it reads.
+pub fn description(origin: Origin, source: Option<&Version>) -> String {
+    let mut earlier = source.map(lines).unwrap_or_default();
+    let mut bytes = 0;
+    let too_old = earlier.iter().rposition(|line| {
+        bytes += line.len();
+        bytes > EARLIER_BYTES
+    });
+    if let Some(last) = too_old {
+        earlier.splice(..=last, [LEFT_OUT.to_owned()]);
+    }
+    serde_json::to_string(&Description { origin, earlier }).expect("plain data always serialises")
+}
+
+/// Adds a line for each job that led to a version, after any history that came with the data.
+pub fn record(version: &Version, attrs: &mut Attrs) {
+    let mut lines = lines(version);
+    if lines.is_empty() {
+        return;
+    }
+    lines.splice(
+        ..0,
+        attrs.get("history").map(|old| old.as_str().map_or(old.to_string(), str::to_owned)),
+    );
+    attrs.insert("history".into(), lines.join("\n").into());
+}
+
+fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
+    let Ok(Description { origin: Origin::Derive { source, version, steps }, mut earlier }) =
+        serde_json::from_str(description)
+    else {
+        return Vec::new();
+    };
+    let calls: String = steps.iter().map(call).collect();
+    earlier.push(format!("halocline: {name} = {source}@{version}{calls}"));
+    earlier
+}
+
+/// A step as a method call, such as `.isel(time=5:50)`.
+fn call(step: &Step) -> String {
+    let step = serde_json::to_value(step).expect("plain data always serialises");
+    let fields = |value: &Value| value.as_object().cloned().into_iter().flatten();
+    let shown = |value: &Value| if value.is_null() { String::new() } else { value.to_string() };
+    let picks = fields(&step["ranges"]).map(|(dim, pick)| match pick {
+        Value::Object(_) => format!("{dim}={}:{}", shown(&pick["start"]), shown(&pick["stop"])),
+        one => format!("{dim}={one}"),
+    });
+    let others = fields(&step).filter_map(|(name, value)| {
+        let is_unset = ["null", "false", "[]"].contains(&&*value.to_string());
+        (!is_unset && name != "op" && name != "ranges").then(|| format!("{name}={value}"))
+    });
+    let arguments: Vec<_> = picks.chain(others).collect();
+    format!(".{}({})", step["op"].as_str().unwrap_or_default(), arguments.join(", "))
+}
