@@ -11,7 +11,7 @@ import xarray as xr
 
 import halocline
 from halocline import _lazy, _read
-from support import N, assert_same, fresh, run, sea
+from support import N, assert_same, fresh, run, sea, without_history
 
 
 @pytest.mark.parametrize(
@@ -87,9 +87,9 @@ def test_an_output_drops_ranges_that_are_no_longer_true(client: halocline.Client
     array = client.put(fresh(), xr.DataArray([1, 2, 2], {"x": x}, attrs=attrs))
     assert array.attrs == attrs
     total = run(array.cumsum("x"))
-    assert (total.attrs.keys(), total.to_xarray().x.attrs) == ({"units", "history"}, x[2])
+    assert (set(total.attrs), total.to_xarray().x.attrs) == ({"units", "history"}, x[2])
     part = run(total.isel(x=slice(1, None))).to_xarray()
-    assert (part.attrs, part.x.attrs) == ({"units": "K"}, {})
+    assert (without_history(part).attrs, part.x.attrs) == ({"units": "K"}, {})
 
 
 @pytest.mark.parametrize(

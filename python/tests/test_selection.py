@@ -131,7 +131,7 @@ def test_outputs_keep_what_xarray_keeps(client: halocline.Client, draws: st.Data
         if expected.ndim > 0:
             plan, expected = selected(draws, plan, expected)
         if expected.ndim > 0:
-            dim = draws.draw(st.sampled_from(expected.dims))
+            dim = str(draws.draw(st.sampled_from(expected.dims)))
             plan, expected = plan.ffill(dim), expected.copy(data=expected.ffill(dim).values)
         array = run(plan)
         expected = expected.rename(array.name)
