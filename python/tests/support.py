@@ -1,5 +1,6 @@
 """Data and shortcuts that several test files use."""
 
+from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
@@ -45,6 +46,22 @@ def sea(times: int = 90, lats: int = 40, lons: int = 60) -> xr.DataArray:
         "lon": np.arange(lons) * 6,
     }
     return xr.DataArray(values, coords, dims=tuple(coords), attrs={"units": "degC"})
+
+
+def write_series(folder: Path, data: xr.DataArray, steps: int = 1) -> list[Path]:
+    """Files of `sst` in time's order, but not their names'. Each has its own packing and units."""
+    paths = []
+    for index, start in enumerate(range(0, data.sizes["time"], steps)):
+        paths.append(folder / f"{index % 3}" / f"{999 - index}.nc")
+        paths[-1].parent.mkdir(parents=True, exist_ok=True)
+        packing = {"scale_factor": np.float32(0.01 + index / 4096), "add_offset": np.float32(index)}
+        encoding = {
+            "sst": {"dtype": "i2", "_FillValue": -9999, "zlib": True, **packing},
+            "time": {"units": f"{['days', 'hours'][index % 2]} since {1970 + index}-01-01"},
+        }
+        part = data.isel(time=slice(start, start + steps))
+        part.to_dataset(name="sst").to_netcdf(paths[-1], encoding=encoding)
+    return paths
 
 
 def smoothed(

@@ -10,6 +10,8 @@ pub const ARRAY_BYTES: u64 = 1 << 50;
 pub const NAME_BYTES: usize = 200;
 /// Bytes of an array's coordinates and attributes.
 pub const LABEL_BYTES: usize = 64 << 20;
+/// Files in one import.
+pub const IMPORT_FILES: usize = 1 << 19;
 /// Steps in one request.
 pub const STEPS: usize = 64;
 /// Passes of one smoothing step.

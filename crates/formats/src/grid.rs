@@ -34,6 +34,16 @@ pub fn join(unit: &[u64], shape: &[u64], size: usize, most: u64) -> Vec<u64> {
     }
 }
 
+/// A box of at most `most` bytes that is whole on the last axes, so that its cells lie together.
+pub fn rows(shape: &[u64], size: usize, most: u64) -> Vec<u64> {
+    let (mut sides, mut room) = (shape.to_vec(), most / size as u64);
+    for side in sides.iter_mut().rev() {
+        *side = room.clamp(1, *side);
+        room /= *side;
+    }
+    sides
+}
+
 /// A box halved on its longest sides until it is within `most` bytes.
 pub fn divide(sides: &[u64], size: usize, most: u64) -> Vec<u64> {
     let mut sides = sides.to_vec();

@@ -1,17 +1,22 @@
 //! NetCDF and Zarr, in and out, with the values that xarray gives. Every call blocks.
 //!
-//! - A [`Source`] reads one variable of a NetCDF file or a Zarr store, decoded by the CF conventions.
+//! - A [`Source`] reads one variable of NetCDF files or Zarr stores, decoded by the CF conventions.
+//!   A [`Survey`] and a [`Reader`] do the same in steps, for any [`files::Files`].
 //! - A [`ZarrExport`] writes an array as a Zarr v3 store, and a [`ZarrView`] serves it as one.
 //! - [`locate`] turns labels into indices.
 
 mod cf;
+pub mod files;
 mod grid;
 mod locate;
 mod numbers;
 mod read;
+mod series;
 mod write;
 
+pub use cf::{chain, positions};
 pub use grid::default_chunks;
 pub use locate::locate;
-pub use read::Source;
+pub use read::LEFT_OUT;
+pub use series::{Header, Pass, Question, Reader, Series, Source, Survey};
 pub use write::{ZarrExport, ZarrItem, ZarrView};

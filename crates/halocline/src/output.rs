@@ -40,6 +40,7 @@ impl Output {
     pub fn bar(self, unit: Unit, label: String, len: u64) -> ProgressBar {
         let counts = match unit {
             Unit::Bytes => "{bytes} of {total_bytes}, {bytes_per_sec}",
+            Unit::Files => "{pos} of {len} files",
             Unit::Bricks => "{pos} of {len} bricks",
         };
         let style =
@@ -53,6 +54,7 @@ impl Output {
 
 pub(crate) enum Unit {
     Bytes,
+    Files,
     Bricks,
 }
 

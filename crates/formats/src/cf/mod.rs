@@ -2,10 +2,12 @@
 
 mod calendar;
 mod decode;
+mod join;
 mod time;
 
 pub use calendar::Calendar;
 pub use decode::{Decoder, PACKING, strip_encoding};
+pub use join::{Position, chain, numbers, positions};
 pub use time::{Date, TimeUnits, duration, resolution};
 
 use halocline_core::Attrs;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Attrs, DType, Result, error};
+use halocline_core::{Attrs, DType, Error, Result, error};
 
 use super::stored::Stored;
 use crate::cf::Decoder;
@@ -12,6 +12,8 @@ pub struct Dataset {
     pub variables: Vec<Variable>,
     /// The attributes of each group, by its path.
     pub groups: BTreeMap<String, Attrs>,
+    /// The arrays or groups of a store whose metadata cannot be read, and why.
+    pub damaged: BTreeMap<String, Error>,
     pub file: Box<dyn File>,
 }
 

@@ -1,6 +1,7 @@
 //! One variable of a NetCDF file or a Zarr store, read as xarray reads it.
 
 mod codecs;
+mod coords;
 mod dataset;
 mod hdf5;
 mod netcdf;
@@ -14,102 +15,135 @@ mod zarr_metadata;
 use std::{
     fmt::Display,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use halocline_core::{
-    Coord, CoordValues, Error, Labels, Region, Result, Schema, ensure, error, limits,
-};
+pub use coords::LEFT_OUT;
+use halocline_core::{DType, Digest, Error, Labels, Region, Result, Schema, error};
+use serde::{Deserialize, Serialize};
+pub use stored::Stored;
 
 use self::{
-    dataset::{Content, Dataset, Variable},
+    dataset::{Dataset, Variable},
     store::Store,
-    stored::Stored,
 };
 use crate::{
-    cf::{self, Decoder},
+    cf::Decoder,
+    files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
 };
 
-/// An open variable. Many threads may read it at a time.
-pub struct Source {
+/// All of a variable but its cells.
+pub struct Description {
+    pub address: Address,
     /// Its decoded type, and its stored chunks if it has any.
     pub schema: Schema,
-    /// Its coordinates and attributes, decoded.
+    pub stored_chunks: Option<Vec<u64>>,
     pub labels: Labels,
-    path: PathBuf,
+}
+
+/// Where a variable is, and the state of the files that hold it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Address {
+    /// A file, or a store's folder.
+    root: PathBuf,
+    variable: String,
+    pins: Arc<Pins>,
+}
+
+/// A variable's cells.
+pub struct Opened {
+    files: Arc<Pinned>,
     decoder: Decoder,
     stored: Stored,
 }
 
-impl Source {
-    /// Opens `variable`, or else the only data variable.
-    pub fn open(path: &Path, variable: Option<&str>) -> Result<Self> {
-        let open = || {
-            let (dataset, implied) = match Store::open(path)? {
-                Some((store, inner)) => (zarr::open(store)?, inner),
-                None => (netcdf::open(path)?, String::new()),
-            };
-            let variable = roles::choose(&dataset, &implied, variable)?;
-            let mut source = Self::new(path, &dataset, variable).map_err(about(variable))?;
-            let mut room = limits::LABEL_BYTES as u64;
-            for coord in roles::coordinates(&dataset, variable)? {
-                source
-                    .labels
-                    .coords
-                    .push(read_coord(&dataset, coord, &mut room).map_err(about(coord))?);
-            }
-            Ok(source)
-        };
-        open().map_err(unreadable(path))
-    }
-
-    fn new(path: &Path, dataset: &Dataset, variable: &Variable) -> Result<Self> {
-        let decoder = variable.decoder()?;
-        let (dims, shape, dtype) = (variable.dims.clone(), &variable.shape, decoder.dtype);
-        let mut schema = Schema::new(dims, dtype, shape, vec![1; shape.len()])?;
-        let stored = dataset.file.numbers(variable, decoder.declared)?;
-        schema.chunks = match stored.chunks() {
-            Some(chunks) => grid::clip(chunks, shape),
-            None => grid::default_chunks(shape, dtype),
-        };
-        let labels = Labels { attrs: cf::strip_encoding(&variable.attrs), coords: Vec::new() };
-        Ok(Self { schema, labels, path: path.to_owned(), decoder, stored })
-    }
-
-    /// The decoded cells of a region, little-endian and in C order.
-    pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+impl Description {
+    /// Describes `variable`, or else the only data variable.
+    pub fn read(files: &Arc<dyn Files>, path: &Path, variable: Option<&str>) -> Result<Self> {
+        let (root, implied) = store::find(&**files, path).map_err(|cause| fault(&cause))?;
+        let watched = Pinned::new(files.clone(), None);
         let read = || {
-            let whole = &self.schema.region;
-            let inside = whole.contains(region) && region.cells() > 0;
-            ensure!(inside, Invalid, "{:?} is not a region of {:?}", region.0, whole.0);
-            Ok(self.decoder.decode(self.stored.read(region)?))
+            let file = watched.open(&root).map_err(|cause| fault(&cause))?;
+            let dataset = dataset(&watched, &root, file.clone(), None)?;
+            let variable = roles::choose(&dataset, &implied, variable)?;
+            let pins = match file {
+                Some(file) => vec![(root.clone(), file.stamp())],
+                None => files.walk(&root.join(&variable.path)).map_err(|cause| fault(&cause))?,
+            };
+            let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
+            let address = Address { root, variable: variable.path.clone(), pins };
+            let (schema, stored_chunks) = schema(&dataset, variable).map_err(about(variable))?;
+            Ok(Self { address, schema, stored_chunks, labels: coords::labels(&dataset, variable)? })
         };
-        read().map_err(unreadable(&self.path))
+        watched.vouch(read())
     }
 }
 
-/// Reads a coordinate, if it fits in the `room` that is left for labels.
-fn read_coord(dataset: &Dataset, coord: &Variable, room: &mut u64) -> Result<Coord> {
-    let decoder = (coord.content != Content::Text).then(|| coord.decoder()).transpose()?;
-    let bytes = grid::bytes(&coord.shape, decoder.as_ref().map_or(1, |d| d.dtype.size()));
-    *room = room.checked_sub(bytes).ok_or_else(|| {
-        error!(Invalid, "coordinates are past the limit of {} MiB", limits::LABEL_BYTES >> 20)
-    })?;
-    let values = match decoder {
-        None => CoordValues::Text(dataset.file.text(coord)?),
-        Some(decoder) => {
-            let stored = dataset.file.numbers(coord, decoder.declared)?;
-            let cells = stored.read(&Region::of_shape(&coord.shape))?;
-            // As floats, times in nanoseconds would be rounded.
-            if cf::is_time(&coord.attrs) && !decoder.changes(&cells) {
-                CoordValues::Numbers(decoder.stored, cells.into())
-            } else {
-                CoordValues::Numbers(decoder.dtype, decoder.decode(cells).into())
-            }
+/// The variables of a file, or else of a folder. With `only`, a store's others are not looked for.
+fn dataset(
+    files: &Arc<Pinned>,
+    root: &Path,
+    file: Option<Arc<dyn Blob>>,
+    only: Option<&str>,
+) -> Result<Dataset> {
+    match file {
+        None => zarr::open(Store::Folder(files.clone(), root.to_owned()), only),
+        Some(file) if file.read(0, 2).is_ok_and(|magic| magic == b"PK"[..]) => {
+            zarr::open(Store::zip(file)?, only)
         }
+        Some(file) => netcdf::open(file),
+    }
+}
+
+fn schema(dataset: &Dataset, variable: &Variable) -> Result<(Schema, Option<Vec<u64>>)> {
+    let decoder = variable.decoder()?;
+    let (dims, shape, dtype) = (variable.dims.clone(), &variable.shape, decoder.dtype);
+    let mut schema = Schema::new(dims, dtype, shape, vec![1; shape.len()])?;
+    let stored = dataset.file.numbers(variable, decoder.declared)?;
+    schema.chunks = match stored.chunks() {
+        Some(chunks) => grid::clip(chunks, shape),
+        None => grid::default_chunks(shape, dtype),
     };
-    let (name, attrs) = (coord.name().to_owned(), cf::strip_encoding(&coord.attrs));
-    Ok(Coord { name, dims: coord.dims.clone(), values, attrs })
+    Ok((schema, stored.chunks().map(<[u64]>::to_vec)))
+}
+
+impl Address {
+    /// Opens the variable, unless its files have changed.
+    pub fn open(&self, files: &Arc<dyn Files>) -> Result<Opened> {
+        let files = Pinned::new(files.clone(), Some(self.pins.clone()));
+        let open = || {
+            let file = files.open(&self.root).map_err(|cause| fault(&cause))?;
+            let dataset = dataset(&files, &self.root, file, Some(&self.variable))?;
+            let variable = dataset.variables.iter().find(|it| it.path == self.variable);
+            let variable = variable.ok_or_else(|| fault(&changed()))?;
+            let decoder = variable.decoder()?;
+            let stored = dataset.file.numbers(variable, decoder.declared)?;
+            Ok(Opened { files: files.clone(), decoder, stored })
+        };
+        files.vouch(open())
+    }
+
+    /// Refuses to differ from what was seen earlier.
+    pub fn check(&self, earlier: &Self) -> Result<()> {
+        if self == earlier { Ok(()) } else { Err(fault(&changed())) }
+    }
+
+    /// A hash that differs whenever the variable's cells might.
+    pub fn fingerprint(&self) -> Digest {
+        Digest::of_value(&(&self.variable, &self.pins))
+    }
+}
+
+impl Opened {
+    pub fn dtype(&self) -> DType {
+        self.decoder.dtype
+    }
+
+    /// The decoded cells of a region.
+    pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+        Ok(self.decoder.decode(self.files.vouch(self.stored.read_once(region))?))
+    }
 }
 
 fn about(variable: &Variable) -> impl Fn(Error) -> Error {
@@ -117,10 +151,6 @@ fn about(variable: &Variable) -> impl Fn(Error) -> Error {
         "" => cause,
         path => Error { message: format!("variable {path:?}: {cause}"), ..cause },
     }
-}
-
-fn unreadable(path: &Path) -> impl Fn(Error) -> Error {
-    move |cause| Error { message: format!("cannot read {}: {cause}", path.display()), ..cause }
 }
 
 /// A library's complaint about a file's bytes.

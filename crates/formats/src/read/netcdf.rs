@@ -1,10 +1,10 @@
 //! NetCDF-3 and NetCDF-4 files.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{DType, Region, Result, ensure, error};
-use hdf5_reader::{FileStorage, Hdf5File, Storage};
+use hdf5_reader::{Hdf5File, Storage, StorageBuffer};
 use netcdf_reader::{
     NcAttrValue, NcAttribute, NcFile, NcGroup, NcMetadataMode, NcOpenOptions, NcSliceInfo,
     NcSliceInfoElem, NcType, NcVariable, classic::data::compute_record_stride,
@@ -17,7 +17,7 @@ use super::{
     hdf5,
     stored::{Fetch, Stored, bytes_of},
 };
-use crate::{grid, numbers::with_type};
+use crate::{files::Blob, grid, numbers::with_type};
 
 struct NetCdf {
     file: Arc<NcFile>,
@@ -25,10 +25,22 @@ struct NetCdf {
     hdf5: Option<Hdf5File>,
 }
 
+/// A file's bytes and nothing else, so that no link in it can lead to another.
+struct Contents(Arc<dyn Blob>);
+
+impl Storage for Contents {
+    fn len(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn read_range(&self, offset: u64, len: usize) -> hdf5_reader::error::Result<StorageBuffer> {
+        StorageBuffer::from_shared_owner(Arc::new(self.0.read(offset, len)?), 0, len)
+    }
+}
+
 /// Opens a file, and refuses one that is shorter than its header says.
-pub fn open(path: &Path) -> Result<Dataset> {
-    // Not mapped: that would count the whole file as memory, and die if the file shrank.
-    let storage = Arc::new(FileStorage::open(path).map_err(|cause| error!(Invalid, "{cause}"))?);
+pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
+    let storage = Arc::new(Contents(file));
     let open = |metadata_mode| {
         let file = NcFile::from_storage_with_options(
             storage.clone(),
@@ -78,7 +90,12 @@ pub fn open(path: &Path) -> Result<Dataset> {
     if let Some(hdf5) = &hdf5 {
         variables.iter_mut().try_for_each(|variable| hdf5::restore_attributes(hdf5, variable))?;
     }
-    Ok(Dataset { variables, groups, file: Box::new(NetCdf { file: Arc::new(file), hdf5 }) })
+    Ok(Dataset {
+        variables,
+        groups,
+        damaged: BTreeMap::new(),
+        file: Box::new(NetCdf { file: Arc::new(file), hdf5 }),
+    })
 }
 
 /// Where a NetCDF-3 file's last cell ends.

@@ -28,6 +28,16 @@ pub fn choose<'a>(
     };
     let data: Vec<_> = all.iter().copied().filter(is_data).collect();
     let choices = if data.is_empty() { &all } else { &data };
+    // What cannot be read matters only if it may be what is wanted.
+    let may_be_wanted = |path: &str| match wanted {
+        Some(wanted) if !all.is_empty() => is_within(&child(folder, wanted), path),
+        _ => is_within(path, folder) || is_within(folder, path),
+    };
+    if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| may_be_wanted(path)) {
+        let hint = format!("; choose another variable with --variable: {}", list(choices));
+        let hint = if wanted.is_none() && !all.is_empty() { &hint } else { "" };
+        return Err(error!(Corrupt, "{cause}{hint}"));
+    }
     ensure!(!all.is_empty(), Invalid, "it holds no variables");
 
     let Some(wanted) = wanted.map(|wanted| wanted.trim_matches('/')) else {
@@ -61,6 +71,14 @@ pub fn choose<'a>(
 /// The coordinates that lie along a variable's dimensions, from its group and those above it.
 pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Variable>> {
     let paths = coordinate_paths(dataset);
+    let is_needed = |path: &str| {
+        let (group, name) = path.rsplit_once('/').unwrap_or(("", path));
+        is_within(of.group(), group)
+            && (paths.contains(path) || of.dims.iter().any(|it| it == name))
+    };
+    if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| is_needed(path)) {
+        return Err(cause.clone());
+    }
     let visible = |v: &&Variable| paths.contains(&v.path) && is_within(of.group(), v.group());
     let mut candidates: Vec<_> = dataset.variables.iter().filter(visible).collect();
     candidates.sort_by_key(|v| std::cmp::Reverse(v.group().len()));

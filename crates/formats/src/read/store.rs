@@ -5,15 +5,13 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use bytes::Bytes;
-use halocline_core::{Result, error};
+use halocline_core::Result;
 use zarrs::storage::{
     MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey,
     byte_range::{ByteRange, ByteRangeIterator},
@@ -21,57 +19,72 @@ use zarrs::storage::{
 use zip::{CompressionMethod, ZipArchive, result::ZipError};
 
 use super::{damaged, stored::CHUNK_BYTES};
+use crate::files::{Blob, Files};
 
 /// The most that is read in one piece.
 const VALUE_BYTES: u64 = 4 * CHUNK_BYTES;
 /// A zip's entry of up to this size is read whole even for a part, so that its checksum is checked.
 const CHECKED_BYTES: u64 = 4 << 20;
 
+/// The file or store that `path` is or lies in, and the path within it.
+pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
+    // A folder above an allowed one is none of the reader's business.
+    let is_file = |path: &Path| match files.open(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+        file => file.map(|file| file.is_some()),
+    };
+    let has = |folder: &Path, [new, old]: [&str; 2]| {
+        Ok::<_, io::Error>(is_file(&folder.join(new))? || is_file(&folder.join(old))?)
+    };
+    if files.open(path)?.is_some() {
+        return Ok((path.to_owned(), String::new()));
+    }
+    if !files.list(path)?.is_empty() {
+        let path = files.resolve(path)?;
+        // An array's coordinates are beside it.
+        let root = match path.parent() {
+            Some(parent)
+                if has(&path, ["zarr.json", ".zarray"])?
+                    && has(parent, ["zarr.json", ".zgroup"])? =>
+            {
+                parent
+            }
+            _ => &path,
+        };
+        return Ok((root.to_owned(), within(root, &path)));
+    }
+    for outer in path.ancestors().skip(1) {
+        if is_file(outer)? {
+            return Ok((outer.to_owned(), within(outer, path)));
+        }
+    }
+    Err(io::Error::other("there is no such file, or it is an empty folder"))
+}
+
 /// Where the keys are.
 pub enum Store {
-    Folder(PathBuf),
-    Zip { archive: ZipArchive<Cursor>, file: Arc<File>, folders: BTreeSet<String> },
+    Folder(Arc<dyn Files>, PathBuf),
+    Zip { archive: ZipArchive<Cursor>, file: Arc<dyn Blob>, folders: BTreeSet<String> },
 }
 
 impl Store {
-    /// The store that `path` is or lies in, and the path within it. `None` for any other file.
-    pub fn open(path: &Path) -> Result<Option<(Self, String)>> {
-        let missing = |cause: io::Error| error!(Invalid, "{cause}");
-        if path.is_dir() {
-            let path = path.canonicalize().map_err(missing)?;
-            let has =
-                |folder: &Path, keys: [&str; 2]| keys.iter().any(|key| folder.join(key).is_file());
-            // An array's coordinates are beside it.
-            let in_group = |parent: &&Path| {
-                has(&path, ["zarr.json", ".zarray"]) && has(parent, ["zarr.json", ".zgroup"])
-            };
-            let root = path.parent().filter(in_group).unwrap_or(&path);
-            return Ok(Some((Self::Folder(root.to_owned()), within(root, &path))));
-        }
-        let outer = path.ancestors().find(|outer| outer.is_file()).unwrap_or(path);
-        let file = Arc::new(File::open(outer).map_err(missing)?);
-        let mut magic = [0; 2];
-        if file.read_exact_at(&mut magic, 0).is_err() || &magic != b"PK" {
-            return Ok(None);
-        }
-        let len = file.metadata().map_err(missing)?.len();
-        let archive =
-            ZipArchive::new(Cursor { file: file.clone(), at: 0, len }).map_err(damaged)?;
+    /// The store in a zip.
+    pub fn zip(file: Arc<dyn Blob>) -> Result<Self> {
+        let archive = ZipArchive::new(Cursor { file: file.clone(), at: 0 }).map_err(damaged)?;
         let mut folders = BTreeSet::new();
         for name in archive.file_names() {
             let name = name.map_err(damaged)?;
             folders.extend(name.match_indices('/').map(|(end, _)| name[..end].to_owned()));
         }
-        Ok(Some((Self::Zip { archive, file, folders }, within(outer, path))))
+        Ok(Self::Zip { archive, file, folders })
     }
 
     /// The names of the folders in a folder, sorted.
     pub fn folders(&self, path: &str) -> io::Result<BTreeSet<String>> {
         match self {
-            Self::Folder(root) => {
-                let entries = fs::read_dir(root.join(path))?.collect::<io::Result<Vec<_>>>()?;
-                let folders = entries.iter().filter(|entry| entry.path().is_dir());
-                Ok(folders.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+            Self::Folder(files, root) => {
+                let folders = files.list(&root.join(path))?.into_iter().filter(|it| it.is_folder);
+                Ok(folders.filter_map(|it| it.name.into_os_string().into_string().ok()).collect())
             }
             Self::Zip { folders, .. } => {
                 let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
@@ -91,15 +104,10 @@ impl Store {
 
     fn value(&self, key: &str, whole: bool) -> io::Result<Option<Value>> {
         match self {
-            Self::Folder(root) => match File::open(root.join(key)) {
-                Ok(file) => Ok(Some(Value::Span {
-                    len: file.metadata()?.len(),
-                    file: file.into(),
-                    start: 0,
-                })),
-                Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-                Err(cause) => Err(cause),
-            },
+            Self::Folder(files, root) => {
+                let file = files.open(&root.join(key))?;
+                Ok(file.map(|file| Value::Span { len: file.size(), file, start: 0 }))
+            }
             Self::Zip { archive, file, .. } => {
                 let mut archive = archive.clone();
                 let entry = match archive.by_name(key) {
@@ -125,7 +133,7 @@ fn within(root: &Path, path: &Path) -> String {
 }
 
 enum Value {
-    Span { file: Arc<File>, start: u64, len: u64 },
+    Span { file: Arc<dyn Blob>, start: u64, len: u64 },
     Held(Bytes),
 }
 
@@ -153,9 +161,7 @@ impl Value {
         match self {
             Self::Held(bytes) => Ok(bytes.slice(first as usize..(first + count) as usize)),
             Self::Span { file, start, .. } => {
-                let mut bytes = vec![0; count as usize];
-                file.read_exact_at(&mut bytes, start.saturating_add(first))?;
-                Ok(bytes.into())
+                file.read(start.saturating_add(first), count as usize)
             }
         }
     }
@@ -194,14 +200,18 @@ fn failed(key: &StoreKey) -> impl Fn(io::Error) -> StorageError {
 /// A position of its own in a shared file, so that threads can read one zip at a time.
 #[derive(Clone)]
 pub struct Cursor {
-    file: Arc<File>,
+    file: Arc<dyn Blob>,
     at: u64,
-    len: u64,
 }
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(buffer, self.at).inspect(|&count| self.at += count as u64)
+        let count = self.file.size().saturating_sub(self.at).min(buffer.len() as u64) as usize;
+        if count > 0 {
+            buffer[..count].copy_from_slice(&self.file.read(self.at, count)?);
+        }
+        self.at += count as u64;
+        Ok(count)
     }
 }
 
@@ -210,7 +220,7 @@ impl Seek for Cursor {
         let at = match to {
             SeekFrom::Start(at) => Some(at),
             SeekFrom::Current(by) => self.at.checked_add_signed(by),
-            SeekFrom::End(by) => self.len.checked_add_signed(by),
+            SeekFrom::End(by) => self.file.size().checked_add_signed(by),
         };
         self.at = at.ok_or(io::ErrorKind::InvalidInput)?;
         Ok(self.at)

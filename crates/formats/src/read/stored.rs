@@ -47,18 +47,26 @@ struct Chunked {
 impl Stored {
     /// Cells of `size` bytes, stored in `chunks` or else in one piece.
     pub fn new(shape: &[u64], size: usize, chunks: Option<Vec<u64>>, fetch: Fetch) -> Result<Self> {
-        let chunked = chunks.map(|chunks| {
+        if let Some(chunks) = &chunks {
             ensure!(
-                chunks.len() == shape.len() && (1..=CHUNK_BYTES).contains(&grid::bytes(&chunks, size)),
+                chunks.len() == shape.len()
+                    && (1..=CHUNK_BYTES).contains(&grid::bytes(chunks, size)),
                 Invalid,
                 "its chunks of {chunks:?} are empty or past the limit of {} GiB; store it in others",
                 CHUNK_BYTES >> 30
             );
+        }
+        Ok(Self::shelved(shape, size, chunks, fetch))
+    }
+
+    /// As [`Self::new`], for chunks that have been checked.
+    pub fn shelved(shape: &[u64], size: usize, chunks: Option<Vec<u64>>, fetch: Fetch) -> Self {
+        let chunked = chunks.map(|chunks| {
             let blocks = grid::join(&chunks, shape, size, BLOCK_BYTES);
             let shelf = Shelf::new(&grid::clip(&blocks, shape), size);
-            Ok::<_, halocline_core::Error>(Chunked { chunks, blocks, shelf })
+            Chunked { chunks, blocks, shelf }
         });
-        Ok(Self { whole: Region::of_shape(shape), size, fetch, chunked: chunked.transpose()? })
+        Self { whole: Region::of_shape(shape), size, fetch, chunked }
     }
 
     /// The shape of a stored chunk.
@@ -66,8 +74,18 @@ impl Stored {
         self.chunked.as_ref().map(|chunked| chunked.chunks.as_slice())
     }
 
+    /// The cells of a region, keeping nothing for later reads.
+    pub fn read_once(&self, region: &Region) -> Result<Vec<u8>> {
+        if self.chunked.is_some() { self.fetch(region).map(Vec::from) } else { self.read(region) }
+    }
+
     /// The cells of a region.
     pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+        if let Some(Chunked { blocks, .. }) = &self.chunked
+            && grid::cells(&grid::touched(region, blocks).start(), blocks, &self.whole) == *region
+        {
+            return self.read_once(region);
+        }
         let mut cells = vec![0; grid::bytes(&region.shape(), self.size) as usize];
         match &self.chunked {
             Some(chunked) => self.read_blocks(chunked, region, &mut cells)?,
@@ -82,12 +100,7 @@ impl Stored {
         let wide =
             (0..rank).map(|axis| if is_short(axis) { &self.whole } else { region }.0[axis].clone());
         let wide: Region = wide.collect();
-        // A slab is whole on the last axes, so that its cells lie together in the file.
-        let (mut slab, mut room) = (wide.shape(), BLOCK_BYTES / self.size as u64);
-        for side in slab.iter_mut().rev() {
-            *side = room.clamp(1, *side);
-            room /= *side;
-        }
+        let slab = grid::rows(&wide.shape(), self.size, BLOCK_BYTES);
         for piece in grid::pieces(&Region::of_shape(&wide.shape()), &slab) {
             let piece = piece.plus(&wide.start());
             copy_cells((&piece, &self.fetch(&piece)?), (region, cells), self.size);

@@ -26,22 +26,24 @@ struct Zarr {
 }
 
 /// Finds a store's arrays, at any depth and whether or not their groups have metadata.
-pub fn open(store: Store) -> Result<Dataset> {
+/// Given `only`, it looks nowhere else.
+pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
     codecs::register_with_zarrs();
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-    let mut unseen = vec![String::new()];
+    let (mut unseen, mut damaged) = (vec![only.unwrap_or_default().to_owned()], BTreeMap::new());
     while let Some(path) = unseen.pop() {
         ensure!(
             groups.len() < FOLDERS,
             Invalid,
             "it has over {FOLDERS} folders; give the store's own"
         );
-        match node(&store, &path)? {
-            Node::Array(variable, document) => {
+        match node(&store, &path) {
+            Err(cause) => drop(damaged.insert(path, cause)),
+            Ok(Node::Array(variable, document)) => {
                 variables.push(*variable);
                 metadata.insert(path, document);
             }
-            Node::Group(attrs) => {
+            Ok(Node::Group(attrs)) => {
                 let names =
                     store.folders(&path).map_err(|cause| error!(Invalid, "{path}/: {cause}"))?;
                 let shown = names.iter().rev().filter(|name| !name.starts_with('.'));
@@ -51,11 +53,16 @@ pub fn open(store: Store) -> Result<Dataset> {
         }
     }
     ensure!(
-        !variables.is_empty(),
+        !variables.is_empty() || !damaged.is_empty(),
         Invalid,
         "it is not a Zarr store: no array has a zarr.json or .zarray"
     );
-    Ok(Dataset { variables, groups, file: Box::new(Zarr { store: Arc::new(store), metadata }) })
+    Ok(Dataset {
+        variables,
+        groups,
+        damaged,
+        file: Box::new(Zarr { store: Arc::new(store), metadata }),
+    })
 }
 
 impl Zarr {

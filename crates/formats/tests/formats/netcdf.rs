@@ -73,7 +73,7 @@ fn mistakes_are_named() {
     assert_refused(read_all(&path, None), &["sea.nc", "--variable: sst, salt"]);
     assert_refused(read_all(&path, Some("ice")), &["\"ice\"", "sst, salt"]);
     assert_refused(read_all(&path, Some("port")), &["\"port\"", "type string"]);
-    assert_refused(read_all(&folder.path().join("gone.nc"), None), &["gone.nc", "No such file"]);
+    assert_refused(read_all(&folder.path().join("gone.nc"), None), &["gone.nc", "no such file"]);
     let source = Source::open(&path, Some("sst")).unwrap();
     assert_refused(source.read(&Region::of_shape(&[3, 2])), &["not a region"]);
     fs::write(&path, "<html>").unwrap();

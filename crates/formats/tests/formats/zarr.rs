@@ -106,8 +106,57 @@ fn a_zip_is_read_with_its_coordinates_and_its_checksums() {
 }
 
 #[test]
+fn a_damaged_array_matters_only_if_it_is_wanted_or_a_coordinate() {
+    let store = tempdir().unwrap();
+    put(store.path(), "sst/.zarray", v2(json!({})));
+    put(store.path(), "sst/.zattrs", r#"{"_ARRAY_DIMENSIONS": ["x"]}"#);
+    put(store.path(), "ice/.zarray", "{");
+    assert!(read_all(store.path(), Some("sst")).is_ok());
+    assert_refused(read_all(store.path(), Some("ice")), &["ice/.zarray is damaged"]);
+    assert_refused(read_all(store.path(), None), &["ice/.zarray is damaged", "--variable: sst"]);
+    put(store.path(), "x/.zarray", "{");
+    assert_refused(read_all(store.path(), Some("sst")), &["x/.zarray is damaged"]);
+}
+
+#[test]
+fn coordinates_with_no_room_among_the_labels_are_named_and_left_out() {
+    let store = tempdir().unwrap();
+    let grid = v2(json!({"shape": [3000, 2000], "chunks": [500, 500], "dtype": "<f8"}));
+    for name in ["sst", "lat", "lon"] {
+        put(store.path(), &format!("{name}/.zarray"), &grid);
+        let attributes = json!({"_ARRAY_DIMENSIONS": ["y", "x"], "coordinates": "lat lon"});
+        put(store.path(), &format!("{name}/.zattrs"), attributes.to_string());
+    }
+    put(store.path(), "x/.zarray", v2(json!({"shape": [2000], "chunks": [2000]})));
+    put(store.path(), "x/.zattrs", r#"{"_ARRAY_DIMENSIONS": ["x"]}"#);
+    let labels = Source::open(store.path(), None).unwrap().labels;
+    assert_eq!(labels.attrs[halocline_formats::LEFT_OUT], "lat lon");
+    assert_eq!(labels.coords.iter().map(|coord| &coord.name).collect::<Vec<_>>(), ["x"]);
+    assert_eq!(Source::open(store.path(), Some("lat")).unwrap().schema.dims, ["y", "x"]);
+}
+
+#[test]
+fn a_chunk_that_changes_appears_or_vanishes_after_opening_is_noticed() {
+    let changes: [fn(&Path); 3] = [
+        |store| put(store, "0", bytes(&[1i16, 2, 3])),
+        |store| put(store, "1", bytes(&[3i16, 4])),
+        |store| fs::remove_file(store.join("0")).unwrap(),
+    ];
+    for change in changes {
+        let store = tempdir().unwrap();
+        put(store.path(), ".zarray", v2(json!({})));
+        put(store.path(), "0", bytes(&[1i16, 2]));
+        let source = Source::open(store.path(), None).unwrap();
+        change(store.path());
+        assert_refused(source.read(&source.schema.region), &["changed during the import"]);
+    }
+}
+
+#[test]
 fn what_cannot_be_read_is_refused_with_its_cause() {
     let store = tempdir().unwrap();
+    assert_refused(read_all(store.path(), None), &["empty folder"]);
+    put(store.path(), "notes.txt", "");
     assert_refused(read_all(store.path(), None), &["not a Zarr store"]);
     // A Zstandard frame that claims to hold a pebibyte.
     let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0xc0, 0][..], &(1u64 << 50).to_le_bytes(), &[1, 0, 0]];

@@ -3,7 +3,8 @@
 mod arrays;
 mod cluster;
 mod demo;
-mod files;
+mod export;
+mod import;
 mod jobs;
 mod operations;
 mod selection;
@@ -66,8 +67,10 @@ enum Command {
     },
     /// Run one node, until it is stopped
     Node(node::Options),
-    #[command(flatten)]
-    Files(files::Command),
+    /// Copy one variable of NetCDF files or Zarr stores into the cluster, decoded as xarray would
+    Import(import::Arguments),
+    /// Write one version to a Zarr v3 store, with its coordinates and attributes
+    Export(export::Arguments),
     #[command(flatten)]
     Operation(operations::Command),
     #[command(flatten)]
@@ -148,7 +151,8 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Down { dir } => cluster::down(&folder(dir)?, out),
         Command::Init { dir } => cluster::init(&dir, out),
         Command::Node(_) => unreachable!("a node has its own runtime"),
-        Command::Files(command) => command.run(&client()?, out).await,
+        Command::Import(command) => command.run(&client()?, out).await,
+        Command::Export(command) => command.run(&client()?, out).await,
         Command::Operation(command) => command.run(&client()?, out).await,
         Command::Arrays(command) => command.run(&client()?, out).await,
         Command::Jobs(command) => command.run(&client()?, out).await,

@@ -1,0 +1,144 @@
+//! Coordinates of neighbouring files, made into one although their types and time units differ.
+
+use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
+use num_traits::AsPrimitive;
+
+use super::{Calendar, TimeUnits, is_time, text};
+use crate::numbers::{cast, cells, common_type, with_type};
+
+/// The units that times fall back on, when they are not round numbers of the first file's.
+const FINER_UNITS: [&str; 6] =
+    ["hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds"];
+/// Halves, quarters and the like of a unit are exact as floats.
+const PARTS_OF_A_UNIT: i128 = 1 << 10;
+
+/// A number's whole part and fraction, which keeps 64-bit integers exact.
+pub type Position = (i128, f64);
+
+fn units(coord: &Coord) -> (Option<&str>, Option<&str>) {
+    (text(&coord.attrs, "units"), text(&coord.attrs, "calendar"))
+}
+
+/// Whether the same number means the same in both.
+fn is_alike(coord: &Coord, like: &Coord) -> bool {
+    units(coord) == units(like) || !(is_time(&coord.attrs) || is_time(&like.attrs))
+}
+
+fn calendar(coord: &Coord) -> Result<Calendar> {
+    units(coord).1.unwrap_or("standard").parse()
+}
+
+fn time_units(coord: &Coord) -> Result<TimeUnits> {
+    TimeUnits::parse(units(coord).0.unwrap_or_default(), calendar(coord)?)
+}
+
+/// A coordinate's own numbers.
+pub fn numbers(coord: &Coord) -> Result<Vec<Position>> {
+    let CoordValues::Numbers(dtype, bytes) = &coord.values else {
+        return Err(error!(Invalid, "it is text"));
+    };
+    let split = with_type!(*dtype, T => cells::<T>(bytes)
+        .map(|x| (x as i128, AsPrimitive::<f64>::as_(x) % 1.0))
+        .collect::<Vec<_>>());
+    ensure!(split.iter().all(|(_, part)| part.is_finite()), Invalid, "it has missing values");
+    Ok(split)
+}
+
+/// Where a coordinate's values lie, on a scale that it shares with all that can be joined to `like`.
+pub fn positions(coord: &Coord, like: &Coord) -> Result<Vec<Position>> {
+    if is_alike(coord, like) && time_units(like).is_err() {
+        return numbers(coord);
+    }
+    Ok(instants(coord, like)?.into_iter().map(|instant| (instant, 0.0)).collect())
+}
+
+/// A coordinate's times, in nanoseconds of the calendar of `like`.
+fn instants(coord: &Coord, like: &Coord) -> Result<Vec<i128>> {
+    time_units(like)?;
+    let (own, from, to) = (time_units(coord)?, calendar(coord)?, calendar(like)?);
+    let mut instants: Vec<_> =
+        numbers(coord)?.into_iter().map(|(whole, part)| own.instant(whole, part)).collect();
+    if from != to {
+        // These two have had the same dates since the reform.
+        let reform = |calendar| {
+            matches!(calendar, Calendar::Standard | Calendar::Gregorian)
+                .then(|| TimeUnits::parse("days since 1582-10-15", calendar).ok())?
+                .map(|units| units.instant(0, 0.0))
+        };
+        let shift = reform(from).zip(reform(to));
+        let shift = shift.filter(|(reform, _)| instants.iter().all(|instant| instant >= reform));
+        let name = |coord| units(coord).1.unwrap_or("standard");
+        let (from, to) = shift.ok_or_else(|| {
+            error!(Invalid, "its calendar is {}, not {}", name(coord), name(like))
+        })?;
+        instants.iter_mut().for_each(|instant| *instant = instant.saturating_add(to - from));
+    }
+    Ok(instants)
+}
+
+/// The values of several coordinates, one after another, under the first's name and attributes.
+/// An error comes with the index of the part that is at fault.
+pub fn chain(parts: &[&Coord]) -> Result<Coord, (usize, halocline_core::Error)> {
+    let first = parts[0];
+    let each = parts.iter().enumerate();
+    if !parts.iter().all(|part| is_alike(part, first)) {
+        let times = each.map(|(i, part)| instants(part, first).map_err(|cause| (i, cause)));
+        let times = times.collect::<Result<Vec<_>, _>>()?.concat();
+        return express(&times, first).map_err(|cause| (0, cause));
+    }
+    let mut values = match &first.values {
+        CoordValues::Numbers(dtype, _) => (Some(*dtype), Vec::new()),
+        CoordValues::Text(_) => (None, Vec::new()),
+    };
+    for (i, part) in each {
+        match (&mut values, &part.values) {
+            ((None, names), CoordValues::Text(more)) => names.extend_from_slice(more),
+            ((Some(dtype), _), CoordValues::Numbers(own, _)) => {
+                *dtype = common_type(*dtype, *own).map_err(|cause| (i, cause))?;
+            }
+            _ => return Err((i, error!(Invalid, "it is text in one file and not in another"))),
+        }
+    }
+    let values = match values {
+        (None, names) => CoordValues::Text(names),
+        (Some(dtype), _) => {
+            let bytes = parts.iter().flat_map(|part| match &part.values {
+                CoordValues::Numbers(own, bytes) => cast(bytes.to_vec(), *own, dtype),
+                CoordValues::Text(_) => Vec::new(),
+            });
+            CoordValues::Numbers(dtype, bytes.collect())
+        }
+    };
+    Ok(Coord { values, ..first.clone() })
+}
+
+/// Instants as a coordinate: in the units of `like` if they are exact there, or else in finer ones.
+fn express(instants: &[i128], like: &Coord) -> Result<Coord> {
+    let given = units(like).0.unwrap_or_default();
+    let since = given.to_ascii_lowercase().find(" since ").map_or("", |at| &given[at..]);
+    let finer = FINER_UNITS.map(|unit| (format!("{unit}{since}"), 1));
+    for (name, parts) in [(given.to_owned(), PARTS_OF_A_UNIT)].into_iter().chain(finer) {
+        let units = TimeUnits::parse(&name, calendar(like)?)?;
+        let (origin, step) = (units.instant(0, 0.0), units.instant(1, 0.0) - units.instant(0, 0.0));
+        let count = |instant: &i128| {
+            let scaled = instant.checked_sub(origin)?.checked_mul(parts)?;
+            (scaled % step == 0).then_some(scaled / step)
+        };
+        let Some(counts) = instants.iter().map(count).collect::<Option<Vec<_>>>() else { continue };
+        let whole =
+            |&count: &i128| i64::try_from(count / parts).ok().filter(|_| count % parts == 0);
+        let float = |&count: &i128| (count.abs() < 1 << 53).then(|| count as f64 / parts as f64);
+        let numbers = |dtype, bytes: &[u8]| CoordValues::Numbers(dtype, bytes.to_vec().into());
+        let wholes = counts.iter().map(whole).collect::<Option<Vec<_>>>();
+        let wholes = wholes.map(|xs| numbers(DType::Int64, bytemuck::cast_slice(&xs)));
+        let floats = counts.iter().map(float).collect::<Option<Vec<_>>>();
+        let floats = floats.map(|xs| numbers(DType::Float64, bytemuck::cast_slice(&xs)));
+        let is_float = matches!(like.values, CoordValues::Numbers(dtype, _) if dtype.is_float());
+        if let Some(values) = if is_float { floats.or(wholes) } else { wholes.or(floats) } {
+            let mut coord = Coord { values, ..like.clone() };
+            coord.attrs.insert("units".into(), name.into());
+            return Ok(coord);
+        }
+    }
+    Err(error!(Invalid, "no one unit holds the times of all the files exactly"))
+}

@@ -1,0 +1,90 @@
+//! This machine's files.
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use halocline_core::Digest;
+
+use super::{Blob, Entry, Files, Stamp, changed};
+
+/// Every file that this process can read.
+pub struct LocalFiles;
+
+impl Files for LocalFiles {
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        // Opening a pipe would wait for a writer.
+        if !if_there(fs::metadata(path))?.is_some_and(|found| found.is_file()) {
+            return Ok(None);
+        }
+        Ok(Some(Arc::new(LocalFile::new(File::open(path)?)?)))
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
+        let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
+        let entry = |entry: io::Result<fs::DirEntry>| {
+            entry.map(|it| Entry { name: it.file_name().into(), is_folder: it.path().is_dir() })
+        };
+        if_there(fs::read_dir(folder))?.into_iter().flatten().map(entry).collect()
+    }
+
+    fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
+        folder.canonicalize()
+    }
+}
+
+/// None in place of an error that says only that a path leads nowhere.
+pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// An open file of a file system. It is not mapped: that would count all of it as memory, and kill
+/// the process if it shrank.
+pub struct LocalFile {
+    file: File,
+    size: u64,
+    stamp: Stamp,
+}
+
+impl LocalFile {
+    /// Notes the file's present state.
+    pub fn new(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        Ok(Self { file, size: metadata.len(), stamp: stamp(&metadata) })
+    }
+}
+
+/// A copy can keep the time of modification, but nothing can keep the time of change.
+fn stamp(of: &Metadata) -> Stamp {
+    let state = (of.len(), of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec());
+    Digest::of_value(&state).number() as u64
+}
+
+impl Blob for LocalFile {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; len];
+        let read = self.file.read_exact_at(&mut bytes, offset);
+        if stamp(&self.file.metadata()?) != self.stamp {
+            return Err(changed());
+        }
+        read.map(|()| bytes.into())
+    }
+}

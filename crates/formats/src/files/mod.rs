@@ -1,0 +1,98 @@
+//! Where files are: on this machine, or wherever else a node may look.
+
+mod local;
+mod pattern;
+mod pinned;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use halocline_core::{Error, ErrorKind};
+pub use local::{LocalFile, LocalFiles, if_there};
+pub(crate) use pattern::expand;
+pub(crate) use pinned::{Pinned, Pins};
+
+/// The most files in one Zarr array. It also ends a walk round a loop of links.
+const WALK_FILES: usize = 1 << 24;
+
+/// Tells one state of a file from any other.
+pub type Stamp = u64;
+
+/// A tree of files. What may not be looked at is [`io::ErrorKind::PermissionDenied`].
+pub trait Files: Send + Sync {
+    /// Opens a file. None if there is nothing there, or a folder.
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>>;
+
+    /// What is in a folder: nothing, if it is not one.
+    fn list(&self, folder: &Path) -> io::Result<Vec<Entry>>;
+
+    /// A folder's path without links or dots, so that its parent is the true one.
+    fn resolve(&self, folder: &Path) -> io::Result<PathBuf>;
+
+    /// Every file below a folder.
+    fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
+        walk(self, folder)
+    }
+}
+
+/// One name in a folder.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    /// The name.
+    pub name: PathBuf,
+    /// Whether it leads to a folder.
+    pub is_folder: bool,
+}
+
+/// An open file.
+pub trait Blob: Send + Sync {
+    /// Its length when it was opened.
+    fn size(&self) -> u64;
+
+    /// Its state when it was opened.
+    fn stamp(&self) -> Stamp;
+
+    /// Bytes within its length. Fails with [`changed`] rather than give bytes of another state.
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+}
+
+/// The error for a file that is no longer as it was.
+pub fn changed() -> io::Error {
+    io::Error::other("it changed during the import; import again once it is at rest")
+}
+
+/// [`Files::walk`], a folder at a time.
+pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
+    let (mut found, mut unseen, mut room) = (Vec::new(), vec![folder.to_owned()], WALK_FILES);
+    while let Some(folder) = unseen.pop() {
+        for Entry { name, is_folder } in files.list(&folder)? {
+            let too_many = || io::Error::other(format!("it has over {WALK_FILES} files"));
+            room = room.checked_sub(1).ok_or_else(too_many)?;
+            let path = folder.join(name);
+            if is_folder {
+                unseen.push(path);
+            } else if let Some(file) = files.open(&path)? {
+                found.push((path, file.stamp()));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// A failure to read, as its cause alone. Only a time-out is worth another try.
+pub(crate) fn fault(cause: &io::Error) -> Error {
+    let kind = match cause.kind() {
+        io::ErrorKind::TimedOut => ErrorKind::Unavailable,
+        _ => ErrorKind::Invalid,
+    };
+    Error { kind, message: cause.to_string() }
+}
+
+/// Puts a file's name to an error.
+pub(crate) fn about_file(path: &Path) -> impl Fn(Error) -> Error {
+    move |cause| Error { message: format!("cannot read {}: {cause}", path.display()), ..cause }
+}

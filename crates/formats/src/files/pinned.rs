@@ -1,0 +1,98 @@
+//! Files held to the state in which an import first saw them.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use halocline_core::{Digest, Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Blob, Entry, Files, Stamp, changed, fault};
+
+/// The stamp of each file that a variable is made of, by a hash of its path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pins(BTreeMap<u64, Stamp>);
+
+impl FromIterator<(PathBuf, Stamp)> for Pins {
+    fn from_iter<I: IntoIterator<Item = (PathBuf, Stamp)>>(files: I) -> Self {
+        Self(files.into_iter().map(|(path, stamp)| (key(&path), stamp)).collect())
+    }
+}
+
+fn key(path: &Path) -> u64 {
+    let path: PathBuf = path.components().collect();
+    Digest::of(path.as_os_str().as_encoded_bytes()).number() as u64
+}
+
+/// Files that refuse to open unless they are as pinned, and that remember a failure to read. The
+/// libraries would call that damage, or pass over it and lose an attribute.
+pub struct Pinned {
+    files: Arc<dyn Files>,
+    pins: Option<Arc<Pins>>,
+    failure: Arc<OnceLock<Error>>,
+}
+
+impl Pinned {
+    pub fn new(files: Arc<dyn Files>, pins: Option<Arc<Pins>>) -> Arc<Self> {
+        Arc::new(Self { files, pins, failure: Arc::default() })
+    }
+
+    /// The result of some reading, unless a read has failed.
+    pub fn vouch<T>(&self, result: Result<T>) -> Result<T> {
+        self.failure.get().cloned().map_or(result, Err)
+    }
+}
+
+fn noted<T>(failure: &OnceLock<Error>, result: io::Result<T>) -> io::Result<T> {
+    result.inspect_err(|cause| drop(failure.set(fault(cause))))
+}
+
+impl Files for Pinned {
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        let file = self.files.open(path).and_then(|file| {
+            let stamp = file.as_ref().map(|file| file.stamp());
+            match &self.pins {
+                Some(pins) if pins.0.get(&key(path)).copied() != stamp => Err(changed()),
+                _ => Ok(file),
+            }
+        });
+        let watched = |file| Arc::new(Watched { file, failure: self.failure.clone() }) as _;
+        Ok(noted(&self.failure, file)?.map(watched))
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
+        noted(&self.failure, self.files.list(folder))
+    }
+
+    fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
+        self.files.resolve(folder)
+    }
+}
+
+struct Watched {
+    file: Arc<dyn Blob>,
+    failure: Arc<OnceLock<Error>>,
+}
+
+impl Blob for Watched {
+    fn size(&self) -> u64 {
+        self.file.size()
+    }
+
+    fn stamp(&self) -> Stamp {
+        self.file.stamp()
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        // A damaged header may ask for anything, and must not be given the memory for it.
+        if offset.saturating_add(len as u64) > self.size() {
+            let size = self.size();
+            return Err(io::Error::other(format!("{len} bytes from {offset} are past its {size}")));
+        }
+        noted(&self.failure, self.file.read(offset, len))
+    }
+}

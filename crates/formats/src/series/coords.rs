@@ -1,0 +1,68 @@
+//! The coordinates of a series, from those of its files.
+
+use halocline_core::{Coord, CoordValues, Labels, Result, error};
+
+use super::{Header, header::hash, order::misfit};
+use crate::cf;
+
+/// The first file's labels, with each coordinate that changes from file to file joined along `dim`.
+/// One that some file lacks describes only part of the array, and is left out.
+pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels> {
+    let first = &headers[0];
+    let mut coords = Vec::new();
+    for coord in std::mem::take(&mut labels.coords) {
+        if !first.own.iter().any(|own| own.name == coord.name) {
+            coords.push(coord);
+            continue;
+        }
+        let is_twin = |other: &&Coord| other.name == coord.name && other.dims == coord.dims;
+        let parts = headers.iter().map(|header| header.own.iter().find(is_twin));
+        let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
+        let is_constant = || parts.iter().all(|part| hash(part) == hash(&coord));
+        if coord.dims.is_empty() && coord.name != dim && is_constant() {
+            coords.push(coord);
+            continue;
+        }
+        let chained = cf::chain(&parts).map_err(|(i, cause)| {
+            misfit(&headers[i], first)(error!(Invalid, "coordinate {:?}: {cause}", coord.name))
+        })?;
+        coords.push(interleave(chained, headers, dim)?);
+    }
+    Ok(Labels { coords, ..labels })
+}
+
+/// Puts values that lie file after file into C order. A scalar is repeated for each of its steps.
+fn interleave(chained: Coord, headers: &[Header], dim: &str) -> Result<Coord> {
+    let (schema, axis) = (&headers[0].schema, headers[0].schema.axis(dim)?);
+    let steps = headers.iter().map(|header| header.schema.region.len(axis) as usize);
+    let (dims, places): (_, Vec<usize>) = match chained.dims.iter().position(|own| own == dim) {
+        None => {
+            let places = steps.enumerate().flat_map(|(file, steps)| vec![file; steps]);
+            (vec![dim.to_owned()], places.collect())
+        }
+        Some(at) => {
+            let region = chained.project(schema, &schema.region)?;
+            let rows = region.cells_over(0..at) as usize;
+            let step = region.cells_over(at + 1..region.rank()) as usize;
+            let row = |row: usize| {
+                let runs = steps.clone().scan(0, move |start, steps| {
+                    let (run, first) = (steps * step, *start + row * steps * step);
+                    *start += rows * run;
+                    Some(first..first + run)
+                });
+                runs.flatten()
+            };
+            (chained.dims.clone(), (0..rows).flat_map(row).collect())
+        }
+    };
+    let values = match &chained.values {
+        CoordValues::Text(names) => {
+            CoordValues::Text(places.iter().map(|&place| names[place].clone()).collect())
+        }
+        CoordValues::Numbers(dtype, bytes) => {
+            let cell = |&place: &usize| &bytes[place * dtype.size()..][..dtype.size()];
+            CoordValues::Numbers(*dtype, places.iter().flat_map(cell).copied().collect())
+        }
+    };
+    Ok(Coord { dims, values, ..chained })
+}

@@ -1,0 +1,142 @@
+//! Putting files in order, and refusing those that do not belong together.
+
+use halocline_core::{Coord, Error, Result, Schema, ensure, error};
+
+use super::{Header, Member, Series};
+use crate::{
+    cf::{self, Position},
+    grid,
+    numbers::common_type,
+};
+
+/// A file is opened for no less than this, if it has as much.
+const OPENING_BYTES: u64 = 4 << 20;
+/// Smaller files are read several at a time.
+const GRAIN_BYTES: u64 = 1 << 20;
+
+/// Blames a file for not fitting with another.
+pub fn misfit<'a>(file: &'a Header, other: &'a Header) -> impl Fn(Error) -> Error + 'a {
+    let (file, other) = (file.path.display(), other.path.display());
+    move |cause| error!(Invalid, "{file} does not fit with {other}: {cause}")
+}
+
+/// The files in the order of their coordinate on `dim`.
+pub fn arrange(headers: Vec<Header>, dim: Option<&str>) -> Result<Vec<Header>> {
+    let (Some(dim), [first, _, ..]) = (dim, &headers[..]) else { return Ok(headers) };
+    let mut spans = Vec::new();
+    for header in &headers {
+        check_grid(header, first, dim).map_err(misfit(header, first))?;
+        let positions = index(header, dim).and_then(|own| cf::positions(own, index(first, dim)?));
+        spans.push(positions.map_err(|cause| {
+            error!(Invalid, "cannot order {} by {dim:?}: {cause}", header.path.display())
+        })?);
+    }
+    let descends = spans.iter().find(|it| it.len() > 1).is_some_and(|it| it[0] > it[1]);
+    if descends {
+        spans.iter_mut().flatten().for_each(|(whole, part)| (*whole, *part) = (-*whole, -*part));
+    }
+    let mut files: Vec<(Vec<Position>, Header)> = spans.into_iter().zip(headers).collect();
+    files.sort_by(|(a, _), (b, _)| a[0].partial_cmp(&b[0]).expect("no position is missing"));
+
+    for (i, (positions, header)) in files.iter().enumerate() {
+        let path = header.path.display();
+        if let Some(at) = positions.windows(2).position(|pair| pair[0] >= pair[1]) {
+            let fault = if positions[at] == positions[at + 1] { "twice" } else { "out of order" };
+            return Err(error!(Invalid, "{path} has {} {fault}", label(header, dim, at + 1)?));
+        }
+        if let Some((earlier, other)) =
+            files[..i].last().filter(|it| it.0.last() >= positions.first())
+        {
+            let (other, label) = (other.path.display(), label(header, dim, 0)?);
+            let clash = if earlier.contains(&positions[0]) { "both have" } else { "overlap at" };
+            return Err(error!(
+                Invalid,
+                "{other} and {path} {clash} {label}; leave one of them out"
+            ));
+        }
+    }
+    Ok(files.into_iter().map(|(_, header)| header).collect())
+}
+
+/// The coordinate that is named for the dimension, or else the only one along it that is time.
+fn index<'a>(header: &'a Header, dim: &str) -> Result<&'a Coord> {
+    let named = header.own.iter().find(|coord| coord.name == dim && coord.dims.len() <= 1);
+    let mut times = header.own.iter().filter(|it| it.dims == [dim] && cf::is_time(&it.attrs));
+    let index = named.or_else(|| times.next().filter(|_| times.next().is_none()));
+    index.ok_or_else(|| error!(Invalid, "it has no such coordinate"))
+}
+
+/// One of a file's steps, in its own terms.
+fn label(header: &Header, dim: &str, step: usize) -> Result<String> {
+    let index = index(header, dim)?;
+    let (whole, part) = cf::numbers(index)?[step];
+    let value = if part == 0.0 { whole.to_string() } else { (whole as f64 + part).to_string() };
+    let units = cf::text(&index.attrs, "units").unwrap_or_default();
+    Ok(format!("{dim} = {value} {units}").trim_end().to_owned())
+}
+
+fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {
+    let (own, due) = (&header.schema, &first.schema);
+    let (dims, others) = (own.dims.join(", "), due.dims.join(", "));
+    ensure!(own.dims == due.dims, Invalid, "its dimensions are ({dims}), not ({others})");
+    ensure!(header.is_stacked == first.is_stacked, Invalid, "only one has the dimension {dim:?}");
+    for (axis, name) in own.dims.iter().enumerate().filter(|(_, name)| *name != dim) {
+        let (own, due) = (own.region.len(axis), due.region.len(axis));
+        ensure!(own == due, Invalid, "its {name:?} has {own} cells, not {due}");
+    }
+    for (name, _) in header.grid.iter().chain(&first.grid) {
+        let hash = |of: &Header| of.grid.iter().find(|it| it.0 == *name).map(|it| it.1);
+        let (own, due) = (hash(header), hash(first));
+        ensure!(own.and(due).is_some(), Invalid, "only one has the coordinate {name:?}");
+        ensure!(own == due, Invalid, "its coordinate {name:?} has other values");
+    }
+    if let (Some(own), Some(due)) = (&header.units, &first.units) {
+        let differ = is_kelvin(own).zip(is_kelvin(due)).is_some_and(|(own, due)| own != due);
+        ensure!(!differ, Invalid, "its units are {own:?}, not {due:?}");
+    }
+    Ok(())
+}
+
+/// Whether a temperature is in kelvins or in degrees Celsius. One archive spells a unit in many
+/// ways, so a difference in any other is no proof of anything.
+fn is_kelvin(units: &str) -> Option<bool> {
+    let word = units.to_lowercase().replace(['_', ' ', '°'], "");
+    match ["degrees", "degree", "deg", ""].iter().find_map(|prefix| word.strip_prefix(prefix))? {
+        "k" | "kelvin" | "kelvins" => Some(true),
+        "c" | "celsius" => Some(false),
+        _ => None,
+    }
+}
+
+/// Files that are in order, as one array.
+pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
+    let first = &headers[0];
+    let axis = dim.map_or(Ok(0), |dim| first.schema.axis(dim))?;
+    let (mut dtype, mut shape) = (first.schema.dtype, first.schema.region.shape());
+    for header in &headers[1..] {
+        dtype = common_type(dtype, header.schema.dtype).map_err(misfit(header, first))?;
+        shape[axis] = shape[axis].saturating_add(header.schema.region.len(axis));
+    }
+    // The first file may be the stub of a month or a year.
+    let typical = headers.iter().rev().max_by_key(|it| it.schema.region.len(axis));
+    let Header { schema: own, stored_chunks, is_stacked, .. } = typical.expect("there are files");
+    let schema = Schema::new(own.dims.clone(), dtype, &shape, own.chunks.clone())?;
+
+    let (own, size, is_alone) = (own.region.shape(), dtype.size(), headers.len() == 1);
+    let least = match stored_chunks {
+        Some(chunks) if is_alone => chunks.clone(),
+        Some(chunks) => grid::clip(&grid::join(chunks, &own, size, OPENING_BYTES), &own),
+        None => grid::rows(&own, size, OPENING_BYTES),
+    };
+    let grain = grid::join(&least, &shape, size, GRAIN_BYTES);
+    let stored_chunks = if is_alone { stored_chunks.clone() } else { Some(grain.clone()) };
+
+    let (is_stacked, mut end) = (*is_stacked, 0);
+    let member = |Header { path, address, schema, .. }| {
+        let start = end;
+        end += schema.region.len(axis);
+        Member { path, address, span: start..end }
+    };
+    let members = headers.into_iter().map(member).collect();
+    Ok(Series { schema, grain, stored_chunks, axis, is_stacked, members })
+}

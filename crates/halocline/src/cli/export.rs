@@ -1,0 +1,69 @@
+//! `export`.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use halocline_core::{Region, Schema};
+use halocline_formats::ZarrExport;
+use serde_json::json;
+
+use super::values::Named;
+use crate::{
+    client::Client,
+    interrupt::Interrupt,
+    model::ArrayInfo,
+    output::{Output, Unit, size},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// NAME, or NAME@VERSION
+    array: Named,
+    /// The store to make. Nothing appears there until it is complete
+    path: PathBuf,
+    /// Replace a store that is there already
+    #[arg(long)]
+    overwrite: bool,
+}
+
+impl Arguments {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let Self { array, path, overwrite } = self;
+        export(client, &array.open(client).await?, &path, overwrite, out).await
+    }
+}
+
+async fn export(
+    client: &Client,
+    array: &ArrayInfo,
+    path: &Path,
+    overwrite: bool,
+    out: Output,
+) -> Result<()> {
+    let ArrayInfo { name, version, bytes, .. } = array;
+    let (schema, labels) = (Schema::from(&array.schema), client.labels(array).await?);
+    let mut interrupt = Interrupt::catch()?;
+    let store = Arc::new(ZarrExport::create(path, name, &schema, &labels, overwrite)?);
+    let bar = out.bar(Unit::Bytes, format!("exporting {name}"), *bytes);
+    let write = {
+        let (store, bar) = (store.clone(), bar.clone());
+        move |part: &Region, cells: &[u8]| {
+            store.write(part, cells).map(|()| bar.inc(cells.len() as u64))
+        }
+    };
+    let written = interrupt.or(client.download(array, store.parts(), write)).await;
+    bar.finish_and_clear();
+    // Writes that were abandoned are still running. The unfinished store is removed once they end.
+    while Arc::strong_count(&store) > 1 {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    written??;
+    Arc::into_inner(store).expect("every writer has ended").finish()?;
+    let path = path.display().to_string();
+    let text = format!("Exported {name}@{version} ({}) to {path}.", size(*bytes));
+    out.show(&json!({"name": name, "version": version, "path": path, "bytes": bytes}), text);
+    Ok(())
+}
