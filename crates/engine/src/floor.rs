@@ -27,7 +27,7 @@ pub struct FloorRun {
     pub direct: bool,
     /// Writers on each node.
     pub writers: u32,
-    /// The time until the last node had synced.
+    /// The slowest node's own time, which leaves out the time taken to reach it.
     pub seconds: f64,
     /// Each node's own time.
     pub node_seconds: Vec<f64>,
@@ -49,15 +49,15 @@ impl Engine {
         // The first run also brings the source into the page cache, so its way is timed again.
         let ways = [(true, 4), (false, 1), (false, 4), (true, 1), (true, 16), (true, 4)];
         for (direct, writers) in ways.into_iter().filter(|&(direct, _)| direct || !direct_only) {
-            let start = Instant::now();
             let times = try_join_all(shares.iter().map(|(keeper, shards)| {
                 let call = Floor { shards: shards.clone(), direct, writers };
                 self.peers.while_alive(keeper, self.peers.send(keeper, call, None))
             }));
-            let (times, seconds) = (times.await, start.elapsed().as_secs_f64());
+            let times = times.await;
             try_join_all(shares.keys().map(|keeper| self.peers.call(keeper, &ClearFloor {}, None)))
                 .await?;
-            let node_seconds = times?.iter().map(Duration::as_secs_f64).collect();
+            let node_seconds: Vec<_> = times?.iter().map(Duration::as_secs_f64).collect();
+            let seconds = node_seconds.iter().copied().fold(0.0, f64::max);
             runs.push(FloorRun { direct, writers, seconds, node_seconds });
         }
         Ok(runs)

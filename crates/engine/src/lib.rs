@@ -42,6 +42,8 @@ pub struct Settings {
     pub compress: bool,
     /// How long the scrub takes to read everything once.
     pub scrub_interval: Duration,
+    /// How many nodes a coordinator speaks to itself. They pass its orders on to any others.
+    pub lines: usize,
 }
 
 impl Default for Settings {
@@ -51,6 +53,7 @@ impl Default for Settings {
             brick_bytes: None,
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
+            lines: 32,
         }
     }
 }

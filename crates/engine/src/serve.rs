@@ -32,6 +32,7 @@ impl Engine {
         match message {
             Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
             Message::Order(call) => reply(call, |call| self.obey(call)).await,
+            Message::Relay(call) => reply(call, |call| self.relay(call)).await,
             Message::Release(call) => reply(call, |call| self.release(call)).await,
             Message::Watch(call) => reply(call, |call| self.watch_here(call)).await,
             Message::GetFace(call) => reply(call, |call| self.serve_face(call)).await,

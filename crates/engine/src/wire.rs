@@ -60,8 +60,17 @@ calls! {
         hold: Duration,
     } -> Option<Report>;
 
+    /// Has a node give these orders, and wait for what comes of them.
+    Control Relay {
+        /// Goes into each order's setup, so that it travels here only once.
+        spec: Bytes,
+        orders: Vec<(Peer, Order)>,
+        /// How long a node may be silent before it counts as down.
+        patience: Duration,
+    } -> (Vec<Heard>, Counts);
+
     /// Tells a keeper that a job has ended, and whether it may hold copies that were not committed.
-    Control Release { job: JobId, has_leftovers: bool } -> ();
+    Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
 
     /// Waits up to `hold` for a job to end, at its coordinator.
     Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
@@ -164,12 +173,25 @@ pub struct Report {
     pub bricks_done: u64,
     pub counts: Counts,
     pub longest_wait: Duration,
+    /// The time from its first order until it first had nothing left to do.
+    pub finished_after: Option<Duration>,
 }
 
 impl Report {
     pub fn is_busy(&self) -> bool {
         self.duties.values().any(|(_, state)| *state == DutyState::Working)
     }
+}
+
+/// What came of one order.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Heard {
+    Report(Report),
+    /// It does not know the run, so it has restarted or let its lease lapse.
+    Forgotten,
+    /// A message was lost, and the node may well be alive.
+    Nothing,
+    Down,
 }
 
 /// A value in one column's tree.

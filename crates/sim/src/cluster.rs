@@ -76,6 +76,7 @@ impl Setup {
                 brick_bytes: Some(pick(&[128, 256, 1024])),
                 compress: pick(&[0, 1]) == 1,
                 scrub_interval: Duration::from_secs(pick(&[60, 1 << 20])),
+                lines: pick(&[1, 2, 32, 32]) as usize,
             },
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),
             dead_after: Duration::from_secs(pick(&[8, 20, 60])),

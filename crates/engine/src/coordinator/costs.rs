@@ -35,8 +35,6 @@ pub struct Costs {
     pub account: Account,
     /// Each node's last report of each run.
     pub reports: BTreeMap<(RunId, NodeId), Report>,
-    /// How long each node took over the latest run, quickest first.
-    pub node_times: Vec<Duration>,
     started: Instant,
     pub located: Instant,
 }
@@ -44,13 +42,7 @@ pub struct Costs {
 impl Costs {
     pub fn new(account: Account) -> Self {
         let now = Instant::now();
-        Self {
-            account,
-            reports: BTreeMap::new(),
-            node_times: Vec::new(),
-            started: now,
-            located: now,
-        }
+        Self { account, reports: BTreeMap::new(), started: now, located: now }
     }
 
     /// The stats of a job that committed, having reused these bricks.
@@ -73,6 +65,15 @@ impl Costs {
         self.stats(job, [job.program.output.chunk_count() - unfinished, 0, 0])
     }
 
+    /// How long each node that had work took over the latest run, quickest first.
+    fn node_times(&self) -> Vec<Duration> {
+        let latest = self.reports.last_key_value().map(|((run, _), _)| *run);
+        let reports = self.reports.iter().filter(|((run, _), _)| Some(*run) == latest);
+        let mut times: Vec<_> = reports.filter_map(|(_, report)| report.finished_after).collect();
+        times.sort();
+        times
+    }
+
     fn stats(&self, job: &Submission, [computed, reused, bricks_reused]: [u64; 3]) -> Stats {
         let (total, output) = (Account::new(self.account.share), &job.program.output);
         total.merge(&self.account.counts());
@@ -86,7 +87,7 @@ impl Costs {
         let mut counts = total.take();
 
         let summarise = Duration::from_micros(counts.remove("summarise_us").unwrap_or(0));
-        let times = &self.node_times;
+        let times = self.node_times();
         let phases = [
             ("locate", Some(self.located - self.started)),
             ("summarise", summarise.checked_div(times.len() as u32)),

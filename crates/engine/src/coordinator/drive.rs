@@ -1,13 +1,12 @@
 //! One run of one stage: an order to each node, kept open for its reports.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt,
-    future::{AbortHandle, BoxFuture, abortable},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halocline_catalog::Located;
 use halocline_core::{Digest, NodeId, Peer, StageId};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -17,30 +16,28 @@ use super::{
     job::{Conductor, Setback},
     tally::{Finished, Halt, Tally},
 };
-use crate::wire::{Duty, Order, Report, RunId, Setup, Spec};
+use crate::wire::{Duty, Heard, Order, Relay, RunId, Setup, Spec};
 
 /// How often shards that are short of keepers are looked at again.
 const TICK: Duration = Duration::from_millis(100);
+/// How long a node may hold an order open while it has no news.
+const HOLD: Duration = Duration::from_millis(300);
 
-/// What came of one order.
-enum Heard {
-    Report(Report),
-    /// It does not know the run, so it has restarted or let its lease lapse.
-    Forgotten,
-    /// It answers pings, so a message was lost.
-    Nothing,
-    Down,
-}
-
-/// The line to one node.
+/// What the coordinator knows of its orders to one node.
 #[derive(Default)]
 struct Line {
     /// The source's pages that it keeps.
     pages: BTreeMap<u32, Digest>,
     /// The revision of its last report. None if it needs the setup.
     seen: Option<u64>,
-    open: Option<AbortHandle>,
+    /// Whether it has reported that it has done all that it was given.
+    is_done: bool,
+    /// Counts its orders. What comes of any but the last is ignored.
+    serial: u64,
 }
+
+/// What came of a squad's orders, each with its serial.
+type Answers = Vec<((Peer, u64), Heard)>;
 
 struct Driver<'a> {
     conductor: &'a mut Conductor,
@@ -48,9 +45,8 @@ struct Driver<'a> {
     spec: Bytes,
     tally: Tally,
     lines: BTreeMap<NodeId, Line>,
-    orders: FuturesUnordered<BoxFuture<'static, Option<(Peer, Heard)>>>,
-    /// How long a node may hold an order open, and then be silent before others stand in.
-    hold: Duration,
+    orders: FuturesUnordered<BoxFuture<'static, Answers>>,
+    /// How long a node may be silent before others stand in.
     patience: Duration,
 }
 
@@ -101,20 +97,17 @@ impl Conductor {
             input.placement.nodes(),
         );
         let spec = Spec { user, reuse, stage, layout, source, placement: input.placement.clone() };
-        // A coordinator of many nodes is busy itself, and must not mistake that for their silence.
-        let crowd = Duration::from_millis(nodes.len() as u64);
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),
-            hold: Duration::from_millis(300) + crowd,
-            patience: Duration::from_millis(800) + 4 * crowd,
+            // Among many nodes, one is more likely to be late by chance.
+            patience: Duration::from_millis(800 + nodes.len() as u64),
             conductor: self,
             run,
             tally,
             lines,
         };
         let result = driver.run(nodes).await;
-        driver.conductor.costs.node_times = driver.tally.node_times();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {
@@ -136,39 +129,62 @@ impl Driver<'_> {
         for peer in nodes {
             self.tally.meet(peer, engine.peers.is_silent(peer, self.patience));
         }
-        nodes.iter().for_each(|peer| self.order(peer, Duration::ZERO));
+        engine.squads(nodes, self.patience).into_iter().for_each(|squad| self.order(squad));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            tokio::select! {
+            let changed = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    let members = engine.catalog.members();
-                    for peer in self.tally.reinforce(&members, Instant::now())? {
-                        self.order(&peer, Duration::ZERO);
-                    }
                     let done = self.tally.bricks_done();
                     self.conductor.news.send_modify(|(progress, _)| progress.bricks_done = done.min(progress.bricks_total));
+                    self.tally.reinforce(&engine.catalog.members(), Instant::now())?
                 }
-                Some(answer) = self.orders.next() => if let Some((peer, heard)) = answer {
-                    self.hear(&peer, heard)?;
-                },
-            }
+                Some(answers) = self.orders.next() => self.hear_squad(answers)?,
+            };
             if let Some(shards) = self.tally.finished()? {
                 return Ok(shards);
+            }
+            for peer in changed {
+                self.lines.entry(peer.id).or_default().is_done = false;
+                self.order(vec![peer]);
             }
         }
     }
 
+    /// Takes in a squad's news and orders it again, but for the nodes whose duties have changed.
+    fn hear_squad(&mut self, answers: Answers) -> Result<BTreeSet<Peer>, Halt> {
+        let mut squad = Vec::new();
+        for ((peer, serial), heard) in answers {
+            if self.lines[&peer.id].serial == serial {
+                self.hear(&peer, heard)?;
+                squad.push(peer);
+            }
+        }
+        let (members, now) = (self.conductor.engine.catalog.members(), Instant::now());
+        let reinforce = |peer: &Peer| self.tally.reinforce_around(peer.id, &members, now);
+        let changed: BTreeSet<_> = squad.iter().flat_map(reinforce).collect();
+        squad.retain(|peer| !changed.contains(peer));
+        // A node that seems down must not hold up the others, and may only be cut off from the relay.
+        let (down, up): (Vec<_>, Vec<_>) =
+            squad.into_iter().partition(|peer| self.tally.is_down(peer.id));
+        for peer in down {
+            self.order_after(vec![peer], 2 * TICK);
+        }
+        if up.iter().any(|peer| !self.lines[&peer.id].is_done) {
+            self.order(up);
+        } else if !up.is_empty() {
+            // From now on orders only show that they are alive, and a small job will not need that.
+            self.order_after(up, TICK);
+        }
+        Ok(changed)
+    }
+
     fn hear(&mut self, peer: &Peer, heard: Heard) -> Result<(), Halt> {
-        let (line, mut pause) = (self.lines.entry(peer.id).or_default(), Duration::ZERO);
+        let line = self.lines.entry(peer.id).or_default();
         match heard {
             Heard::Report(report) => {
-                line.seen = Some(report.revision);
-                if !report.is_busy() {
-                    // From now on the order only shows that it is alive, and a small job will not need that.
-                    pause = TICK;
-                }
+                (line.seen, line.is_done) = (Some(report.revision), !report.is_busy());
                 self.conductor.engine.platform.host.reached("job.report_heard");
                 let is_void = self.conductor.void.contains(&(peer.id, report.incarnation));
                 self.tally.set_void(peer.id, is_void);
@@ -177,56 +193,51 @@ impl Driver<'_> {
                 result?;
             }
             Heard::Forgotten => {
-                line.seen = None;
+                (line.seen, line.is_done) = (None, false);
                 self.tally.forget(peer.id);
             }
             Heard::Nothing => {}
-            Heard::Down => {
-                pause = 2 * TICK;
-                self.tally.lose(peer.id);
-            }
+            Heard::Down => self.tally.lose(peer.id),
         }
-        self.order(peer, pause);
         Ok(())
     }
 
-    /// Sends a node its duties as they now stand, in place of any order that is still open.
-    fn order(&mut self, peer: &Peer, pause: Duration) {
-        let line = self.lines.entry(peer.id).or_default();
-        // A node that is thought to be down answers at once, to clear its name.
-        let hold = if self.tally.is_down(peer.id) { Duration::ZERO } else { self.hold };
-        let setup = line
-            .seen
-            .is_none()
-            .then(|| Setup { spec: self.spec.clone(), pages: line.pages.clone() });
-        let order = Order {
-            run: self.run,
-            setup,
-            duties: self.tally.duties(peer.id),
-            seen: line.seen,
-            hold,
-        };
-        self.conductor.nodes.insert(peer.clone());
-        let (peers, account) =
-            (self.conductor.engine.peers.clone(), self.conductor.costs.account.clone());
-        let (peer, patience) = (peer.clone(), self.patience);
-        let (exchange, handle) = abortable(async move {
+    fn order(&mut self, squad: Vec<Peer>) {
+        self.order_after(squad, Duration::ZERO);
+    }
+
+    /// Sends a squad its duties as they now stand, in place of any orders that are still open.
+    fn order_after(&mut self, squad: Vec<Peer>, pause: Duration) {
+        let is_busy = squad.iter().any(|peer| !self.lines.entry(peer.id).or_default().is_done);
+        let (mut orders, mut serials) = (Vec::new(), Vec::new());
+        for peer in squad {
+            let line = self.lines.entry(peer.id).or_default();
+            line.serial += 1;
+            // It answers at once to clear its name, or so as not to delay its squad's receipts.
+            let is_prompt = self.tally.is_down(peer.id) || (is_busy && line.is_done);
+            let setup = || Setup { spec: Bytes::new(), pages: line.pages.clone() };
+            let order = Order {
+                run: self.run,
+                setup: line.seen.is_none().then(setup),
+                duties: self.tally.duties(peer.id),
+                seen: line.seen,
+                hold: if is_prompt { Duration::ZERO } else { HOLD },
+            };
+            self.conductor.nodes.insert(peer.clone());
+            serials.push((peer.clone(), line.serial));
+            orders.push((peer, order));
+        }
+        let needs_spec = orders.iter().any(|(_, order)| order.setup.is_some());
+        let spec = if needs_spec { self.spec.clone() } else { Bytes::new() };
+        let call = Relay { spec, orders, patience: self.patience };
+        let (engine, account) =
+            (self.conductor.engine.clone(), self.conductor.costs.account.clone());
+        let exchange = async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            let heard = tokio::select! {
-                biased;
-                reply = peers.send(&peer, order, Some(&account)) => match reply {
-                    Ok(Some(report)) => Heard::Report(report),
-                    Ok(None) => Heard::Forgotten,
-                    Err(_) => Heard::Down,
-                },
-                () = sleep(hold).then(|()| peers.silence(&peer, patience)) => Heard::Down,
-                () = sleep(hold + 3 * patience) => Heard::Nothing,
-            };
-            (peer, heard)
-        });
-        line.open.replace(handle).inspect(AbortHandle::abort);
-        self.orders.push(exchange.map(Result::ok).boxed());
+            serials.into_iter().zip(engine.order_squad(call, &account).await).collect()
+        };
+        self.orders.push(exchange.boxed());
     }
 }

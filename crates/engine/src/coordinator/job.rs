@@ -13,7 +13,7 @@ use halocline_platform::Share;
 use halocline_store::Account;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -227,10 +227,9 @@ impl Conductor {
         if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
             return;
         }
-        for peer in self.nodes {
-            let (peers, call) =
-                (self.engine.peers.clone(), Release { job: self.job.id, has_leftovers });
-            tokio::spawn(async move { timeout(4 * RECHECK, peers.send(&peer, call, None)).await });
+        let call = Release { job: self.job.id, has_leftovers, pass_to: Vec::new() };
+        for squad in self.engine.squads(&Vec::from_iter(self.nodes), RECHECK) {
+            self.engine.release_squad(squad, &call);
         }
     }
 }

@@ -6,6 +6,7 @@
 mod costs;
 mod drive;
 mod job;
+mod squads;
 mod submit;
 mod tally;
 

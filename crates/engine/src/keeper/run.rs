@@ -11,7 +11,7 @@ use halocline_store::{Account, Brick, Entry, Page};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OnceCell, Semaphore, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -51,6 +51,7 @@ pub struct Run {
     pub news: watch::Sender<Report>,
     pub asked: Notify,
     pub stop: CancellationToken,
+    started: Instant,
 }
 
 struct Routes {
@@ -90,6 +91,7 @@ impl Run {
             news: watch::Sender::default(),
             asked: Notify::new(),
             stop: CancellationToken::new(),
+            started: Instant::now(),
             engine,
             id,
             stage,
@@ -134,6 +136,9 @@ impl Run {
         self.news.send_modify(|news| {
             news.duties.entry(shard).and_modify(|(_, held)| *held = state);
             news.revision += 1;
+            if !news.is_busy() {
+                news.finished_after.get_or_insert(self.started.elapsed());
+            }
         });
     }
 

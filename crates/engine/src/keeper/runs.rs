@@ -113,9 +113,10 @@ impl Engine {
         Ok(run)
     }
 
-    pub(crate) async fn release(&self, Release { job, has_leftovers }: Release) -> Result<()> {
-        let was_busy = self.runs.stop(|id| id.stage.job == job);
-        if was_busy || has_leftovers {
+    pub(crate) async fn release(&self, call: Release) -> Result<()> {
+        call.pass_to.iter().for_each(|peer| self.release_squad(vec![peer.clone()], &call));
+        let was_busy = self.runs.stop(|id| id.stage.job == call.job);
+        if was_busy || call.has_leftovers {
             self.alarms.leftovers();
         }
         Ok(())

@@ -105,6 +105,7 @@ impl Options {
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
+            ..default
         }
     }
 }

@@ -54,8 +54,6 @@ struct Node {
     copies_asked: u32,
     bricks_done: u64,
     bytes_written: u64,
-    /// When it first had nothing left to do.
-    finished_after: Option<Duration>,
 }
 
 pub struct Tally {
@@ -119,7 +117,6 @@ impl Tally {
             copies_asked: 0,
             bricks_done: 0,
             bytes_written: 0,
-            finished_after: None,
         })
     }
 
@@ -162,14 +159,6 @@ impl Tally {
         self.nodes.values().map(|node| node.bricks_done).sum::<u64>() / self.copies as u64
     }
 
-    /// How long each node that had work took over it, quickest first.
-    pub fn node_times(&self) -> Vec<Duration> {
-        let mut times: Vec<_> =
-            self.nodes.values().filter_map(|node| node.finished_after).collect();
-        times.sort();
-        times
-    }
-
     /// The copies that were asked for in place of a keeper's own.
     pub fn stand_ins(&self) -> u64 {
         self.nodes.values().map(|node| u64::from(node.copies_asked)).sum()
@@ -185,9 +174,6 @@ impl Tally {
         (node.is_down, node.incarnation) = (false, report.incarnation);
         (node.bricks_done, node.bytes_written) = (report.bricks_done, bytes_written);
         let (elapsed, mut refusal) = (now - self.started, None);
-        if !report.duties.is_empty() && !report.is_busy() {
-            node.finished_after.get_or_insert(elapsed);
-        }
         for index in node.shards.clone() {
             let shard = self.shard(index);
             let attempt =

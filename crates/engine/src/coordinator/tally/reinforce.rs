@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use halocline_catalog::Member;
-use halocline_core::{Digest, Error, ErrorKind, Peer, error};
+use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
 use super::{Attempt, Halt, Shard, Tally, is_copy};
@@ -21,13 +21,7 @@ const STAND_INS: usize = 8;
 impl Tally {
     /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
-        let mut changed = BTreeSet::new();
-        for index in self.open.clone() {
-            while let Some((peer, duty)) = self.next_duty(index, members, now) {
-                self.assign(index, &peer, duty, now);
-                changed.insert(peer);
-            }
-        }
+        let changed = self.staff(self.open.clone(), members, now);
         let is_first_try = |(_, attempt): (_, &Attempt)| {
             attempt.state == DutyState::Working && attempt.failure.is_none()
         };
@@ -38,6 +32,27 @@ impl Tally {
             Some(_) if now - self.last_progress > GIVE_UP_AFTER => Err(self.stuck(self.cause())),
             _ => Ok(changed),
         }
+    }
+
+    /// The same for one node's shards, so that news of it is acted on at once.
+    pub fn reinforce_around(
+        &mut self,
+        id: NodeId,
+        members: &[Member],
+        now: Instant,
+    ) -> BTreeSet<Peer> {
+        self.staff(&self.nodes[&id].shards & &self.open, members, now)
+    }
+
+    fn staff(&mut self, shards: BTreeSet<u32>, members: &[Member], now: Instant) -> BTreeSet<Peer> {
+        let mut changed = BTreeSet::new();
+        for index in shards {
+            while let Some((peer, duty)) = self.next_duty(index, members, now) {
+                self.assign(index, &peer, duty, now);
+                changed.insert(peer);
+            }
+        }
+        changed
     }
 
     fn next_duty(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, Duty)> {
