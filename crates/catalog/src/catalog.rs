@@ -104,6 +104,11 @@ impl Catalog {
         self.read(Query::Status).await
     }
 
+    /// [`Status::ready`] alone, which costs the same in a cluster of any size.
+    pub async fn is_ready(&self) -> Result<bool> {
+        self.read(Query::Ready).await
+    }
+
     /// The holder of a token. The answer may be a minute old.
     pub async fn authenticate(&self, token: &str) -> Result<User> {
         let token_hash = Digest::of(token.as_bytes());

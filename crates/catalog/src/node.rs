@@ -18,7 +18,8 @@ use crate::{
     consensus::Seat,
     leader::Office,
     link::{
-        Link, PATIENCE, beat_interval,
+        Link, PATIENCE,
+        pace::{QUICK_BEAT, beat_interval, grace},
         wire::{Beat, Envelope, Errand, Orders, Refusal, Reply, Request},
     },
     members::Members,
@@ -26,6 +27,7 @@ use crate::{
 };
 
 const REMEMBER_INTERVAL: Duration = Duration::from_secs(2);
+const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const DEAF_AFTER_BEATS: u64 = 3;
 /// A gap between heartbeats that is longer than a change of leader would explain.
 const BREAK: Duration = Duration::from_secs(4);
@@ -67,6 +69,7 @@ impl Node {
         tasks.spawn(seat.run());
         tasks.spawn(node.clone().remember());
         tasks.spawn(node.clone().belong());
+        tasks.spawn(node.clone().keep_in_touch());
         let leader = node.clone();
         tasks.spawn(
             async move { leader.office.run(&leader.link, &leader.seat, &leader.members).await },
@@ -143,20 +146,20 @@ impl Node {
             unanswered = 0;
             let since = self.steady_since().unwrap_or_else(Instant::now);
             *self.contact.lock() = Some((since, Instant::now()));
-            let (duties, established) = (orders.duties.clone(), orders.established);
+            let Orders { established, pause, .. } = orders;
+            let duties = orders.duties.clone();
             self.obey(orders);
-            let interval = beat_interval(self.members.list().len());
             if duties.as_ref().is_none_or(|duties| duties.incarnation != incarnation) {
                 // Two nodes that claim one address would otherwise retire each other without rest.
-                return sleep(interval).await;
+                return sleep(QUICK_BEAT).await;
             }
             if established {
                 self.duties
                     .send_if_modified(|known| std::mem::replace(known, duties.clone()) != duties);
             }
             // A lost heartbeat is given up in time for the next to count.
-            patience = 3 * interval / 2;
-            let pause = if established { interval } else { interval / 4 };
+            patience = 3 * grace(self.link.nodes()) / 4;
+            let pause = if established { pause } else { self.link.retry_pause() };
             timeout(pause, self.link.summoned.notified()).await.ok();
         }
     }
@@ -183,6 +186,10 @@ impl Node {
     fn obey(&self, Orders { roster, seats, position, .. }: Orders) {
         let changed = roster.update.stamp != self.members.stamp();
         self.members.update(roster);
+        if changed {
+            let members = self.members.list();
+            self.link.learn_members(members.iter().map(|it| it.peer.addr.clone()).collect());
+        }
         if seats.iter().all(|seat| seat.id != self.link.me.id) {
             self.seat.vacate(position);
         }
@@ -192,9 +199,17 @@ impl Node {
             memory.voters = voters;
             self.new_voters.notify_one();
         }
-        if changed {
-            memory.addresses =
-                self.members.list().iter().map(|member| member.peer.addr.clone()).collect();
+    }
+
+    /// Keeps the voters connected to each other, so that an election waits for no handshake.
+    async fn keep_in_touch(self: Arc<Self>) {
+        loop {
+            self.seat.taken().await;
+            sleep(TOUCH_INTERVAL).await;
+            let voters = self.link.memory.lock().voters.clone();
+            self.link
+                .greet_all(voters.into_iter().filter(|it| *it != self.link.me.addr).collect())
+                .await;
         }
     }
 

@@ -1,7 +1,7 @@
 //! One end of a connection: it writes the outbox, reads messages, and watches for a dead peer.
 //!
-//! While a call is in progress each end sends something every [`TICK`], so silence means that the
-//! other has gone. With no call in progress, nothing is sent and nothing ticks.
+//! While a call is in progress each end sends something every other [`TICK`], so silence means that
+//! the other has gone. With no call in progress, nothing is sent and nothing ticks.
 
 use std::{
     collections::HashMap,
@@ -44,13 +44,15 @@ pub(crate) struct State<Call> {
     used: bool,
     /// Whether a frame has come since the last tick.
     heard: bool,
+    /// Whether one has left since the last tick, which then needs no ping.
+    spoke: bool,
 }
 
 impl<Call> Link<Call> {
     pub fn new() -> Self {
         let (calls, outbox) = Default::default();
-        let state = Mutex::new(State { calls, outbox, closed: None, used: false, heard: false });
-        Self { state, wake_writer: Notify::new(), wake_watch: Notify::new() }
+        let state = State { calls, outbox, closed: None, used: false, heard: false, spoke: false };
+        Self { state: Mutex::new(state), wake_writer: Notify::new(), wake_watch: Notify::new() }
     }
 
     /// Changes the state, and sends whatever that queues.
@@ -115,6 +117,7 @@ impl<Call> Link<Call> {
             if batch.is_empty() {
                 self.wake_writer.notified().await;
             } else {
+                self.state.lock().spoke = true;
                 write_frames(&mut stream, &batch).await?;
                 // Tokio would let a fast connection hold the thread for megabytes.
                 yield_now().await;
@@ -139,8 +142,10 @@ impl<Call> Link<Call> {
                 if silent == SILENT_TICKS {
                     return io::Error::other("it has stopped answering");
                 }
-                state.outbox.ping();
-                self.wake_writer.notify_one();
+                if !mem::take(&mut state.spoke) {
+                    state.outbox.ping();
+                    self.wake_writer.notify_one();
+                }
             }
         }
     }

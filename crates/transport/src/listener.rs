@@ -7,6 +7,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::mpsc,
+    task::yield_now,
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::server::TlsStream;
@@ -84,6 +85,8 @@ impl Door {
                             tracing::debug!(%from, %cause, "refused a connection");
                         }
                     })));
+                    // A thousand handshakes must take turns with the calls of those already in.
+                    yield_now().await;
                 }
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot accept a connection; check `ulimit -n`");

@@ -41,8 +41,7 @@ pub async fn openapi(Extension(json): Extension<OpenApiJson>) -> impl IntoRespon
 pub async fn health(State(api): State<Api>) -> Reply<Json<Health>> {
     let catalog = api.catalog();
     ensure!(catalog.duties().borrow().is_some(), Unavailable, "this node is still joining");
-    let status = tokio::time::timeout(HEALTH_TIMEOUT, catalog.status()).await;
-    let ready = matches!(status, Ok(Ok(status)) if status.ready);
+    let ready = tokio::time::timeout(HEALTH_TIMEOUT, catalog.is_ready()).await == Ok(Ok(true));
     ensure!(ready, Unavailable, "the cluster is not ready for jobs; see `halocline status`");
     let version = env!("CARGO_PKG_VERSION").into();
     Ok(Json(Health { node: catalog.me().id.to_string(), version }))

@@ -12,10 +12,10 @@ use super::liveness::Liveness;
 use crate::{
     Outcome,
     codec::encode,
-    consensus::{Replica, Voter, peer},
+    consensus::{Replica, Voter},
     link::{
         Link,
-        wire::{Beat, Errand, Orders, Query, Refusal, Roster},
+        wire::{Errand, Query, Refusal, Roster},
     },
     state::{Applied, Change, Command, State},
 };
@@ -25,6 +25,8 @@ pub(super) struct Desk {
     pub voter: Arc<Voter>,
     /// Taken after the replica's lock, never before it.
     pub liveness: Mutex<Liveness>,
+    /// When its lease was last confirmed.
+    pub leased: Mutex<Instant>,
     /// When this term began, and the catalog's clock at the time.
     began: (Instant, u64),
 }
@@ -32,7 +34,8 @@ pub(super) struct Desk {
 impl Desk {
     pub fn new(link: Arc<Link>, voter: Arc<Voter>, silent: BTreeSet<NodeId>) -> Self {
         let began = (Instant::now(), voter.replica().state.clock_ms());
-        Self { link, voter, liveness: Mutex::new(Liveness::new(silent)), began }
+        let liveness = Liveness::new(silent).into();
+        Self { link, voter, liveness, leased: Mutex::new(began.0), began }
     }
 
     /// See [`Command::clock_ms`].
@@ -42,12 +45,7 @@ impl Desk {
 
     pub async fn handle(&self, from: Peer, errand: Errand) -> Result<Bytes, Refusal> {
         let answer = match errand {
-            Errand::Beat(beat) => {
-                self.liveness.lock().hear(from.id, beat);
-                // Orders are hints, so the lease is proof enough of leading.
-                self.confirm(ReadPolicy::LeaseRead).await?;
-                Ok(encode(&self.orders(from.id, beat)))
-            }
+            Errand::Beat(beat) => Ok(encode(&self.answer_beat(from.id, beat).await?)),
             Errand::Barrier => {
                 Ok(encode(&self.voter.raft.write_blank().await.map_err(Refusal::retry)?.log_id))
             }
@@ -111,20 +109,9 @@ impl Desk {
         Ok(())
     }
 
-    fn roster(&self, state: &State, since: u64) -> Roster {
+    pub fn roster(&self, state: &State, since: u64) -> Roster {
         let silent = self.liveness.lock().silent().iter().copied().collect();
         Roster { update: state.roster_since(since), silent }
-    }
-
-    fn orders(&self, node: NodeId, beat: Beat) -> Orders {
-        let replica = self.voter.replica();
-        Orders {
-            duties: replica.state.duties(node),
-            established: self.is_established(&replica),
-            roster: self.roster(&replica.state, beat.roster_stamp),
-            seats: replica.membership.nodes().map(peer).collect(),
-            position: replica.applied,
-        }
     }
 
     fn read(&self, node: NodeId, query: Query) -> Result<Bytes> {
@@ -133,6 +120,7 @@ impl Desk {
         Ok(match query {
             Query::Roster { since } => encode(&self.roster(state, since)),
             Query::Clock => encode(&self.clock_ms()),
+            Query::Ready => encode(&self.is_ready(&replica)),
             Query::Status => encode(&self.status(&replica)),
             Query::User { token_hash } => encode(&state.user(token_hash)?),
             Query::Open { name, number } => encode(state.open(&name, number)?),

@@ -8,8 +8,15 @@ use super::desk::Desk;
 use crate::{NodeStatus, Status, consensus::Replica};
 
 impl Desk {
-    pub fn status(&self, replica: &Replica) -> Status {
+    pub fn is_ready(&self, replica: &Replica) -> bool {
         let open = self.is_established(replica) && self.check_room(replica).is_ok();
+        let liveness = self.liveness.lock();
+        let mut live = replica.state.active_nodes().filter_map(|(id, _)| liveness.live(id));
+        open && live.nth(self.link.config.copies as usize - 1).is_some()
+    }
+
+    pub fn status(&self, replica: &Replica) -> Status {
+        let ready = self.is_ready(replica);
         let (state, copies, liveness) =
             (&replica.state, self.link.config.copies, self.liveness.lock());
         let voters: BTreeSet<_> = replica.membership.voter_ids().map(NodeId).collect();
@@ -37,7 +44,7 @@ impl Desk {
         });
         Status {
             copies,
-            ready: open && nodes.len() - down.len() >= copies as usize,
+            ready,
             data_losses_tolerable: safe_copies().min().unwrap_or(copies).saturating_sub(1),
             catalog_losses_tolerable: spare_voters.min().unwrap_or(0),
             groups: state.groups().count() as u64,

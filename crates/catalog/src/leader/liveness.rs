@@ -4,20 +4,21 @@
 //! So its own stall or isolation is never blamed on the others.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use halocline_core::NodeId;
 
-use crate::link::{beat_interval, wire::Beat};
+use crate::link::{
+    pace::{beat_interval, grace},
+    wire::Beat,
+};
 
 pub(super) const TICK: Duration = Duration::from_millis(250);
-
-/// How long a node may be silent before it is taken for down.
-pub(super) fn patience(nodes: usize) -> Duration {
-    Duration::from_millis(1500).max(3 * beat_interval(nodes))
-}
+/// Each call may cost a handshake, and so may the heartbeat that it brings.
+const CALLS_A_TICK: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pulse {
@@ -26,12 +27,17 @@ pub(super) struct Pulse {
     pub silence: Duration,
     /// How long since it was last taking part in consensus.
     pub absence: Duration,
+    /// The silence that it has been allowed, if this leader has told it.
+    allowed: Option<Duration>,
+    /// The tick at which it was last called.
+    called: Option<u32>,
 }
 
 #[derive(Default)]
 pub(super) struct Liveness {
     pulses: BTreeMap<NodeId, Pulse>,
     silent: BTreeSet<NodeId>,
+    ticks: u32,
 }
 
 impl Liveness {
@@ -52,23 +58,66 @@ impl Liveness {
         self.silent.remove(&node);
     }
 
+    /// Notes when a node's next heartbeat is due.
+    pub fn allow(&mut self, node: NodeId, pause: Duration) {
+        self.pulses.entry(node).and_modify(|pulse| pulse.allowed = Some(pause));
+    }
+
     /// Gives a node that has just been offered a seat its time to take it.
     pub fn expect(&mut self, node: NodeId) {
         self.pulses.entry(node).or_default().absence = Duration::ZERO;
     }
 
-    /// Lets a tick pass for these nodes, and forgets all others.
-    pub fn tick(&mut self, nodes: &BTreeSet<NodeId>) {
+    /// Follows a change in the list of nodes.
+    pub fn enrol(&mut self, nodes: &BTreeSet<NodeId>) {
         self.pulses.retain(|node, _| nodes.contains(node));
         self.silent.retain(|node| nodes.contains(node));
         for &node in nodes {
-            let pulse = self.pulses.entry(node).or_default();
+            self.pulses.entry(node).or_default();
+        }
+    }
+
+    pub fn tick(&mut self) {
+        let (usual, grace) = (beat_interval(self.count()), grace(self.count()));
+        self.ticks += 1;
+        for (&node, pulse) in &mut self.pulses {
             pulse.silence += TICK;
             pulse.absence += TICK;
-            if pulse.silence > patience(nodes.len()) {
+            if pulse.silence > pulse.allowed.unwrap_or(usual) + grace {
                 self.silent.insert(node);
             }
         }
+    }
+
+    /// Chooses the nodes to ask for a heartbeat now: those that are late or have never been heard,
+    /// and those that would pause for longer than is now `wanted` of them.
+    pub fn calls(&mut self, wanted: &BTreeMap<NodeId, Duration>) -> Vec<NodeId> {
+        let (usual, now) = (beat_interval(self.count()), self.ticks);
+        let deadline =
+            |node: &NodeId, pulse: &Pulse| wanted.get(node).map(|&pause| pulse.silence + pause);
+        let is_due = |(node, pulse): &(&NodeId, &Pulse)| {
+            let (is_silent, allowed) = (self.silent.contains(node), pulse.allowed.unwrap_or(usual));
+            let rest = (4 * TICK).max(if is_silent { usual } else { Duration::ZERO });
+            let is_missed = is_silent || pulse.beat.is_none() || pulse.silence > allowed + TICK;
+            pulse.called.is_none_or(|then| (now - then) * TICK >= rest)
+                && (is_missed || deadline(node, pulse).is_some_and(|sooner| sooner < allowed))
+        };
+        let mut due: Vec<_> = self.pulses.iter().filter(is_due).collect();
+        due.sort_by_key(|(node, pulse)| (Reverse(wanted.contains_key(node)), pulse.called));
+        let due: Vec<_> = due.into_iter().take(CALLS_A_TICK).map(|(&node, _)| node).collect();
+        for node in &due {
+            let pulse = self.pulses.get_mut(node).expect("it was just found");
+            pulse.called = Some(now);
+            if let Some(sooner) = deadline(node, pulse) {
+                pulse.allowed = Some(sooner.min(pulse.allowed.unwrap_or(usual)));
+            }
+        }
+        due
+    }
+
+    /// The number of nodes, heard or not.
+    pub fn count(&self) -> usize {
+        self.pulses.len()
     }
 
     pub fn pulse(&self, node: NodeId) -> Pulse {

@@ -9,7 +9,6 @@ use std::{
 
 use futures::future::join_all;
 use halocline_core::NodeId;
-use openraft::ReadPolicy;
 use tokio::time::sleep;
 
 use super::{
@@ -25,42 +24,8 @@ use crate::{
 const SLOW_ROUND_TICKS: u64 = 4;
 /// How much of the catalog's clock a change of leader may lose while something waits on it.
 const CLOCK_STEP_MS: u64 = 5 * 60 * 1000;
-const CALL_BACK_INTERVAL: Duration = Duration::from_secs(1);
-/// Rounds of calls to silent nodes, for each to retired ones.
-const RETIRED_ROUNDS: u64 = 5;
 
 impl Desk {
-    pub async fn keep_time(&self) {
-        loop {
-            sleep(TICK).await;
-            if self.confirm(ReadPolicy::LeaseRead).await.is_ok() {
-                let nodes = self.voter.replica().state.active_nodes().map(|(id, _)| id).collect();
-                self.liveness.lock().tick(&nodes);
-            }
-        }
-    }
-
-    /// Greets the nodes that have not been heard from. That tells all of a new leader at once, and
-    /// brings back an emptied node that has nobody to ask.
-    pub async fn call_back(&self) {
-        for round in 0.. {
-            let addresses = {
-                let (replica, liveness) = (self.voter.replica(), self.liveness.lock());
-                let state = &replica.state;
-                let heard = state.active_nodes().filter(|&(id, _)| liveness.live(id).is_some());
-                let heard: BTreeSet<_> = heard.map(|(_, node)| &node.addr).collect();
-                let due =
-                    state.nodes().filter(|(_, node)| !node.retired || round % RETIRED_ROUNDS == 0);
-                due.map(|(_, node)| &node.addr)
-                    .filter(|addr| !heard.contains(addr))
-                    .cloned()
-                    .collect()
-            };
-            self.link.greet_all(addresses).await;
-            sleep(CALL_BACK_INTERVAL).await;
-        }
-    }
-
     pub async fn steward(&self) {
         for tick in 0.. {
             sleep(TICK).await;

@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    GREETING_TIME, Link, PATIENCE,
+    Link, PATIENCE,
+    pace::grace,
     wire::{Greeting, Refusal, Request},
 };
 
@@ -52,7 +53,7 @@ impl Link {
             if !self.is_relayed() {
                 return;
             }
-            sleep(GREETING_TIME).await;
+            sleep(grace(self.nodes())).await;
         }
     }
 
@@ -73,7 +74,9 @@ impl Link {
 
     async fn is_way(&self, via: Option<&str>, leader: &Peer) -> bool {
         let hello = Request::Hello(self.greeting());
-        let answer = timeout(GREETING_TIME, self.send_via::<Greeting>(via, leader, &hello)).await;
+        // A leader that is only busy must not be probed through others as well.
+        let answer =
+            timeout(grace(self.nodes()), self.send_via::<Greeting>(via, leader, &hello)).await;
         matches!(answer, Ok(Ok(greeting)) if greeting.from.id == leader.id)
     }
 }

@@ -2,10 +2,15 @@
 
 mod detour;
 mod identity;
+pub(crate) mod pace;
 mod route;
 pub(crate) mod wire;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -14,7 +19,7 @@ use halocline_platform::{Channel, Platform};
 use identity::Identity;
 pub(crate) use identity::{Cluster, Memory};
 use parking_lot::Mutex;
-pub(crate) use route::{PATIENCE, beat_interval};
+pub(crate) use route::PATIENCE;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Notify, SetOnce, watch},
@@ -30,7 +35,7 @@ use crate::{
 };
 
 /// How long a greeting may take. The first one to a node includes a handshake.
-pub(crate) const GREETING_TIME: Duration = Duration::from_secs(1);
+const GREETING_TIME: Duration = Duration::from_secs(1);
 const GREETINGS_AT_ONCE: usize = 256;
 const MOST_ADDRESSES: usize = 10_000;
 
@@ -45,6 +50,8 @@ pub(crate) struct Link {
     /// Set once this node knows that it is the first of the seeds.
     pub founder: SetOnce<()>,
     pub memory: Mutex<Memory>,
+    /// The most nodes that a greeting has told of since the last list of members.
+    rumoured: AtomicUsize,
     saved: tokio::sync::Mutex<Memory>,
     /// Whether this node has a log, or is to have one.
     pub seated: watch::Sender<bool>,
@@ -73,6 +80,7 @@ impl Link {
             founder: SetOnce::new_with(founder.then_some(())),
             saved: memory.clone().into(),
             memory: Mutex::new(memory),
+            rumoured: AtomicUsize::new(0),
             seated: watch::Sender::default(),
             trouble: Mutex::default(),
             summoned: Notify::new(),
@@ -135,6 +143,17 @@ impl Link {
         all.filter(|addr| **addr != self.me.addr).cloned().collect()
     }
 
+    /// Replaces those addresses with the members'.
+    pub fn learn_members(&self, addresses: BTreeSet<String>) {
+        self.memory.lock().addresses = addresses;
+        self.rumoured.store(0, Relaxed);
+    }
+
+    /// About how many nodes there are. One that is still joining goes by what others say.
+    pub fn nodes(&self) -> usize {
+        self.memory.lock().addresses.len().max(self.rumoured.load(Relaxed))
+    }
+
     pub fn greeting(&self) -> Greeting {
         let memory = self.memory.lock();
         let mut contacts = memory.voters.clone();
@@ -150,6 +169,7 @@ impl Link {
             seated: *self.seated.borrow(),
             leader: self.leader(),
             contacts,
+            nodes: memory.addresses.len(),
             seen: memory.seen,
         }
     }
@@ -164,6 +184,7 @@ impl Link {
             (None, Some(theirs)) => drop(self.offered.set(theirs)),
             (_, None) => {}
         }
+        self.rumoured.fetch_max(greeting.nodes, Relaxed);
         let mut memory = self.memory.lock();
         if memory.voters.is_empty() && greeting.leader.is_some() {
             memory.voters.clone_from(&greeting.contacts);

@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::{
-    Link,
+    Link, pace,
     wire::{Errand, Leader, Refusal, Request},
 };
 
@@ -23,11 +23,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// How long the first attempt may take. Each later one gets twice as long.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(1500);
 const MOST_GREETINGS: usize = 64;
-
-/// The time between a node's heartbeats, which keeps the leader to 500 a second.
-pub(crate) fn beat_interval(nodes: usize) -> Duration {
-    Duration::from_millis((2 * nodes as u64).max(500))
-}
+/// With more nodes than this, all of them asking every voter would upset the voters' election.
+const CROWD: usize = 64;
+const VOTERS_ASKED_IN_A_CROWD: usize = 2;
 
 impl Link {
     pub fn leader(&self) -> Option<Leader> {
@@ -46,8 +44,8 @@ impl Link {
         });
     }
 
-    fn retry_pause(&self) -> Duration {
-        beat_interval(self.memory.lock().addresses.len()) / 4
+    pub fn retry_pause(&self) -> Duration {
+        pace::retry_pause(self.nodes())
     }
 
     /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
@@ -111,11 +109,17 @@ impl Link {
 
     /// The voters, and in case they have all been replaced, a seed and one other node.
     pub fn contacts(&self) -> BTreeSet<String> {
+        let is_one_of_a_crowd = self.nodes() > CROWD && !*self.seated.borrow();
         let memory = self.memory.lock();
         let any = |count: usize| self.platform.host.random() as usize % count.max(1);
         let seed = self.config.seeds.get(any(self.config.seeds.len()));
         let other = memory.addresses.iter().nth(any(memory.addresses.len()));
-        let all = memory.voters.iter().chain(seed).chain(other);
+        let mut voters: Vec<_> = memory.voters.iter().collect();
+        if is_one_of_a_crowd {
+            voters.sort_by_cached_key(|_| self.platform.host.random());
+            voters.truncate(VOTERS_ASKED_IN_A_CROWD);
+        }
+        let all = voters.into_iter().chain(seed).chain(other);
         all.filter(|addr| **addr != self.me.addr).cloned().collect()
     }
 }

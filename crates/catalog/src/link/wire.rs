@@ -1,5 +1,7 @@
 //! The messages on the catalog's channel.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use halocline_core::{Digest, Error, JobId, NodeId, Peer, StageId};
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,8 @@ pub(crate) struct Greeting {
     pub leader: Option<Leader>,
     /// The voters' addresses, or its seeds until it knows those.
     pub contacts: Vec<String>,
+    /// How many addresses it knows.
+    pub nodes: usize,
     /// The newest position that it knows to be committed.
     pub seen: Option<Position>,
 }
@@ -66,6 +70,7 @@ pub(crate) enum Errand {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Query {
     Roster { since: u64 },
+    Ready,
     Status,
     User { token_hash: Digest },
     Open { name: String, number: Option<u64> },
@@ -103,6 +108,8 @@ pub(crate) struct Orders {
     /// The voters and learners as of `position`.
     pub seats: Vec<Peer>,
     pub position: Option<Position>,
+    /// The time until the next heartbeat.
+    pub pause: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

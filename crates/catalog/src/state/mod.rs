@@ -110,6 +110,10 @@ impl State {
         self.clock_ms
     }
 
+    pub fn roster_stamp(&self) -> u64 {
+        self.roster_stamp
+    }
+
     pub fn user(&self, token_hash: Digest) -> Result<User> {
         let name = self.tokens.get(&token_hash).ok_or_else(|| {
             error!(Unauthenticated, "unknown token; ask for one from `halocline token create`")

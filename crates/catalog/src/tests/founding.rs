@@ -1,7 +1,7 @@
 use halocline_core::ErrorKind;
 use tokio::time::sleep;
 
-use super::rig::{Rig, seconds, until};
+use super::rig::{Rig, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn a_cluster_is_founded_only_once_five_nodes_are_there() {
@@ -102,15 +102,4 @@ async fn small_clusters_of_one_copy_simply_restart() {
         rig.start_all(0..count).await;
         assert_eq!(rig.open(0, "sst").await.unwrap(), version);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn hundreds_join_at_once_and_all_learn_of_all() {
-    let rig = Rig::founded(8, 300).await;
-    let knows_all = |at| rig.node(at).members().iter().filter(|member| member.alive).count() == 300;
-    until("every list is whole", async || (0..300).all(knows_all).then_some(())).await;
-    let before = rig.net.messages();
-    sleep(seconds(10)).await;
-    let calls_a_second = (rig.net.messages() - before) / 2 / 10;
-    assert!(calls_a_second <= 550, "an idle cluster made {calls_a_second} calls a second");
 }

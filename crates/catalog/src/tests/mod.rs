@@ -2,6 +2,7 @@
 
 mod calls;
 mod chaos;
+mod crowds;
 pub(crate) mod fixtures;
 mod founding;
 mod losses;

@@ -1,6 +1,7 @@
 //! Finding out which nodes run, and waiting until new ones are ready.
 
 use std::{
+    collections::HashSet,
     path::Path,
     time::{Duration, Instant},
 };
@@ -64,8 +65,8 @@ pub(super) async fn wait(
 
 async fn has_members(client: &Client, ids: &[String]) -> bool {
     let Ok(Ok(status)) = timeout(PROBE * 5, client.status()).await else { return false };
-    let is_member = |id: &String| status.nodes.iter().any(|node| node.alive && node.id == *id);
-    status.ready && ids.iter().all(is_member)
+    let alive: HashSet<_> = status.nodes.iter().filter(|it| it.alive).map(|it| &it.id).collect();
+    status.ready && ids.iter().all(|id| alive.contains(id))
 }
 
 async fn pause(dir: &Path, started: &[usize], awaited: usize, since: Instant) -> Result<()> {
@@ -82,6 +83,7 @@ async fn pause(dir: &Path, started: &[usize], awaited: usize, since: Instant) ->
         PATIENCE.as_secs(),
         describe(awaited)
     );
-    sleep(POLL).await;
+    // Each poll looks at every process, and may fetch the status of all.
+    sleep(POLL.max(Duration::from_micros(250) * started.len() as u32)).await;
     Ok(())
 }

@@ -1,0 +1,1 @@
+"""What nodes, clients and versions cost a cluster of real processes on this machine."""

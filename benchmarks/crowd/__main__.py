@@ -1,0 +1,14 @@
+"""Run as `python -m crowd BINARY nodes 1000`."""
+
+import argparse
+from pathlib import Path
+
+from . import lab, nodes
+
+parser = argparse.ArgumentParser(prog="python -m crowd")
+parser.add_argument("binary", type=Path, help="a release build of halocline")
+parser.add_argument("crowd", choices=["nodes"], help="what there is to be many of")
+parser.add_argument("count", type=int)
+arguments = parser.parse_args()
+with lab.empty(arguments.binary.resolve()) as cluster:
+    nodes.run(cluster, arguments.count)

@@ -1,0 +1,69 @@
+//! What hundreds of nodes cost the leader, in calls.
+
+use tokio::time::{Instant, sleep};
+
+use super::{
+    fixtures::creation,
+    rig::{Rig, seconds, until},
+};
+
+const NODES: usize = 400;
+
+async fn crowd(seed: u64) -> Rig {
+    let rig = Rig::founded(seed, NODES).await;
+    let knows_all = |at| rig.node(at).members().iter().filter(|it| it.alive).count() == NODES;
+    until("every list is whole", async || (0..NODES).all(knows_all).then_some(())).await;
+    rig
+}
+
+async fn calls_during(rig: &Rig, work: impl Future) -> u64 {
+    let before = rig.net.messages();
+    work.await;
+    (rig.net.messages() - before) / 2
+}
+
+#[tokio::test(start_paused = true)]
+async fn hundreds_join_at_once_and_then_beat_about_a_hundred_times_a_second() {
+    let rig = crowd(8).await;
+    let joining = rig.net.messages() / 2 / NODES as u64;
+    assert!(joining <= 20, "joining took {joining} calls a node");
+    let idle = calls_during(&rig, sleep(seconds(20))).await / 20;
+    assert!(idle <= 140, "an idle cluster made {idle} calls a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_hears_from_all_in_a_few_calls_each_and_doubts_only_the_old() {
+    let mut rig = crowd(9).await;
+    let ranks = rig.by_rank().await;
+    rig.crash(ranks[0]);
+    let watch = async {
+        for _ in 0..60 {
+            sleep(seconds(1) / 4).await;
+            let members = rig.node(ranks[1]).members();
+            assert!(members.iter().filter(|member| !member.alive).count() <= 1);
+        }
+    };
+    let calls = calls_during(&rig, watch).await / NODES as u64;
+    assert!(calls <= 15, "15 s with a change of leader took {calls} calls a node");
+    let status = rig.node(ranks[1]).status().await.unwrap();
+    assert_eq!(status.nodes.iter().filter(|node| node.alive).count(), NODES - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_is_missed_sooner_than_a_keeper() {
+    let mut rig = crowd(10).await;
+    let ranks = rig.by_rank().await;
+    let mut jobs = Vec::new();
+    // They are at every point of their slow beats.
+    for (index, &at) in ranks[10..30].iter().enumerate() {
+        jobs.push(rig.node(at).submit(creation(&index.to_string(), "sst")).await.unwrap());
+        rig.crash(at);
+    }
+    let start = Instant::now();
+    for job in jobs {
+        let is_moved = async || rig.node(ranks[0]).job(job.id).await.unwrap().fence > job.fence;
+        until("a takeover", async || is_moved().await.then_some(())).await;
+    }
+    // A keeper's beat and grace come to six seconds of simulated time.
+    assert!(start.elapsed() < seconds(4), "the jobs moved after {:?}", start.elapsed());
+}
