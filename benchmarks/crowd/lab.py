@@ -23,7 +23,7 @@ class Lab:
     pids: dict[str, int]
 
     def run(self, *arguments: str) -> None:
-        command = [self.binary, *arguments, "--dir", self.folder]
+        command = [str(self.binary), *arguments, "--dir", str(self.folder)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def up(self, *arguments: str) -> None:

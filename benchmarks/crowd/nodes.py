@@ -66,10 +66,16 @@ def depose(lab: Lab, leader: int) -> None:
 
     def has_heard_all() -> bool:
         nodes = lab.nodes()
-        return all(node["alive"] and node["total_bytes"] for node in nodes if node["url"] in lab.pids)
+        return all(
+            node["alive"] and node["total_bytes"] for node in nodes if node["url"] in lab.pids
+        )
 
     heard = answers + until(has_heard_all)
     cpu, open_now = meter.cpu_seconds(heir) - before[heir], meter.connections(heir)
     elections = lab.logged("leading the catalog") - elections
-    what = f"leader killed: {elections} elected, answers in {answers:.1f} s, all heard {heard:.1f} s"
-    meter.report(what, cpu, sum(open_now.values(), Counter[str]()), f"; {len(open_now)} connections")
+    what = (
+        f"leader killed: {elections} elected, answers in {answers:.1f} s, all heard {heard:.1f} s"
+    )
+    meter.report(
+        what, cpu, sum(open_now.values(), Counter[str]()), f"; {len(open_now)} connections"
+    )
