@@ -17,6 +17,7 @@
 mod array;
 mod dtype;
 mod error;
+mod running;
 mod scan;
 mod select;
 mod smooth;
@@ -26,4 +27,5 @@ mod sum;
 pub use array::Array;
 pub use dtype::DType;
 pub use error::{Error, Result};
+pub use running::{Running, Scan};
 pub use sum::Missing;

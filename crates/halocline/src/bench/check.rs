@@ -4,14 +4,14 @@ use std::{cell::Cell, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Region, Schema, Step, copy_cells};
-use halocline_reference::Array;
+use halocline_core::{Missing, Region, Schema, Step, copy_cells};
+use halocline_reference::{Array, Running, Scan};
 use serde_json::json;
 
-use super::pieces::Reach;
+use super::pieces::{Reach, WHOLE_CELLS};
 use crate::{
     client::{Client, blocking},
-    model::{ArrayInfo, Ranges},
+    model::{ArrayInfo, ArraySchema, Ranges},
     node::cores,
 };
 
@@ -59,7 +59,8 @@ impl Check<'_> {
 
     /// The whole output, in pieces that are cheap to read. Neighbours in the list share bricks.
     pub(super) fn pieces(&self) -> Result<Vec<Region>> {
-        Ok(self.reach()?.aligned(self.output))
+        let most = if self.running().is_some() { u64::MAX } else { WHOLE_CELLS };
+        Ok(self.reach()?.aligned(self.output, most))
     }
 
     /// Adds to `compared` as it goes, so that a caller may stop it at any time.
@@ -69,7 +70,12 @@ impl Check<'_> {
         pieces: Vec<Region>,
         compared: &Cell<u64>,
     ) -> Result<()> {
-        let comparisons = stream::iter(pieces).map(|piece| self.compare(client, piece, compared));
+        let comparisons = stream::iter(pieces).map(|piece| async move {
+            match self.running() {
+                Some(running) => self.compare_in_slabs(client, piece, running, compared).await,
+                None => self.compare_whole(client, piece, compared).await,
+            }
+        });
         // Even one core has a second piece on its way while it compares the first.
         comparisons.buffer_unordered(cores().clamp(2, MOST_AT_ONCE)).try_collect().await
     }
@@ -80,42 +86,95 @@ impl Check<'_> {
         Reach::of(self.step, &Schema::from(&self.source.schema))
     }
 
-    async fn compare(&self, client: &Client, piece: Region, compared: &Cell<u64>) -> Result<()> {
+    /// The reference in slabs, if it has this step.
+    fn running(&self) -> Option<Running> {
+        let (scan, dim) = match self.step {
+            Step::Cumsum { dim, missing: Missing::Skip, dtype: None, reverse: false } => {
+                (Scan::Cumsum, dim)
+            }
+            Step::Cummax { dim } => (Scan::Cummax, dim),
+            Step::Ffill { dim, limit: None } => (Scan::Ffill, dim),
+            _ => return None,
+        };
+        self.source.schema.dtype.is_float().then(|| Running::new(scan, dim))
+    }
+
+    async fn compare_in_slabs(
+        &self,
+        client: &Client,
+        pencil: Region,
+        mut running: Running,
+        compared: &Cell<u64>,
+    ) -> Result<()> {
+        let slabs = self.reach()?.slabs(pencil, &self.output.tile_shape);
+        let mut slabs = stream::iter(slabs.all()).map(|slab| self.read(client, slab)).buffered(2);
+        while let Some((before, after)) = slabs.try_next().await? {
+            let (schema, slab) = (self.source.schema.clone(), after.region.clone());
+            let difference;
+            (running, difference) = blocking(move || {
+                let expected = array(&schema, &before.region, before.bytes);
+                let expected = expected.and_then(|slab| running.next(&slab));
+                (running, expected.map(|expected| expected.difference(&after.bytes)))
+            })
+            .await;
+            self.tally(&slab, difference?, compared)?;
+        }
+        Ok(())
+    }
+
+    async fn compare_whole(
+        &self,
+        client: &Client,
+        piece: Region,
+        compared: &Cell<u64>,
+    ) -> Result<()> {
         let (reach, start) = (self.reach()?, self.window.start());
-        let input = |part: &Region| reach.needed(part, self.window).plus(&start);
-        let (before, after) = tokio::try_join!(
-            Cells::read(client, self.source, input(&piece)),
-            Cells::read(client, self.output, piece.clone())
-        )?;
+        let cells = Arc::new(self.read(client, piece.clone()).await?);
         // The reference is quickest, and takes least memory, on a few cells at a time.
         for part in reach.small(&piece).all() {
-            let (before, after, cells) = (before.clone(), after.clone(), part.cells());
             let (schema, steps) = (self.source.schema.clone(), json!([self.step]));
-            let (input, axis, ranges) = (input(&part), reach.banded(), Ranges::from(&part));
+            let (input, axis) = (reach.needed(&part, self.window).plus(&start), reach.banded());
             let kept = part.plus(&start).minus(&input.start()).0[axis].clone();
+            let (cells, found) = (cells.clone(), cells.1.part(&part));
             let difference = blocking(move || {
-                let (dtype, bytes) = (schema.dtype.to_string(), before.part(&input));
-                Array::from_bytes(&schema.dims, &dtype, &input.shape(), &schema.chunks, bytes)?
-                    .at_origin(&input.plus(&schema.grid_origin).start())
-                    .apply(&steps)?
-                    .isel(&schema.dims[axis], kept)
-                    .map(|expected| expected.difference(&after.part(&part)))
+                let expected = array(&schema, &input, cells.0.part(&input))?.apply(&steps)?;
+                expected.isel(&schema.dims[axis], kept).map(|expected| expected.difference(&found))
             });
-            if let Some(difference) = difference.await? {
-                let name = &self.output.name;
-                bail!("{name} differs from the reference: in box {ranges}, {difference}");
-            }
-            compared.set(compared.get() + cells);
+            self.tally(&part, difference.await?, compared)?;
         }
+        Ok(())
+    }
+
+    /// What a box of the output is made from, and the box itself.
+    async fn read(&self, client: &Client, region: Region) -> Result<(Cells, Cells)> {
+        let input = self.reach()?.needed(&region, self.window).plus(&self.window.start());
+        let (before, after) =
+            tokio::try_join!(client.read(self.source, &input), client.read(self.output, &region))?;
+        Ok((Cells { region: input, bytes: before }, Cells { region, bytes: after }))
+    }
+
+    fn tally(&self, part: &Region, difference: Option<String>, compared: &Cell<u64>) -> Result<()> {
+        if let Some(difference) = difference {
+            let (name, ranges) = (&self.output.name, Ranges::from(part));
+            bail!("{name} differs from the reference: in box {ranges}, {difference}");
+        }
+        compared.set(compared.get() + part.cells());
         Ok(())
     }
 }
 
-impl Cells {
-    async fn read(client: &Client, array: &ArrayInfo, region: Region) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { bytes: client.read(array, &region).await?, region }))
-    }
+/// A box of an array, in its place on the chunk grid.
+fn array(
+    schema: &ArraySchema,
+    region: &Region,
+    bytes: Vec<u8>,
+) -> halocline_reference::Result<Array> {
+    let (dtype, origin) = (schema.dtype.to_string(), region.plus(&schema.grid_origin).start());
+    Ok(Array::from_bytes(&schema.dims, &dtype, &region.shape(), &schema.chunks, bytes)?
+        .at_origin(&origin))
+}
 
+impl Cells {
     fn part(&self, part: &Region) -> Vec<u8> {
         let size = self.bytes.len() / self.region.cells() as usize;
         let mut bytes = vec![0; part.cells() as usize * size];

@@ -14,8 +14,8 @@ use crate::model::ArrayInfo;
 const SMALL_CELLS: u64 = 1 << 19;
 /// The cells that are read at once, unless that would cut a tile, which is always sent whole.
 const USUAL_CELLS: u64 = 1 << 22;
-/// Past this, memory matters more than a tile that is sent twice.
-const MOST_CELLS: u64 = 48 << 20;
+/// The most that a piece which is held whole may have, even if a tile is then sent twice.
+pub const WHOLE_CELLS: u64 = 48 << 20;
 
 /// How a step ties cells together.
 pub struct Reach {
@@ -64,7 +64,7 @@ impl Reach {
     }
 
     /// Cuts an array along the edges of its bricks and tiles, one line of bricks after another.
-    pub fn aligned(&self, array: &ArrayInfo) -> Vec<Region> {
+    pub fn aligned(&self, array: &ArrayInfo, most_cells: u64) -> Vec<Region> {
         let Schema { region, chunks, .. } = Schema::from(&array.schema);
         let axes = chunks.iter().zip(&array.brick_shape).zip(&array.tile_shape);
         let cuts: Vec<Cut> =
@@ -77,10 +77,17 @@ impl Reach {
             let brick: Region = cuts.iter().zip(position).map(|(cut, i)| cut.cells(i)).collect();
             let region = brick.with(self.whole, region.0[self.whole].clone());
             let sides = self.shrunk(region.shape(), &units, USUAL_CELLS);
-            Grid { sides: self.shrunk(sides, &vec![1; region.rank()], MOST_CELLS), region }.all()
+            Grid { sides: self.shrunk(sides, &vec![1; region.rank()], most_cells), region }.all()
         };
         let pieces = bricks.with(self.whole, 0..1).points().flat_map(line);
         pieces.filter_map(|piece| Some(piece.intersect(&region)?.minus(&region.start()))).collect()
+    }
+
+    /// Cuts a pencil across its length, between tiles.
+    pub fn slabs(&self, pencil: Region, tile: &[u64]) -> Grid {
+        let (mut sides, layer) = (pencil.shape(), pencil.with(self.whole, 0..tile[self.whole]));
+        sides[self.whole] = (USUAL_CELLS / layer.cells()).max(1) * tile[self.whole];
+        Grid { region: pencil, sides }
     }
 
     /// Halves the longest free side, and only then the one with a margin, in whole `units`.
