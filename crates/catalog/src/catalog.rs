@@ -23,7 +23,6 @@ use crate::{
     state::Change,
 };
 
-const PIECE_BYTES: usize = 256 << 10;
 const PIECES_AT_ONCE: usize = 4;
 const CACHED_USERS: usize = 10_000;
 const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -155,11 +154,14 @@ impl Catalog {
         self.write(Change::Remove { request_id: request_id.into(), name: name.into(), purge }).await
     }
 
-    /// Stores encoded [`Labels`], and returns their pieces. A job must take them up within an hour.
-    pub async fn put_labels(&self, bytes: &[u8]) -> Result<Vec<Digest>> {
-        let pieces: Vec<_> = bytes.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
+    /// Stores [`Labels::pieces`], but for those already `held` by a version, and returns their
+    /// hashes. A job must take them up within an hour.
+    pub async fn put_labels(&self, pieces: Vec<Bytes>, held: &[Digest]) -> Result<Vec<Digest>> {
         let put = |piece: Bytes| async move {
             let hash = Digest::of(&piece);
+            if held.contains(&hash) {
+                return Ok(hash);
+            }
             self.write(Change::PutLabels { piece }).await.map(|()| hash)
         };
         stream::iter(pieces).map(put).buffered(PIECES_AT_ONCE).try_collect().await

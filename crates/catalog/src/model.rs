@@ -87,6 +87,24 @@ pub enum Input {
     },
     /// Nowhere: the job makes a new array on these keepers. Emptied when the job ends.
     Fresh(Placement),
+    /// Partly nowhere, and partly the current version of its output.
+    Edit {
+        /// That version, which stays readable to the job until the job ends.
+        base: Box<Version>,
+        /// As for a new array.
+        placement: Placement,
+    },
+}
+
+impl Input {
+    /// The name, number and cells of the version that the job reads.
+    pub fn version(&self) -> Option<(&str, u64, StageId)> {
+        match self {
+            Self::Version { name, number, cells } => Some((name, *number, *cells)),
+            Self::Edit { base, .. } => Some((&base.name, base.number, base.cells)),
+            Self::Fresh(_) => None,
+        }
+    }
 }
 
 /// A job, as it is handed in.

@@ -108,6 +108,8 @@ impl Layout {
         }
 
         let mut tile = extents(&cuts);
+        // An append remakes a tile, so even a thin array's must be a small part of its time.
+        tile[time_axis] = tile[time_axis].min(1 << (shape[time_axis] / 512).max(64).ilog2());
         let mut tile_weights = weights(0.5, 1.0 / 32.0, 1.0 / 32.0);
         // Long rows keep vectors full.
         tile_weights[shape.len() - 1] = 4.0;
@@ -121,6 +123,12 @@ impl Layout {
         let counts =
             cuts.iter().zip(&schema.region.0).map(|(cut, cells)| cut.bricks(cells).end).collect();
         Self { cuts, counts, time_axis, shards }
+    }
+
+    /// Whether it has a number for every brick of a region.
+    pub(crate) fn numbers(&self, region: &Region) -> bool {
+        let positions = self.positions(region);
+        self.minor_axes().all(|axis| positions.0[axis].end <= self.counts[axis])
     }
 
     /// Axes from the one that varies fastest in brick numbers, leaving out time.

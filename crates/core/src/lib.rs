@@ -9,11 +9,13 @@
 
 mod dtype;
 mod error;
+mod growth;
 mod halo;
 mod ids;
 mod labels;
 mod layout;
 pub mod limits;
+mod pieces;
 mod placement;
 mod planner;
 mod program;

@@ -38,6 +38,11 @@ pub enum Op {
         /// The axis that seasons follow.
         time_axis: usize,
     },
+    /// The job's base version, with the cells of the stage before laid over it or beside it.
+    Patch {
+        /// Where those cells are.
+        written: Region,
+    },
     /// The source's cells, unchanged.
     Copy,
     /// A scan.
@@ -105,6 +110,7 @@ impl Stage {
     pub fn reads(&self) -> Region {
         match self.op {
             Op::Upload | Op::Generate { .. } | Op::Copy => self.output.clone(),
+            Op::Patch { ref written } => written.clone(),
             Op::Scan(Scan { axis, reverse, .. }) => {
                 let (whole, wanted) = (&self.domain.0[axis], &self.output.0[axis]);
                 self.output.with(
@@ -138,5 +144,13 @@ impl Program {
             stages: vec![Stage { op, input: output.dtype, domain: region.clone(), output: region }],
             output,
         }
+    }
+
+    /// The program that makes `written` from no source, and patches an array with it.
+    pub fn edit(op: Op, written: Region, output: Schema) -> Self {
+        let cells = Self::create(op, Schema { region: written.clone(), ..output.clone() });
+        let mut program = Self::create(Op::Patch { written }, output);
+        program.stages.splice(..0, cells.stages);
+        program
     }
 }

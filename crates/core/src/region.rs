@@ -78,20 +78,25 @@ impl Region {
     /// The same cells in fewer boxes, given boxes of one grid, which may repeat.
     pub fn coalesce(mut boxes: Vec<Self>) -> Vec<Self> {
         for axis in (0..boxes.first().map_or(0, Self::rank)).rev() {
-            let across = |region: &Self| {
-                region.with(axis, 0..0).0.iter().map(|r| (r.start, r.end)).collect::<Vec<_>>()
-            };
-            boxes.sort_by_cached_key(|region| (across(region), region.0[axis].start));
-            boxes.dedup_by(|next, last| {
-                let joins = across(next) == across(last) && next.0[axis].start <= last.0[axis].end;
-                if joins {
-                    last.0[axis].end = next.0[axis].end;
-                }
-                joins
-            });
+            Self::join_along(&mut boxes, axis);
         }
         boxes.sort_by_cached_key(Self::start);
         boxes
+    }
+
+    /// Joins the boxes that meet or overlap on one axis, and are alike on all others.
+    pub fn join_along(boxes: &mut Vec<Self>, axis: usize) {
+        let across = |region: &Self| {
+            region.with(axis, 0..0).0.iter().map(|r| (r.start, r.end)).collect::<Vec<_>>()
+        };
+        boxes.sort_by_cached_key(|region| (across(region), region.0[axis].start));
+        boxes.dedup_by(|next, last| {
+            let joins = across(next) == across(last) && next.0[axis].start <= last.0[axis].end;
+            if joins {
+                last.0[axis].end = last.0[axis].end.max(next.0[axis].end);
+            }
+            joins
+        });
     }
 
     /// The cell at this place in C order.
@@ -109,6 +114,12 @@ impl Region {
         let mut point = self.with(axis, 0..1).point(place / self.len(axis));
         point[axis] = self.0[axis].start + place % self.len(axis);
         point
+    }
+
+    /// Every cell, in lines along one axis.
+    pub fn points_along(&self, axis: usize) -> impl Iterator<Item = Vec<u64>> + Send + use<> {
+        let region = self.clone();
+        (0..self.cells()).map(move |place| region.point_along(axis, place))
     }
 
     /// The place of a cell in C order.

@@ -92,7 +92,9 @@ fn run(input: Array, stage: &Stage) -> reference::Result<Array> {
             let dims = smooth.axes.map(|axis| DIMS[axis]);
             input.smooth(dims, smooth.passes, &periodic, smooth.center_weight)?
         }
-        Op::Upload | Op::Generate { .. } => panic!("steps never plan {:?}", stage.op),
+        Op::Upload | Op::Generate { .. } | Op::Patch { .. } => {
+            panic!("steps never plan {:?}", stage.op)
+        }
     };
     assert_eq!(output.dtype.name(), stage.output_dtype().to_string());
     Ok(crop(output, &stage.output))

@@ -25,7 +25,7 @@ mod wire;
 use std::time::Duration;
 
 pub use budget::Reservation;
-pub use coordinator::{Progress, Request, Work};
+pub use coordinator::{Edit, Progress, Request, Work};
 pub use floor::FloorRun;
 pub use node::Engine;
 pub use upkeep::Verification;

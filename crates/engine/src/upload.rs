@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use halocline_catalog::{Input, Job, JobState};
 use halocline_core::{
-    BrickId, Digest, Error, ErrorKind, JobId, Op, Peer, Placement, Region, Result, StageId,
+    BrickId, DType, Digest, Error, ErrorKind, JobId, Op, Peer, Placement, Region, Result, StageId,
     copy_cells, ensure, error,
 };
 use halocline_store::{Entry, Key, Page};
@@ -27,7 +27,7 @@ use crate::{
 pub struct Part {
     /// Its number.
     pub brick: BrickId,
-    /// Its cells.
+    /// Its cells, counted from the first that the client sends.
     pub region: Region,
     /// The nodes that will keep it. Sending it to one of them saves a hop.
     pub keepers: Vec<Peer>,
@@ -40,11 +40,13 @@ impl Engine {
         if job.state != JobState::Running {
             return Ok(Vec::new());
         }
-        let (placement, layout, whole) =
-            (placement(&job)?, &job.submission.layout, &job.submission.program.output.region);
+        let (placement, layout, whole) = (placement(&job)?, &job.submission.layout, sent(&job));
         let part = |brick| Part {
             brick,
-            region: layout.clip(brick, whole).expect("the brick is the array's"),
+            region: layout
+                .clip(brick, whole)
+                .expect("the brick is the array's")
+                .minus(&whole.start()),
             keepers: placement.keepers(layout.shard_of(brick)),
         };
         Ok(layout.bricks(whole).map(part).collect())
@@ -56,17 +58,22 @@ impl Engine {
         let (layout, schema) = (&job.submission.layout, &job.submission.program.output);
         let shard = StageId { job: job.id, index: 0 }.shard(layout.shard_of(part));
         let keepers = placement(&job)?.keepers(shard.index);
-        let region = Some(part).filter(|part| part.0 < layout.positions(&schema.region).cells());
-        let region = region.and_then(|part| layout.clip(part, &schema.region));
+        let end = layout.positions(sent(&job)).0[layout.time_axis].end;
+        let region = Some(part).filter(|&part| layout.position(part)[layout.time_axis] < end);
+        let region = region.and_then(|part| layout.clip(part, sent(&job)));
         let region =
             region.ok_or_else(|| error!(NotFound, "upload {} has no part {part}", job.id))?;
-        let (size, sent) = (schema.dtype.size(), cells.len());
+        let (size, got) = (schema.dtype.size(), cells.len());
         let wanted = region.cells() as usize * size;
-        ensure!(sent == wanted, Invalid, "part {part} must have {wanted} bytes, not {sent}");
+        ensure!(got == wanted, Invalid, "part {part} must have {wanted} bytes, not {got}");
 
         let (account, tiling) = (errand(user_number(&job.submission.user)), layout.tiling(&region));
+        let is_bool = schema.dtype == DType::Bool;
         let tiles = TileByTile::new(layout, &tiling.region, size, move |tile, into| {
             copy_cells((&region, &cells), (tile, into), size);
+            if is_bool {
+                into.iter_mut().for_each(|cell| *cell = 1.min(*cell));
+            }
         });
         let (entry, _, _) = self
             .write_brick(
@@ -110,7 +117,7 @@ impl Engine {
             return Ok(());
         }
         placement(&record)?;
-        let (layout, whole) = (&record.submission.layout, &record.submission.program.output.region);
+        let (layout, whole) = (&record.submission.layout, sent(&record));
         let (parts, given) = (layout.positions(whole).cells(), hashes.len());
         ensure!(
             given as u64 == parts,
@@ -150,12 +157,19 @@ pub(crate) fn lost_part(cause: Error) -> Error {
     }
 }
 
+/// The cells that an upload's client sends.
+fn sent(job: &Job) -> &Region {
+    &job.submission.program.stages[0].output
+}
+
 /// Where an upload that is still open is going.
 fn placement(job: &Job) -> Result<&Placement> {
     let is_upload = job.submission.program.stages[0].op == Op::Upload;
     ensure!(is_upload, Invalid, "job {} is not an upload", job.id);
     match (&job.state, &job.submission.input) {
-        (JobState::Running, Input::Fresh(placement)) => Ok(placement),
+        (JobState::Running, Input::Fresh(placement) | Input::Edit { placement, .. }) => {
+            Ok(placement)
+        }
         _ => Err(error!(Conflict, "upload {} has ended", job.id)),
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use halocline_catalog::Job;
+use halocline_catalog::{Job, Version};
 use halocline_core::{
     BrickId, DType, Digest, Error, JobId, Layout, Peer, Placement, Region, Result, ShardId, Stage,
     StageId, Subtree, ensure,
@@ -117,8 +117,16 @@ pub struct Spec {
     pub layout: Layout,
     /// The stage whose output this one reads.
     pub source: Option<StageId>,
+    pub base: Option<Base>,
     /// The keepers of every shard that it reads or makes.
     pub placement: Placement,
+}
+
+/// The version that a stage patches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub version: Version,
+    pub pages: BTreeMap<u32, Digest>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -153,8 +161,9 @@ pub struct Sealed {
     /// reach. Over a stage this sums to zero, unless a total in the tree differs from its brick's.
     pub balance: u128,
     pub stored_bytes: u64,
-    /// The bricks that earlier work had made.
+    /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
     pub reused: Vec<BrickId>,
+    pub redone: Vec<Region>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

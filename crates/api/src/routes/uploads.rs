@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, User};
-use halocline_core::{BrickId, DType, Digest, JobId, Op, Result, error, limits};
+use halocline_core::{BrickId, Digest, JobId, Op, Result, error, limits};
 use halocline_engine::{Progress, Work};
 
 use super::{
@@ -34,7 +34,6 @@ pub async fn create_upload(
         JobState::Running => api.engine.upload_parts(job.id).await?,
         _ => Vec::new(),
     };
-    // A new array's origin is 0, so its grid coordinates are its indices.
     let parts = parts.into_iter().map(|part| Part {
         id: part.brick.0,
         ranges: (&part.region).into(),
@@ -54,10 +53,7 @@ pub async fn put_part(
     Path((id, part)): Path<(u64, u64)>,
     body: Body,
 ) -> Reply<Json<PartReceipt>> {
-    let (mut cells, _room) = body::receive(&api.engine, body, limits::BRICK_BYTES).await?;
-    if api.catalog().job(JobId(id)).await?.submission.program.output.dtype == DType::Bool {
-        cells = blocking(|| cells.into_iter().map(|cell| cell.min(1)).collect()).await;
-    }
+    let (cells, _room) = body::receive(&api.engine, body, limits::BRICK_BYTES).await?;
     let hash = api.engine.upload(JobId(id), BrickId(part), cells.into()).await?;
     Ok(Json(PartReceipt { hash: hash.to_string() }))
 }

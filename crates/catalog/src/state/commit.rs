@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{JobId, NodeId, Result, StageId, ensure, error};
 
 use super::{State, names::Stored};
-use crate::{FinishedShard, Input, JobState, Outcome, Stats, Verdict, Version};
+use crate::{FinishedShard, JobState, Outcome, Stats, Verdict, Version};
 
 impl State {
     pub(super) fn finish(
@@ -46,9 +46,9 @@ impl State {
     /// A job that reads the name it writes would otherwise undo whatever was committed meanwhile.
     fn check_unmoved(&self, id: JobId) -> Result<()> {
         let submission = &self.jobs[&id].submission;
-        match &submission.input {
-            Input::Version { name, number, cells }
-                if *name == submission.output && self.current(name) != Some(*cells) =>
+        match submission.input.version() {
+            Some((name, number, cells))
+                if name == submission.output && self.current(name) != Some(cells) =>
             {
                 Err(error!(
                     Conflict,

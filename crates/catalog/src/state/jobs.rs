@@ -100,9 +100,9 @@ impl State {
             Unavailable,
             "{MOST_RUNNING} jobs are running; wait for some to end, or cancel them"
         );
-        if let Input::Version { name, number, cells } = &submission.input {
-            let source = self.open(name, Some(*number))?;
-            ensure!(source.cells == *cells, Invalid, "those are not the cells of {name}@{number}");
+        if let Some((name, number, cells)) = submission.input.version() {
+            let source = self.open(name, Some(number))?;
+            ensure!(source.cells == cells, Invalid, "those are not the cells of {name}@{number}");
         }
         self.labels.check(&submission.labels)
     }
@@ -144,7 +144,7 @@ impl State {
         let committed = matches!(state, JobState::Committed(_));
         let job = self.job_mut(id);
         (job.state, job.ended_ms) = (state, Some(wall_ms));
-        if let Input::Fresh(placement) = &mut job.submission.input {
+        if let Input::Fresh(placement) | Input::Edit { placement, .. } = &mut job.submission.input {
             *placement = Placement::default();
         }
 
@@ -155,7 +155,7 @@ impl State {
             self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, committed });
         }
         self.labels.release(&job.submission.labels, self.clock_ms);
-        if let Input::Version { cells, .. } = job.submission.input {
+        if let Some((.., cells)) = job.submission.input.version() {
             self.discard_if_unused(cells);
         }
         // Most jobs commit all that they wrote, and need not send every node looking for leftovers.

@@ -6,7 +6,7 @@ use halocline_core::{Digest, Result, StageId, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{GroupId, Input, Located, Version};
+use crate::{GroupId, Located, Version};
 
 /// Kept after the name is removed, so that its numbers are never reused.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,8 +55,7 @@ impl State {
         let stored = self.versions[&cells].clone();
         let mut inputs = self.running.keys().map(|job| &self.jobs[job].submission.input);
         if self.names[&stored.version.name].readable.contains_key(&stored.version.number)
-            || inputs
-                .any(|input| matches!(input, Input::Version { cells: read, .. } if *read == cells))
+            || inputs.any(|input| input.version().is_some_and(|(.., read)| read == cells))
         {
             return;
         }

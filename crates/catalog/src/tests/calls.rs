@@ -54,8 +54,8 @@ async fn large_labels_reach_a_new_voter_in_a_snapshot_and_the_log_is_compacted()
     let mut labels = Labels::default();
     let text: String = (0..1_000_000).map(|number| number.to_string()).collect();
     labels.attrs.insert("history".into(), text.into());
-    let bytes = labels.encode(&submission.program.output).unwrap();
-    submission.labels.pieces = rig.node(0).put_labels(&bytes).await.unwrap();
+    let pieces = labels.pieces(&submission.program.output).unwrap();
+    submission.labels.pieces = rig.node(0).put_labels(pieces, &[]).await.unwrap();
     let job = rig.node(0).submit(submission).await.unwrap();
     for count in 0..100 {
         rig.node(0).add_token("ann", Digest::of_value(&count)).await.unwrap();
@@ -99,8 +99,10 @@ async fn on_full_disks_jobs_are_refused_but_restarts_elections_and_removals_work
         rig.machines.iter().for_each(|machine| machine.drive().set_faults(faults));
     };
     set_capacity(&rig, Some(0));
-    let refusal =
-        until("a refusal", async || rig.node(0).put_labels(&[7; 100_000]).await.err()).await;
+    let refusal = until("a refusal", async || {
+        rig.node(0).put_labels(vec![vec![7; 100_000].into()], &[]).await.err()
+    })
+    .await;
     assert_eq!(refusal.kind, ErrorKind::Full);
 
     rig.cut_power(0..5);

@@ -10,7 +10,7 @@ use halocline_core::{BrickId, NodeId, Region};
 use halocline_store::Account;
 use tokio::time::Instant;
 
-use crate::wire::{Report, RunId};
+use crate::wire::{Report, RunId, Sealed};
 
 /// The counts that every job's stats have, even at zero.
 const ALWAYS_COUNTED: [&str; 14] = [
@@ -45,15 +45,24 @@ impl Costs {
         Self { account, reports: BTreeMap::new(), started: now, located: now }
     }
 
-    /// The stats of a job that committed, having reused these bricks.
-    pub fn of_commit(&self, job: &Submission, reused: &BTreeSet<BrickId>) -> Stats {
+    /// The stats of a job that committed these shards. A chunk is computed if any of its cells is.
+    pub fn of_commit<'a>(
+        &self,
+        job: &Submission,
+        shards: impl Iterator<Item = &'a Sealed> + Clone,
+    ) -> Stats {
         let output = &job.program.output;
+        let reused: BTreeSet<_> = shards.clone().flat_map(|shard| &shard.reused).collect();
         let computed = match reused.is_empty() {
             true => output.chunk_count(),
             false => {
                 let bricks =
                     job.layout.bricks(&output.region).filter(|brick| !reused.contains(brick));
-                chunks_of(job, bricks).iter().map(Region::cells).sum()
+                let cells = bricks.filter_map(|brick| job.layout.clip(brick, &output.region));
+                let cells = cells.chain(shards.flat_map(|shard| &shard.redone).cloned());
+                let mut chunks = cells.map(|cells| output.chunks_of(&cells)).collect();
+                Region::join_along(&mut chunks, job.layout.time_axis);
+                chunks.iter().map(Region::cells).sum()
             }
         };
         self.stats(job, [computed, output.chunk_count() - computed, reused.len() as u64])

@@ -71,9 +71,9 @@ impl Conductor {
         };
         self.news.send_modify(|(old, _)| *old = progress);
         let first_duty = |shard| match self.brief.pages.get(&shard) {
+            _ if source.is_some() => Duty::Compute,
             Some(page) => Duty::Gather(page.clone()),
-            None if source.is_none() => Duty::Generate,
-            None => Duty::Compute,
+            None => Duty::Generate,
         };
         let shards = layout
             .shards(&stage.output)
@@ -96,7 +96,8 @@ impl Conductor {
             submission.reuse && run.attempt == 0,
             input.placement.nodes(),
         );
-        let spec = Spec { user, reuse, stage, layout, source, placement: input.placement.clone() };
+        let (base, placement) = (self.base.clone(), input.placement.clone());
+        let spec = Spec { user, reuse, stage, layout, source, base, placement };
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),

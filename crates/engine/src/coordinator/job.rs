@@ -25,7 +25,7 @@ use crate::{
     Engine,
     node::user_number,
     upload::lost_part,
-    wire::{Release, RunId},
+    wire::{Base, Release, RunId},
 };
 
 /// Tries at a stage whose keepers disagree.
@@ -47,6 +47,8 @@ pub struct Conductor {
     pub engine: Engine,
     pub job: Job,
     pub brief: Brief,
+    /// The version that it patches, from that stage on.
+    pub base: Option<Base>,
     pub news: watch::Sender<News>,
     pub costs: Costs,
     pub tickets: u64,
@@ -64,6 +66,7 @@ impl Conductor {
             engine,
             job,
             brief,
+            base: None,
             news,
             costs,
             tickets: 0,
@@ -86,6 +89,9 @@ impl Conductor {
                 Ok(shards) if run.stage.index < last => {
                     (source, input) = (Some(run.stage), located(shards));
                     (run.stage.index, run.attempt) = (run.stage.index + 1, 0);
+                    if let Err(error) = self.locate_base(run.stage.index, &mut input).await {
+                        return self.fail(error, None).await;
+                    }
                 }
                 Ok(shards) => match self.commit(&shards).await {
                     Verdict::Ended(job) => return Some(job),
@@ -136,10 +142,10 @@ impl Conductor {
             shards: shards.iter().map(|(&index, shard)| (index, finished(shard))).collect(),
             stored_bytes: shards.values().map(|shard| shard.sealed.stored_bytes).sum(),
         };
-        let reused = shards.values().flat_map(|shard| &shard.sealed.reused).copied().collect();
+        let sealed = shards.values().map(|shard| &shard.sealed);
         self.engine.platform.host.reached("job.before_commit");
         let verdict =
-            self.finish(outcome, self.costs.of_commit(&self.job.submission, &reused)).await;
+            self.finish(outcome, self.costs.of_commit(&self.job.submission, sealed)).await;
         self.engine.platform.host.reached("job.after_commit");
         verdict
     }
@@ -148,7 +154,7 @@ impl Conductor {
     async fn locate(&mut self) -> Result<(Option<StageId>, Located)> {
         let submission = &self.job.submission;
         let cells = match &submission.input {
-            Input::Fresh(placement) => {
+            Input::Fresh(placement) | Input::Edit { placement, .. } => {
                 return Ok((None, Located { placement: placement.clone(), ..Located::default() }));
             }
             Input::Version { cells, .. } => *cells,
@@ -156,12 +162,7 @@ impl Conductor {
         if let Some(located) = self.brief.located.take() {
             return Ok((Some(cells), located));
         }
-        loop {
-            match self.engine.locate_source(cells, submission).await {
-                Err(error) if error.kind == ErrorKind::Unavailable => sleep(RECHECK).await,
-                located => return Ok((Some(cells), located?)),
-            }
-        }
+        Ok((Some(cells), insist(|| self.engine.locate_source(cells, submission)).await?))
     }
 
     /// Whether some node is silent to this one, and no other vouches that it is down.
@@ -230,6 +231,16 @@ impl Conductor {
         let call = Release { job: self.job.id, has_leftovers, pass_to: Vec::new() };
         for squad in self.engine.squads(&Vec::from_iter(self.nodes), RECHECK) {
             self.engine.release_squad(squad, &call);
+        }
+    }
+}
+
+/// Asks the catalog until it answers, or the job is taken away.
+pub async fn insist<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Result<T> {
+    loop {
+        match ask().await {
+            Err(error) if error.kind == ErrorKind::Unavailable => sleep(RECHECK).await,
+            answer => return answer,
         }
     }
 }

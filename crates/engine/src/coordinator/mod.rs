@@ -5,6 +5,7 @@
 
 mod costs;
 mod drive;
+mod edit;
 mod job;
 mod squads;
 mod submit;
@@ -12,6 +13,7 @@ mod tally;
 
 use std::{collections::BTreeMap, time::Duration};
 
+pub use edit::Edit;
 use halocline_catalog::{Job, JobState, Located};
 use halocline_core::{JobId, Op, Result, error};
 use halocline_store::Page;

@@ -8,6 +8,7 @@ use halocline_core::{
     ensure, limits,
 };
 
+use super::Edit;
 use crate::{
     Engine,
     node::{errand, user_number},
@@ -49,6 +50,8 @@ pub enum Work {
         /// Its coordinates and attributes.
         labels: Labels,
     },
+    /// The next version of an array, which shares the cells that it does not change.
+    Edit(Box<Edit>),
 }
 
 impl Engine {
@@ -63,10 +66,11 @@ impl Engine {
             } => (Input::Version { name, number, cells }, program, layout, labels),
             Work::Create { op, schema, labels } => {
                 let (layout, placement) = self.place(&user, &op, schema.clone()).await?;
-                let pieces = self.catalog.put_labels(&labels.encode(&schema)?).await?;
+                let pieces = self.catalog.put_labels(labels.pieces(&schema)?, &[]).await?;
                 let labels = LabelsRef { pieces, region: schema.region.clone() };
                 (Input::Fresh(placement), Program::create(op, schema), layout, labels)
             }
+            Work::Edit(edit) => self.plan_edit(*edit).await?,
         };
         let submission = Submission {
             request_id,
@@ -97,7 +101,8 @@ impl Engine {
         self.catalog.locate(cells, Some(shards.into_iter().collect())).await
     }
 
-    async fn place(&self, user: &str, op: &Op, schema: Schema) -> Result<(Layout, Placement)> {
+    /// The nodes that can take new shards, sorted by id.
+    pub(super) async fn live_nodes(&self) -> Result<Vec<Peer>> {
         let members = self.catalog.fresh_members().await?;
         let nodes: Vec<Peer> = members
             .iter()
@@ -110,19 +115,18 @@ impl Engine {
             Unavailable,
             "{copies} copies need {copies} live nodes, and there are {alive}"
         );
-        let brick_bytes =
-            self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), alive));
-        let layout = Layout::choose(
-            &schema,
-            brick_bytes.min(limits::BRICK_BYTES),
-            (alive * SPACINGS.len()) as u32,
-        );
-        let (bricks, most) = (layout.positions(&schema.region).cells(), limits::BRICKS);
-        ensure!(
-            bricks <= most,
-            Invalid,
-            "the array would have {bricks} bricks, past the limit of {most}"
-        );
+        Ok(nodes)
+    }
+
+    pub(super) fn choose_layout(&self, schema: &Schema, nodes: usize) -> Layout {
+        let bytes = self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
+        Layout::choose(schema, bytes.min(limits::BRICK_BYTES), (nodes * SPACINGS.len()) as u32)
+    }
+
+    async fn place(&self, user: &str, op: &Op, schema: Schema) -> Result<(Layout, Placement)> {
+        let (nodes, copies) = (self.live_nodes().await?, self.catalog.copies() as usize);
+        let layout = self.choose_layout(&schema, nodes.len());
+        check_brick_count(&layout, &schema)?;
         // The same recipe goes to the same nodes, where a second try finds the first one's bricks.
         let first = match op {
             Op::Upload => self.platform.host.random(),
@@ -134,7 +138,7 @@ impl Engine {
                 *cells.entry(layout.shard_of(brick)).or_default() +=
                     layout.clip(brick, &schema.region).map_or(0, |part| part.cells());
             }
-            let groups = deal(cells, alive, copies, first);
+            let groups = deal(cells, vec![0; nodes.len()], copies, first);
             let placement = groups
                 .into_iter()
                 .map(|(shard, group)| (shard, group.into_iter().map(|node| nodes[node].clone())));
@@ -142,6 +146,16 @@ impl Engine {
         });
         Ok(dealing.await)
     }
+}
+
+pub(super) fn check_brick_count(layout: &Layout, schema: &Schema) -> Result<()> {
+    let (bricks, most) = (layout.positions(&schema.region).cells(), limits::BRICKS);
+    ensure!(
+        bricks <= most,
+        Invalid,
+        "the array would have {bricks} bricks, past the limit of {most}"
+    );
+    Ok(())
 }
 
 /// Large bricks have little surface, but every node and core should get several.
@@ -154,14 +168,14 @@ fn brick_bytes(array_bytes: u64, nodes: usize) -> u64 {
 /// to share the load of standing in for it, and few enough that a third loss seldom loses data.
 const SPACINGS: [[usize; 3]; 4] = [[0, 1, 3], [0, 4, 9], [0, 6, 13], [0, 8, 18]];
 
-/// Gives each shard, largest first, to the group whose nodes have the least so far.
-fn deal(
+/// Gives each shard, largest first, to the group whose nodes have the least `loads` so far.
+pub(super) fn deal(
     cells: BTreeMap<u32, u64>,
-    nodes: usize,
+    mut loads: Vec<u64>,
     copies: usize,
     first: usize,
 ) -> BTreeMap<u32, Vec<usize>> {
-    let mut groups: Vec<Vec<usize>> = Vec::new();
+    let (nodes, mut groups) = (loads.len(), Vec::<Vec<usize>>::new());
     for spacing in SPACINGS {
         for node in 0..nodes {
             let mut group = Vec::new();
@@ -176,7 +190,7 @@ fn deal(
     }
     let mut shards: Vec<_> = cells.into_iter().collect();
     shards.sort_by_key(|&(_, cells)| std::cmp::Reverse(cells));
-    let (mut loads, mut uses) = (vec![0; nodes], vec![0u32; groups.len()]);
+    let mut uses = vec![0u32; groups.len()];
     let place = |(shard, cells): (u32, u64)| {
         let cost = |&group: &usize| {
             (
@@ -201,7 +215,8 @@ mod tests {
         for (nodes, shards) in
             [(3, 12), (5, 20), (6, 24), (7, 9), (12, 48), (13, 30), (30, 120), (100, 400)]
         {
-            let groups = deal((0..shards).map(|shard| (shard, 1000)).collect(), nodes, 3, 17);
+            let groups =
+                deal((0..shards).map(|shard| (shard, 1000)).collect(), vec![0; nodes], 3, 17);
             let mut loads = vec![0; nodes];
             for group in groups.values() {
                 assert!(

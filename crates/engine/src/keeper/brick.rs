@@ -1,7 +1,7 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
-use halocline_store::{Account, Brick, Buffer, Draft, Entry, Key, Packer};
+use halocline_store::{Account, Brick, Buffer, Draft, Entry, Inheritance, Key, Packer};
 use tokio::sync::SemaphorePermit;
 
 use crate::Engine;
@@ -15,6 +15,11 @@ pub const PRODUCER_BYTES: u64 = 6 << 20;
 pub trait Producer: Send + 'static {
     /// Does about one tile's work, and adds at most one tile. False once nothing is left.
     fn advance(&mut self, packer: &mut Packer) -> Result<bool>;
+
+    /// The tiles that it will not make, since an earlier brick has them. Asked once, at the start.
+    fn inheritance(&mut self) -> Option<Inheritance> {
+        None
+    }
 
     /// About the most memory that it will hold.
     fn memory_bytes(&self) -> u64 {
@@ -57,8 +62,7 @@ impl TileByTile {
     /// Part of a stored brick, unchanged but for the bits of its NaNs.
     pub fn copy(layout: &Layout, cells: &Region, mut source: Brick) -> Self {
         let positions = layout.tiling(cells).positions();
-        source
-            .read_ahead((0..positions.cells()).map(|i| positions.point_along(layout.time_axis, i)));
+        source.read_ahead(positions.points_along(layout.time_axis));
         let fill = move |position: &[u64], tile: &Region, into: &mut Buffer| {
             source.read_part(position, tile, into)?;
             halocline_kernels::canonicalise(source.contents().dtype, into);
@@ -99,6 +103,9 @@ impl Engine {
         let _memory =
             self.memory.buffers.reserve(Draft::memory_bytes() + producer.memory_bytes()).await;
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
+        if let Some(inheritance) = producer.inheritance() {
+            draft.inherit(inheritance).await?;
+        }
         let mut more = true;
         while more {
             let step = draft.pack(move |packer| {

@@ -12,6 +12,7 @@ mod brick;
 mod carries;
 mod claims;
 mod halos;
+mod patch;
 mod run;
 mod runs;
 mod scan;

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use halocline_core::{
-    BrickId, Digest, Layout, Peer, Placement, Region, Result, ShardId, Stage, StageId, error,
+    BrickId, Digest, Layout, Peer, Placement, Region, Result, ShardId, Stage, StageId, ensure,
+    error,
 };
 use halocline_platform::Share;
-use halocline_store::{Account, Brick, Entry, Page};
+use halocline_store::{Account, Brick, Entry, Page, Store};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OnceCell, Semaphore, watch},
@@ -15,7 +16,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{claims::Claim, shard::Made};
+use super::{claims::Claim, patch::Patched, shard::Made};
 use crate::{
     Engine,
     budget::Budget,
@@ -31,6 +32,7 @@ pub struct Run {
     pub layout: Layout,
     pub reuse: bool,
     source: Option<StageId>,
+    pub patched: Option<Patched>,
     /// About how many of the source's bricks each node reads.
     bricks_a_node: u64,
     routes: Mutex<Routes>,
@@ -60,16 +62,16 @@ struct Routes {
     pages: BTreeMap<u32, (Digest, Arc<OnceCell<Page>>)>,
 }
 
-/// A brick of the source, on this node's disk.
+/// A brick on this node's disk.
 #[derive(Clone, Copy)]
 pub struct Source {
-    shard: ShardId,
+    pub shard: ShardId,
     pub entry: Entry,
 }
 
 impl Run {
     pub fn new(engine: Engine, id: RunId, setup: Setup) -> Result<Self> {
-        let Spec { user, reuse, stage, layout, source, placement } =
+        let Spec { user, reuse, stage, layout, source, base, placement } =
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
@@ -98,6 +100,7 @@ impl Run {
             layout,
             reuse,
             source,
+            patched: base.map(Patched::from),
         })
     }
 
@@ -193,6 +196,17 @@ impl Run {
             .store
             .blocking(move |store| store.brick_of_many(shard, entry, count, &account))
             .await
+    }
+
+    /// Gives a shard a brick that this node has, under a name with the same hash.
+    pub async fn link(&self, from: Source, to: ShardId, entry: Entry) -> Result<Brick> {
+        let Source { shard, entry: found } = from;
+        let is_sound = self.engine.store.has(shard, found);
+        ensure!(is_sound, Unavailable, "a keeper's copy is missing or damaged");
+        let account = self.account.clone();
+        let link =
+            move |store: &Store| store.link(&store.brick(shard, found, &account)?, to, entry);
+        self.engine.store.blocking(link).await
     }
 
     /// The cells of a brick that the stage reads.

@@ -18,13 +18,14 @@ use super::{
 use crate::wire::{Duty, DutyState, Sealed};
 
 /// A brick that this node has finished.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Made {
-    entry: Entry,
-    stored_bytes: u64,
+    pub entry: Entry,
+    pub stored_bytes: u64,
     /// Its term of [`Sealed::balance`].
-    balance: u128,
-    reused: bool,
+    pub balance: u128,
+    /// If it uses earlier work, the cells that were made anew.
+    pub redone: Option<Vec<Region>>,
 }
 
 /// A brick whose carry or halo has come.
@@ -95,7 +96,7 @@ impl Run {
                     .engine
                     .store
                     .blocking(move |store| Ok(store.brick(shard, entry, &account)?.stored_bytes()));
-                Ok(Made { entry, stored_bytes: size.await?, balance: 0, reused: false })
+                Ok(Made { entry, stored_bytes: size.await?, balance: 0, redone: None })
             })
         };
         self.seal(shard, page.0.keys().copied().collect(), 2, gather).await
@@ -119,7 +120,8 @@ impl Run {
                     page.0.insert(brick, made.entry);
                     sealed.balance = sealed.balance.wrapping_add(made.balance);
                     sealed.stored_bytes += made.stored_bytes;
-                    sealed.reused.extend(made.reused.then_some(brick));
+                    sealed.reused.extend(made.redone.is_some().then_some(brick));
+                    sealed.redone.extend(made.redone.into_iter().flatten());
                 }
                 Err(error) if error.kind == ErrorKind::Invalid => return Err(error.into()),
                 Err(error) => shortfall.get_or_insert_with(|| Shortfall::from(error)).1.push(brick),
@@ -149,12 +151,21 @@ impl Run {
     }
 
     async fn make_brick(self: &Arc<Self>, shard: ShardId, brick: BrickId) -> Result<Made> {
-        if let Some(&made) = self.made.lock().get(&brick) {
-            return Ok(made);
+        if let Some(made) = self.made.lock().get(&brick) {
+            return Ok(made.clone());
         }
+        let made = match &self.stage.op {
+            Op::Patch { written } => self.patch_brick(shard, brick, written).await?,
+            _ => self.compute_brick(shard, brick).await?,
+        };
+        self.made.lock().insert(brick, made.clone());
+        Ok(made)
+    }
+
+    async fn compute_brick(self: &Arc<Self>, shard: ShardId, brick: BrickId) -> Result<Made> {
         let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
         let source = match self.stage.op {
-            Op::Upload | Op::Generate { .. } => None,
+            Op::Upload | Op::Generate { .. } | Op::Patch { .. } => None,
             Op::Copy | Op::Scan(_) | Op::Smooth(_) => Some(self.source(brick).await?),
         };
         let bytes = self.input_bytes(&cells);
@@ -192,15 +203,13 @@ impl Run {
             }
         };
         let balance = incoming.wrapping_sub(proof(brick, witness).wrapping_mul(dependants.into()));
-        let made = Made { entry, stored_bytes, balance, reused: found.is_some() };
-        self.made.lock().insert(brick, made);
-        Ok(made)
+        Ok(Made { entry, stored_bytes, balance, redone: found.map(|_| Vec::new()) })
     }
 
     /// About how much memory a brick's carry or halo takes.
     fn input_bytes(&self, cells: &Region) -> u64 {
         match &self.stage.op {
-            Op::Upload | Op::Generate { .. } | Op::Copy => 0,
+            Op::Upload | Op::Generate { .. } | Op::Copy | Op::Patch { .. } => 0,
             Op::Scan(scan) => {
                 // A piece of a chunk needs a seed as well.
                 let faces = self.layout.cuts[scan.axis].pieces().min(2);
@@ -226,7 +235,9 @@ impl Run {
         {
             Op::Scan(scan) => return self.scan_recipe(scan, brick, cells, hash).await,
             Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, hash).await,
-            Op::Upload => return Err(error!(Invalid, "an upload's cells must be sent")),
+            Op::Upload | Op::Patch { .. } => {
+                return Err(error!(Invalid, "an upload's cells must be sent"));
+            }
             Op::Copy => Box::new(move |source| {
                 Box::new(TileByTile::copy(&run.layout, &part, source.expect("a copy has a source")))
             }),

@@ -1,0 +1,41 @@
+//! The layout of an array that has grown.
+
+use crate::{Layout, Region, Schema, limits};
+
+/// An array is cut afresh once a new one of its size would have bricks or tiles this much larger.
+const OUTGROWN: u64 = 4;
+/// It is then cut for this many times its length, so that all rewrites together cost about one.
+const HEADROOM: u64 = 8;
+
+impl Layout {
+    /// The layout for an array that had this one, and is now `schema` after a write to `written`.
+    /// `choose` gives a new array's. An array of years keeps its layout, and so shares its bricks.
+    pub fn grown(
+        self,
+        schema: &Schema,
+        written: &Region,
+        choose: impl Fn(&Schema) -> Self,
+    ) -> Self {
+        let (fresh, time) = (choose(schema), self.time_axis);
+        let (has, wants) = (self.cuts[time], fresh.cuts[time]);
+        let largest = |layout: &Self, region: &Region| -> u64 {
+            let sides = layout.cuts.iter().zip(region.shape()).map(|(cut, len)| cut.brick.min(len));
+            sides.fold(schema.dtype.size() as u64, u64::saturating_mul)
+        };
+        let whole_time = schema.region.with(time, 0..u64::MAX);
+        let is_outgrown = wants.brick >= OUTGROWN * has.brick
+            || wants.tile >= OUTGROWN * has.tile
+            || largest(&fresh, &whole_time) / OUTGROWN >= largest(&self, &whole_time)
+            || largest(&self, &schema.region) > 2 * limits::BRICK_BYTES
+            || largest(&self, written) > limits::BRICK_BYTES;
+        if is_outgrown {
+            let cells = &schema.region.0[time];
+            let planned = cells.start..cells.start + HEADROOM * schema.region.len(time);
+            choose(&Schema { region: schema.region.with(time, planned), ..schema.clone() })
+        } else if self.numbers(&schema.region) {
+            self
+        } else {
+            fresh
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Jobs that make a version from the one before it and some new cells.
+//!
+//! The first stage makes the new cells, as it would a new array's, on the keepers of the bricks that
+//! they fall in. The second, [`Op::Patch`], makes every brick of the new version where it is kept.
+
+use std::collections::BTreeMap;
+
+use halocline_catalog::{Input, LabelsRef, Located, Version};
+use halocline_core::{Labels, Layout, Op, Peer, Placement, Program, Region, Result, Schema};
+
+use super::{job::Conductor, submit::deal};
+use crate::{Engine, wire::Base};
+
+/// An append, or the replacement of a box.
+#[derive(Clone, Debug)]
+pub struct Edit {
+    /// Where the new cells come from.
+    pub op: Op,
+    /// The version that it starts from. The job commits only if that is still the current one.
+    pub base: Version,
+    /// The new cells' place in the grid. With the base's, they cover `schema`.
+    pub written: Region,
+    /// The array afterwards.
+    pub schema: Schema,
+    /// Its labels, unless they are the base's.
+    pub labels: Option<Labels>,
+}
+
+impl Engine {
+    pub(super) async fn plan_edit(
+        &self,
+        edit: Edit,
+    ) -> Result<(Input, Program, Layout, LabelsRef)> {
+        let Edit { op, base, written, schema, labels } = edit;
+        let nodes = self.live_nodes().await?;
+        let choose = |schema: &Schema| self.choose_layout(schema, nodes.len());
+        let layout = base.layout.clone().grown(&schema, &written, choose);
+        super::submit::check_brick_count(&layout, &schema)?;
+        let kept = match layout == base.layout {
+            true => self.catalog.locate(base.cells, None).await?.placement,
+            false => Placement::default(),
+        };
+        let placement = self.place_beside(&kept, &layout, &schema, &nodes);
+        let labels = match labels {
+            Some(labels) => {
+                let pieces = labels.pieces(&schema)?;
+                let pieces = self.catalog.put_labels(pieces, &base.labels.pieces).await?;
+                LabelsRef { pieces, region: schema.region.clone() }
+            }
+            None => base.labels.clone(),
+        };
+        let input = Input::Edit { base: Box::new(base), placement };
+        Ok((input, Program::edit(op, written, schema), layout, labels))
+    }
+
+    /// Leaves shards where they are, and gives those that are new to the nodes with the fewest.
+    /// They are counted and not weighed, since a growing array fills them all alike.
+    fn place_beside(
+        &self,
+        kept: &Placement,
+        layout: &Layout,
+        schema: &Schema,
+        nodes: &[Peer],
+    ) -> Placement {
+        let copies = self.catalog.copies() as usize;
+        let mut keepers: BTreeMap<u32, Vec<Peer>> =
+            kept.shards().map(|shard| (shard, kept.keepers(shard))).collect();
+        let mut loads = vec![0; nodes.len()];
+        for keeper in keepers.values().flat_map(|keepers| keepers.iter().take(copies)) {
+            if let Ok(node) = nodes.binary_search_by_key(&keeper.id, |node| node.id) {
+                loads[node] += 1;
+            }
+        }
+        let new = layout.shards(&schema.region).into_iter().filter(|it| !keepers.contains_key(it));
+        let first = self.platform.host.random() as usize;
+        for (shard, group) in deal(new.map(|shard| (shard, 1)).collect(), loads, copies, first) {
+            keepers.insert(shard, group.into_iter().map(|node| nodes[node].clone()).collect());
+        }
+        keepers.into_iter().collect()
+    }
+}
+
+impl Conductor {
+    /// If the stage is a patch, finds its base, and moves it to where that is kept by now.
+    pub(super) async fn locate_base(&mut self, stage: u32, input: &mut Located) -> Result<()> {
+        let job = &self.job.submission;
+        let (Op::Patch { .. }, Input::Edit { base, placement }) =
+            (&job.program.stages[stage as usize].op, &job.input)
+        else {
+            return Ok(());
+        };
+        let located = super::job::insist(|| self.engine.catalog.locate(base.cells, None)).await?;
+        let shared = (base.layout == job.layout).then_some(&located.placement);
+        let keepers = |shard| {
+            let choices = shared.into_iter().chain([&input.placement, placement]);
+            choices.map(|choice| choice.keepers(shard)).find(|keepers| !keepers.is_empty())
+        };
+        input.placement =
+            placement.shards().map(|shard| (shard, keepers(shard).unwrap_or_default())).collect();
+        self.base = Some(Base { version: base.as_ref().clone(), pages: located.pages });
+        Ok(())
+    }
+}
