@@ -41,6 +41,16 @@ impl Smooth {
         Window { outer, inner, parts }
     }
 
+    /// Whether any of `cells` can affect `inner`. A pass spreads a value by one cell along one axis,
+    /// so the corners of a one-pass window cannot.
+    pub fn reaches(&self, cells: &Region, inner: &Region) -> bool {
+        let gap = |axis: usize| {
+            let (cells, inner) = (&cells.0[axis], &inner.0[axis]);
+            (inner.start.max(cells.start) + 1).saturating_sub(inner.end.min(cells.end))
+        };
+        self.axes.map(gap).iter().sum::<u64>() <= self.passes.into()
+    }
+
     /// The bands along the edges of `cells` that windows elsewhere in `reads` can reach.
     /// The share of `cells` in one part of another brick's window always lies within one band.
     pub fn rim(&self, reads: &Region, cells: &Region) -> Vec<Region> {

@@ -62,13 +62,14 @@ impl Run {
     ) -> Result<Recipe> {
         let window = smooth.window(&self.stage.domain, cells);
         let mut wanted = Vec::new();
-        for (part, _) in &window.parts {
+        for (part, offset) in &window.parts {
             for neighbour in self.layout.bricks(part).filter(|&neighbour| neighbour != brick) {
                 let piece = (
                     neighbour,
                     self.layout.clip(neighbour, part).expect("the brick touches the part"),
                 );
-                if !wanted.contains(&piece) {
+                if smooth.reaches(&piece.1.plus(offset), &window.inner) && !wanted.contains(&piece)
+                {
                     wanted.push(piece);
                 }
             }

@@ -21,6 +21,7 @@ pub struct Scratch {
 }
 
 /// Writes the cells of `to` after every pass, given boxes of `dtype` cells that cover `window`.
+/// They may leave out cells that cannot reach `to`.
 ///
 /// On each side of each smoothed axis, `window` reaches `smooth.passes` cells beyond `to`, or else
 /// stops at the domain's edge. On the other axes it equals `to`, and no box splits it. The caller
