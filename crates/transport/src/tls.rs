@@ -8,10 +8,10 @@ use std::{fmt::Display, io, sync::Arc};
 use halocline_core::{Error, Result, error};
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, date_time_ymd,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::{
-    AlertDescription, CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    AlertDescription, CipherSuite, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::CryptoProvider,
     pki_types::{PrivateKeyDer, ServerName},
@@ -122,7 +122,14 @@ fn provider() -> CryptoProvider {
     let mut provider = rustls::crypto::ring::default_provider();
     // It is the cheapest cipher where the processor has AES, and as strong as the keys.
     provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     provider
+}
+
+/// The libraries default to P-384, for keys and for their exchange. That makes a handshake ten
+/// times as costly, and a leader may get a thousand at once.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn bad_keys(cause: impl Display) -> Error {
@@ -152,7 +159,7 @@ fn authority() -> CertificateParams {
 }
 
 pub(crate) fn new_authority() -> Result<(Certificate, KeyPair)> {
-    let key = KeyPair::generate().map_err(bad_keys)?;
+    let key = new_key().map_err(bad_keys)?;
     Ok((authority().self_signed(&key).map_err(bad_keys)?, key))
 }
 
@@ -165,7 +172,7 @@ fn issue(secrets: &Secrets, host: &str) -> Result<(Certificate, KeyPair), rcgen:
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     let issuer = Issuer::new(authority(), KeyPair::from_pem(secrets.ca_key_pem())?);
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     Ok((params.signed_by(&key, &issuer)?, key))
 }
 
