@@ -9,7 +9,11 @@ use halocline_core::{
 };
 use halocline_platform::{Channel, Handler, Platform};
 use serde::de::DeserializeOwned;
-use tokio::{sync::watch, task::JoinSet, time::timeout};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Config, Duties, GroupId, Holdings, Job, LabelsRef, Located, Member, Outcome, Stats, Status,
@@ -20,12 +24,15 @@ use crate::{
         wire::{Errand, Query},
     },
     node::Node,
+    rounds::Rounds,
     state::Change,
 };
 
 const PIECES_AT_ONCE: usize = 4;
 const CACHED_USERS: usize = 10_000;
 const CACHE_TIME: Duration = Duration::from_secs(60);
+const CACHED_SHARDS: usize = 20_000;
+const PLACES_CACHE_TIME: Duration = Duration::from_secs(2);
 
 /// The catalog, as seen from any node. The node leaves off when the last clone is dropped.
 ///
@@ -39,6 +46,10 @@ struct Inner {
     node: Arc<Node>,
     users: Cache<User>,
     labels: Cache<Arc<Labels>>,
+    places: Cache<Located>,
+    opening: Rounds<(String, Option<u64>), Version>,
+    locating: Rounds<Digest, Located>,
+    timing: Rounds<(), u64>,
     _tasks: JoinSet<()>,
 }
 
@@ -46,9 +57,16 @@ impl Catalog {
     /// Opens this node's files and returns. Joining goes on in the background.
     pub async fn start(platform: Platform, config: Config) -> Result<Self> {
         let (node, tasks) = Node::start(platform, config).await?;
-        let users = Cache::new(CACHED_USERS, CACHE_TIME);
-        let labels = Cache::new(limits::LABEL_BYTES, Duration::MAX);
-        Ok(Self(Arc::new(Inner { node, users, labels, _tasks: tasks })))
+        Ok(Self(Arc::new(Inner {
+            node,
+            users: Cache::new(CACHED_USERS, CACHE_TIME),
+            labels: Cache::new(limits::LABEL_BYTES, Duration::MAX),
+            places: Cache::new(CACHED_SHARDS, PLACES_CACHE_TIME),
+            opening: Rounds::default(),
+            locating: Rounds::default(),
+            timing: Rounds::default(),
+            _tasks: tasks,
+        })))
     }
 
     /// Waits until the cluster refuses this node for good, as when their `copies` differ.
@@ -95,7 +113,7 @@ impl Catalog {
 
     /// How long the catalog has had a leader. Unlike the date, it is the same from every node.
     pub async fn clock_ms(&self) -> Result<u64> {
-        self.read(Query::Clock).await
+        self.0.timing.share((), self.read(Query::Clock)).await
     }
 
     /// The cluster's health.
@@ -129,13 +147,27 @@ impl Catalog {
 
     /// A name's current version, or the one with this number. `Gone` if that has expired.
     pub async fn open(&self, name: &str, number: Option<u64>) -> Result<Version> {
-        self.read(Query::Open { name: name.into(), number }).await
+        let open = self.read(Query::Open { name: name.into(), number });
+        self.0.opening.share((name.into(), number), open).await
     }
 
     /// Where a version's shards are: all, or those of `shards` that exist. `Gone` once the version
     /// is neither readable nor read by a running job.
     pub async fn locate(&self, cells: StageId, shards: Option<Vec<u32>>) -> Result<Located> {
         self.read(Query::Locate { cells, shards }).await
+    }
+
+    /// As [`locate`](Self::locate), but perhaps two seconds old. Cells never change, so an old
+    /// answer can only send a reader to a node that no longer has them.
+    pub async fn locate_lately(&self, cells: StageId, shards: &[u32]) -> Result<Located> {
+        let (Inner { places, locating, .. }, key) = (&*self.0, Digest::of_value(&(cells, shards)));
+        if let Some(located) = places.get(key) {
+            return Ok(located);
+        }
+        let locate = self.read(Query::Locate { cells, shards: Some(shards.into()) });
+        let located = locating.share(key, locate).await?;
+        places.insert(key, located.clone(), shards.len());
+        Ok(located)
     }
 
     /// The current version of every name, in order of name.
@@ -258,8 +290,13 @@ impl Catalog {
         incarnation.ok_or_else(|| self.0.node.link.unavailable("this node has yet to register"))
     }
 
-    async fn read<T: DeserializeOwned>(&self, query: Query) -> Result<T> {
-        self.0.node.link.ask(Errand::Read(query), PATIENCE).await
+    /// Its patience runs from now, even if it has to wait for its turn.
+    fn read<T: DeserializeOwned>(&self, query: Query) -> impl Future<Output = Result<T>> {
+        let start = Instant::now();
+        async move {
+            let patience = PATIENCE.saturating_sub(start.elapsed());
+            self.0.node.link.ask(Errand::Read(query), patience).await
+        }
     }
 
     async fn write<T: DeserializeOwned>(&self, change: Change) -> Result<T> {

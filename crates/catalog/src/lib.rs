@@ -24,6 +24,7 @@ mod link;
 mod members;
 mod model;
 mod node;
+mod rounds;
 mod state;
 mod status;
 #[cfg(test)]

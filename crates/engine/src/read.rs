@@ -44,18 +44,17 @@ impl Engine {
         );
         let layout = &version.layout;
         let shards: Vec<u32> = layout.shards(region).into_iter().collect();
-        let locate = || self.catalog.locate(version.cells, Some(shards.clone()));
         let mut reading = Reading {
             engine: self,
             version,
-            located: locate().await?,
+            located: self.catalog.locate_lately(version.cells, &shards).await?,
             account: errand(user_number(user)),
             region: region.clone(),
             cells: Arc::new(Mutex::new(vec![0; bytes as usize])),
         };
         if let Err(cause) = reading.run().await {
             // The version may have been purged meanwhile, or its shards moved.
-            let located = locate().await?;
+            let located = self.catalog.locate(version.cells, Some(shards)).await?;
             let Version { name, number, .. } = version;
             let lost =
                 |cause| error!(Unavailable, "no keeper can give part of {name}@{number}: {cause}");

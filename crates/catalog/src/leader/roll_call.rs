@@ -48,6 +48,8 @@ impl Desk {
         } else {
             beat_interval(nodes)
         };
+        // Waking costs more than answering, so heartbeats are made to come in bunches.
+        let pause = pause - Duration::from_millis((self.clock_ms() + millis(pause)) % millis(TICK));
         self.liveness.lock().allow(node, pause);
         Ok(Orders {
             duties,
@@ -110,6 +112,10 @@ impl Desk {
             sleep(RETIRED_INTERVAL).await;
         }
     }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
 }
 
 fn coordinators_pause(replica: &Replica, nodes: usize) -> Duration {
