@@ -23,6 +23,7 @@ class Source:
     dims: Sequence[str]
     chunks: Chunks = None
     labels: Json = field(default_factory=dict)
+    placing: Json = field(default_factory=dict)
 
     @classmethod
     def of(cls, values: Any, dims: Sequence[str] | None) -> "Source":
@@ -56,7 +57,7 @@ def upload(session: Session, name: str, source: Source) -> Json:
         "chunks": chunk_lengths(source.chunks, source.dims, source.cells.shape),
         "labels": source.labels,
     }
-    started = session.call("POST", route("uploads"), request)
+    started = session.call("POST", route("uploads"), request | source.placing)
     job = started["job"]["id"]
 
     def send(part: Json) -> str:

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
+from ._append import Region, aligned, edit, placing
 from ._session import Session, request_id, route
 from ._upload import Chunks, Source, chunk_lengths, upload
 from .array import Array
@@ -77,7 +78,14 @@ class Client:
         return True
 
     def put(
-        self, name: str, values: Any, dims: Sequence[str] | None = None, chunks: Chunks = None
+        self,
+        name: str,
+        values: Any,
+        dims: Sequence[str] | None = None,
+        chunks: Chunks = None,
+        *,
+        append_dim: str | None = None,
+        region: Region = None,
     ) -> Array:
         """Stores `values` as the next version of `name`. On any error, nothing is stored.
 
@@ -87,21 +95,30 @@ class Client:
                 coordinates and attributes are kept. A lazy one is read a part at a time.
             dims: Needed for NumPy, unless `dim_0`, `dim_1`, ... will do.
             chunks: A length for each dimension, in order or by name. Else Dask's, or a default.
+            append_dim: Adds the values after the array's end on this dimension.
+            region: Replaces a box of the array: `"auto"` finds it by the values' coordinates,
+                and `{"time": slice(10, 11)}` gives indices.
         """
         dims = [dims] if isinstance(dims, str) else dims
+        base = None if append_dim is None and region is None else self.open(name)
         xarray = sys.modules.get("xarray")
         if xarray and isinstance(values, xarray.Dataset):
             raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
         if xarray and isinstance(values, xarray.DataArray):
             from ._labels import source_of  # noqa: PLC0415 - xarray is slow to import.
 
-            source = source_of(values)
+            source = source_of(values if base is None else aligned(values, base.dims))
             if dims is not None and list(dims) != source.dims:
                 raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
         else:
-            source = Source.of(values, dims)
-        source.chunks = source.chunks if chunks is None else chunks
-        return Job(self._session, upload(self._session, name, source)).result()
+            source = Source.of(values, dims if base is None else dims or base.dims)
+        if base is None:
+            source.chunks = source.chunks if chunks is None else chunks
+            return Job(self._session, upload(self._session, name, source)).result()
+        if chunks is not None and chunk_lengths(chunks, base.dims, base.shape) != list(base.chunks):
+            raise Invalid(f"{name} keeps its chunks, {base.chunks}; leave chunks out")
+        source.placing = placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
+        return Job(self._session, edit(self._session, name, source)).result()
 
     def generate(
         self, name: str, shape: Mapping[str, int], chunks: Chunks = None, seed: int = 0

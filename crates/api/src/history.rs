@@ -51,11 +51,10 @@ pub fn record(version: &Version, attrs: &mut Attrs) {
 }
 
 fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
-    let Ok(Description { origin: Origin::Derive { source, version, steps }, mut earlier }) =
-        serde_json::from_str(description)
-    else {
+    let Ok(Description { origin, mut earlier }) = serde_json::from_str(description) else {
         return Vec::new();
     };
+    let Origin::Derive { source, version, steps } = origin else { return earlier };
     let calls: String = steps.iter().map(call).collect();
     earlier.push(format!("halocline: {name} = {source}@{version}{calls}"));
     earlier

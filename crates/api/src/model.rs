@@ -13,7 +13,7 @@ pub use arrays::{
 pub use cluster::{Floor, FloorRun, Health, Node, Status, Token, TokenRequest};
 pub use jobs::{
     FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,
-    Stats, Submit, Upload,
+    Stats, Submit, Upload, Where,
 };
 pub use labels::{Coord, Labels};
 

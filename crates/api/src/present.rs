@@ -60,7 +60,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
 /// is left out here.
 pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
-    if matches!(origin(&version.description)?, Origin::Derive { .. }) {
+    if matches!(origin(&version.description)?, Origin::Derive { .. } | Origin::Edit { .. }) {
         drop_ranges(&mut attrs);
         history::record(version, &mut attrs);
     }
@@ -80,7 +80,8 @@ pub fn labels(version: &Version, stored: &Labels) -> Result<Labels> {
     Ok(labels)
 }
 
-fn drop_ranges(attrs: &mut Attrs) {
+/// Leaves out the attributes that other values make false.
+pub fn drop_ranges(attrs: &mut Attrs) {
     attrs.retain(|name, _| !RANGE_ATTRS.contains(&name.as_str()));
 }
 

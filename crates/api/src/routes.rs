@@ -2,6 +2,7 @@
 
 mod arrays;
 mod cluster;
+mod edit;
 mod jobs;
 mod submit;
 mod uploads;

@@ -3,6 +3,7 @@
 //! - A [`Source`] reads one variable of NetCDF files or Zarr stores, decoded by the CF conventions.
 //!   A [`Survey`] and a [`Reader`] do the same in steps, for any [`files::Files`].
 //! - A [`ZarrExport`] writes an array as a Zarr v3 store, and a [`ZarrView`] serves it as one.
+//! - A [`Labelled`] array finds the place for cells that are appended to it, or replace some.
 //! - [`locate`] turns labels into indices.
 
 mod cf;
@@ -18,5 +19,5 @@ pub use cf::{chain, positions};
 pub use grid::default_chunks;
 pub use locate::locate;
 pub use read::LEFT_OUT;
-pub use series::{Header, Pass, Question, Reader, Series, Source, Survey};
+pub use series::{Header, Labelled, Pass, Question, Reader, Series, Source, Survey};
 pub use write::{ZarrExport, ZarrItem, ZarrView};

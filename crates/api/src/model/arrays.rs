@@ -92,6 +92,13 @@ pub enum Origin {
         /// The same seed and shape give the same cells.
         seed: u64,
     },
+    /// Some were appended to the version before, or replaced its own.
+    Edit {
+        /// That version.
+        version: u64,
+        /// Where the new cells are.
+        ranges: Ranges,
+    },
     /// A job computed them.
     Derive {
         /// The array that it read.

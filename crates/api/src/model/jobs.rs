@@ -166,6 +166,25 @@ pub struct NewUpload {
     /// Coordinates and attributes.
     #[serde(default)]
     pub labels: Labels,
+    /// Puts the cells after the end of `output` on this dimension. The array keeps its own chunks.
+    pub append_dim: Option<String>,
+    /// Puts the cells in place of a box of `output`.
+    #[schema(value_type = Option<Object>, example = json!({"time": [10, 11]}))]
+    pub region: Option<Where>,
+}
+
+/// The box of an array that new cells replace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(
+    rename_all = "snake_case",
+    expecting = "region must be \"auto\", or like {\"time\": [10, 11]}"
+)]
+pub enum Where {
+    /// Wherever the array has their coordinates.
+    Auto,
+    /// `[start, stop]` on some dimensions. The rest are found by their coordinates.
+    #[serde(untagged)]
+    Indices(BTreeMap<String, [u64; 2]>),
 }
 
 /// An upload, and the parts that it needs.
@@ -173,7 +192,7 @@ pub struct NewUpload {
 pub struct Upload {
     /// Its job. Cancel that to abandon the upload.
     pub job: Job,
-    /// They tile the array. Empty if the job has ended.
+    /// They tile the cells to send. Empty if the job has ended.
     pub parts: Vec<Part>,
 }
 

@@ -35,7 +35,11 @@ impl Order {
         let submitting = async {
             let (origin, work) = prepared?;
             let (user, request_id) = (user.clone(), request_id.clone());
-            let source = if let Work::Derive { source, .. } = &work { Some(source) } else { None };
+            let source = match &work {
+                Work::Derive { source, .. } => Some(source),
+                Work::Edit(edit) => Some(&edit.base),
+                Work::Create { .. } => None,
+            };
             let description = history::description(origin, source);
             api.engine.submit(Request { request_id, user, output, description, reuse, work }).await
         };
@@ -161,7 +165,9 @@ pub async fn resubmit(
             derived(&api, Plan { source, version: Some(version), steps }).await
         }
         Origin::Generate { seed } => Ok(generated(first.program.output, seed).await),
-        Origin::Upload => Err(error!(Invalid, "job {id} is an upload; import or put it again")),
+        Origin::Upload | Origin::Edit { .. } => {
+            Err(error!(Invalid, "job {id} is an upload; import or put it again"))
+        }
     };
     let order = Order { user, request_id, output: first.output, reuse: true };
     wait.on_new(&api, order.place(&api, prepared).await?).await

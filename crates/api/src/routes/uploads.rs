@@ -6,6 +6,7 @@ use halocline_core::{BrickId, Digest, JobId, Op, Result, error, limits};
 use halocline_engine::{Progress, Work};
 
 use super::{
+    edit,
     jobs::Wait,
     submit::{Order, new_schema},
 };
@@ -25,11 +26,13 @@ pub async fn create_upload(
     Extension(user): Extension<User>,
     Payload(upload, _room): Payload<NewUpload, LARGE_JSON>,
 ) -> Reply<Json<Upload>> {
-    let NewUpload { request_id, output, dims, shape, chunks, dtype, labels } = upload;
+    let NewUpload { request_id, output, dims, shape, chunks, dtype, labels, append_dim, region } =
+        upload;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let labels = blocking(|| labels.try_into()).await?;
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
-    let job = Order { user, request_id, output, reuse: false }.place(&api, Ok(prepared)).await?;
+    let prepared = edit::aim(&api, &output, (append_dim, region), prepared).await;
+    let job = Order { user, request_id, output, reuse: false }.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.upload_parts(job.id).await?,
         _ => Vec::new(),

@@ -1,6 +1,6 @@
 //! The coordinates of a series, from those of its files.
 
-use halocline_core::{Coord, CoordValues, Labels, Result, error};
+use halocline_core::{Coord, CoordValues, Labels, Result, Schema, error};
 
 use super::{Header, header::hash, order::misfit};
 use crate::cf;
@@ -26,15 +26,16 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         let chained = cf::chain(&parts).map_err(|(i, cause)| {
             misfit(&headers[i], first)(error!(Invalid, "coordinate {:?}: {cause}", coord.name))
         })?;
-        coords.push(interleave(chained, headers, dim)?);
+        let axis = first.schema.axis(dim)?;
+        let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
+        coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
     Ok(Labels { coords, ..labels })
 }
 
 /// Puts values that lie file after file into C order. A scalar is repeated for each of its steps.
-fn interleave(chained: Coord, headers: &[Header], dim: &str) -> Result<Coord> {
-    let (schema, axis) = (&headers[0].schema, headers[0].schema.axis(dim)?);
-    let steps = headers.iter().map(|header| header.schema.region.len(axis) as usize);
+pub fn interleave(chained: Coord, schema: &Schema, steps: &[usize], dim: &str) -> Result<Coord> {
+    let steps = steps.iter().copied();
     let (dims, places): (_, Vec<usize>) = match chained.dims.iter().position(|own| own == dim) {
         None => {
             let places = steps.enumerate().flat_map(|(file, steps)| vec![file; steps]);

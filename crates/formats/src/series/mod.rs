@@ -5,6 +5,7 @@
 //! state of every file: a reader gives the cells as they were at the survey, or an error.
 
 mod coords;
+mod edit;
 mod header;
 mod order;
 mod reader;
@@ -12,6 +13,7 @@ mod source;
 
 use std::{ops::Range, path::PathBuf};
 
+pub use edit::Labelled;
 use halocline_core::{Digest, Region, Schema};
 pub use header::{Header, Question, Survey};
 pub use reader::{Pass, Reader};

@@ -68,11 +68,15 @@ fn index<'a>(header: &'a Header, dim: &str) -> Result<&'a Coord> {
 
 /// One of a file's steps, in its own terms.
 fn label(header: &Header, dim: &str, step: usize) -> Result<String> {
-    let index = index(header, dim)?;
+    show(index(header, dim)?, step)
+}
+
+/// One of a coordinate's values, for a message.
+pub fn show(index: &Coord, step: usize) -> Result<String> {
     let (whole, part) = cf::numbers(index)?[step];
     let value = if part == 0.0 { whole.to_string() } else { (whole as f64 + part).to_string() };
     let units = cf::text(&index.attrs, "units").unwrap_or_default();
-    Ok(format!("{dim} = {value} {units}").trim_end().to_owned())
+    Ok(format!("{} = {value} {units}", index.name).trim_end().to_owned())
 }
 
 fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {
@@ -90,7 +94,12 @@ fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {
         ensure!(own.and(due).is_some(), Invalid, "only one has the coordinate {name:?}");
         ensure!(own == due, Invalid, "its coordinate {name:?} has other values");
     }
-    if let (Some(own), Some(due)) = (&header.units, &first.units) {
+    check_units(header.units.as_deref(), first.units.as_deref())
+}
+
+/// Refuses units that surely differ.
+pub fn check_units(own: Option<&str>, due: Option<&str>) -> Result<()> {
+    if let (Some(own), Some(due)) = (own, due) {
         let differ = is_kelvin(own).zip(is_kelvin(due)).is_some_and(|(own, due)| own != due);
         ensure!(!differ, Invalid, "its units are {own:?}, not {due:?}");
     }

@@ -152,6 +152,7 @@ fn details(array: &ArrayInfo) -> String {
 pub fn origin(origin: &Origin) -> String {
     match origin {
         Origin::Upload => "upload".into(),
+        Origin::Edit { version, ranges } => format!("version {version}, with {ranges} written"),
         Origin::Generate { seed } => format!("generate(seed={seed})"),
         Origin::Derive { source, version, steps } => {
             format!("{source}@{version}{}", join(steps.iter().map(call), ""))

@@ -1,18 +1,20 @@
 //! `import`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use halocline_core::{Labels, Region, Schema, check_name};
 use halocline_formats::{LEFT_OUT, Source};
+use tokio::sync::Mutex;
 
 use super::{
-    jobs,
+    jobs, placing,
     values::{self, Length},
 };
 use crate::{
-    client::{Client, committed},
+    client::{Client, Placing, committed},
     interrupt::Interrupt,
+    model::Job,
     output::{Output, Unit, complain},
 };
 
@@ -33,11 +35,15 @@ pub struct Arguments {
     /// Chunk lengths. A dimension that is left out keeps the file's
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<Length>,
+    #[command(flatten)]
+    placing: placing::Arguments,
 }
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
-        let Self { paths, name, variable, concat_dim, chunks } = self;
+        let Self { paths, name, variable, concat_dim, chunks, placing } = self;
+        let placing = Placing::from(placing);
+        let concat_dim = concat_dim.or_else(|| placing.append_dim.clone());
         check_name(&name)?;
         let bar = out.bar(Unit::Files, "reading headers".into(), 0);
         let seen = |files: usize| {
@@ -48,7 +54,12 @@ impl Arguments {
         drop(bar);
         let schema = values::rechunked(&source.schema, &chunks)?;
         note_left_out(&source.labels);
-        upload(client, source, &schema, &name, out).await
+        let (source, interrupt) = (Arc::new(source), Mutex::new(Interrupt::catch()?));
+        let send = || async {
+            let interrupt = &mut *interrupt.lock().await;
+            upload(client, source.clone(), &schema, (&name, &placing), interrupt, out).await
+        };
+        jobs::conclude(&placing.until_unmoved(send).await?, out)
     }
 }
 
@@ -63,29 +74,29 @@ fn note_left_out(labels: &Labels) {
 
 async fn upload(
     client: &Client,
-    source: Source,
+    source: Arc<Source>,
     schema: &Schema,
-    name: &str,
+    (name, placing): (&str, &Placing),
+    interrupt: &mut Interrupt,
     out: Output,
-) -> Result<()> {
-    let mut interrupt = Interrupt::catch()?;
-    let started = interrupt.or(client.start_upload(name, schema, source.labels.clone())).await;
+) -> Result<Job> {
+    let started =
+        interrupt.or(client.start_upload(name, placing, schema, source.labels.clone())).await;
     let upload = started??;
     let (id, bar) =
         (upload.job.id, out.bar(Unit::Bytes, format!("importing {name}"), schema.bytes()));
     let sent = |part: &Region| bar.inc(part.cells() * schema.dtype.size() as u64);
     let ended = interrupt.or(client.upload(upload, move |part| source.read(part), sent)).await;
     bar.finish_and_clear();
-    let job = match ended {
-        Ok(job) => job?,
+    match ended {
+        Ok(job) => Ok(job?),
         Err(interrupted) => {
             let job = interrupt.or(client.cancel(id)).await??;
             // The signal may have come too late to stop the commit.
             if committed(&job).is_err() {
                 return Err(interrupted).context(format!("the import, job {id}, was cancelled"));
             }
-            job
+            Ok(job)
         }
-    };
-    jobs::conclude(&job, out)
+    }
 }

@@ -7,6 +7,7 @@ mod export;
 mod import;
 mod jobs;
 mod operations;
+mod placing;
 mod selection;
 pub(crate) mod values;
 

@@ -17,6 +17,7 @@
 
 mod arrays;
 mod call;
+mod edit;
 mod jobs;
 mod nodes;
 mod transfer;
@@ -26,6 +27,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use call::Call;
 pub(crate) use call::{Probe, probe};
+pub use edit::Placing;
 use halocline_core::{Result, ensure, error};
 pub use jobs::committed;
 use nodes::Nodes;

@@ -8,7 +8,7 @@ use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure, limits}
 use reqwest::{Method, Url};
 
 use super::{
-    Call, Client,
+    Call, Client, Placing,
     arrays::about,
     jobs::{WAIT, waiting},
     request_id,
@@ -77,22 +77,38 @@ impl Client {
         labels: Labels,
         cells: Bytes,
     ) -> Result<Job> {
+        self.put_at(name, &Placing::default(), schema, labels, cells).await
+    }
+
+    /// As [`Client::put`], but the cells may be appended to the array, or replace some of it.
+    pub async fn put_at(
+        &self,
+        name: &str,
+        placing: &Placing,
+        schema: &Schema,
+        labels: Labels,
+        cells: Bytes,
+    ) -> Result<Job> {
         let (given, wanted) = (cells.len() as u64, schema.bytes());
         ensure!(given == wanted, Invalid, "the array has {wanted} bytes, but {given} were given");
         let (whole, size) = (Region::of_shape(&schema.region.shape()), schema.dtype.size());
-        let upload = self.start_upload(name, schema, labels).await?;
         let source = move |part: &Region| {
             let mut copy = vec![0; part.cells() as usize * size];
             copy_cells((&whole, &cells), (part, &mut copy), size);
             Ok(copy)
         };
-        self.upload(upload, source, |_| {}).await
+        let write = || async {
+            let upload = self.start_upload(name, placing, schema, labels.clone()).await?;
+            self.upload(upload, source.clone(), |_| {}).await
+        };
+        placing.until_unmoved(write).await
     }
 
     /// Starts a job whose cells [`Client::upload`] sends.
     pub async fn start_upload(
         &self,
         name: &str,
+        placing: &Placing,
         schema: &Schema,
         labels: Labels,
     ) -> Result<Upload> {
@@ -104,6 +120,8 @@ impl Client {
             chunks: Some(schema.chunks.clone()),
             dtype: schema.dtype,
             labels: labels.into(),
+            append_dim: placing.append_dim.clone(),
+            region: placing.region.clone(),
         };
         self.json(Call::post(&["uploads"]).json(&request)).await
     }

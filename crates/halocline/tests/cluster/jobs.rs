@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use halocline::{
-    client::{Client, committed},
+    client::{Client, Placing, committed},
     model::{ArrayInfo, ArraySchema, Job, Part, Submit, Upload, Verification},
 };
 use halocline_core::{DType, Labels, Region, Result, Schema, copy_cells};
@@ -86,7 +86,14 @@ impl Lab {
     }
 
     pub async fn start_upload(&self, name: &str, array: &Array) -> Result<Upload> {
-        self.client.start_upload(name, &Schema::from(&schema(array)), Labels::default()).await
+        self.client
+            .start_upload(
+                name,
+                &Placing::default(),
+                &Schema::from(&schema(array)),
+                Labels::default(),
+            )
+            .await
     }
 
     /// Sends an upload's parts, tells `sent` of each, and finishes it.

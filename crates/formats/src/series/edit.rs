@@ -1,0 +1,194 @@
+//! Fitting new cells to a stored array: after its end, or over a box of it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use halocline_core::{Coord, CoordValues, Labels, Region, Result, Schema, ensure, error};
+
+use super::{
+    coords::interleave,
+    order::{check_units, show},
+};
+use crate::cf;
+
+/// An array, and its own labels.
+#[derive(Clone, Copy)]
+pub struct Labelled<'a> {
+    /// What it is.
+    pub schema: &'a Schema,
+    /// What describes its cells, and no others.
+    pub labels: &'a Labels,
+}
+
+impl Labelled<'_> {
+    /// The array with `new` after its end on `dim`: its schema and labels, and where `new` is in it.
+    pub fn append(self, new: Labelled, dim: &str) -> Result<(Schema, Labels, Region)> {
+        self.check_alike(new)?;
+        let (axis, mut schema) = (self.schema.axis(dim)?, self.schema.clone());
+        let (has, gets) = (self.schema.region.shape(), new.schema.region.shape());
+        for other in (0..has.len()).filter(|&other| other != axis) {
+            let (name, has, gets) = (&schema.dims[other], has[other], gets[other]);
+            ensure!(gets == has, Invalid, "the new {name:?} has {gets} cells, not {has}");
+        }
+        let end = schema.region.0[axis].end;
+        let written = schema.region.with(axis, end..end + gets[axis]);
+        schema.region.0[axis].end += gets[axis];
+        Schema::new(
+            schema.dims.clone(),
+            schema.dtype,
+            &schema.region.shape(),
+            schema.chunks.clone(),
+        )?;
+
+        let steps = [has[axis], gets[axis]].map(|steps| steps as usize);
+        let extend = |coord: &Coord| {
+            let name = &coord.name;
+            if !coord.dims.iter().any(|own| own == dim) {
+                return new.check_agrees(coord).map(|()| coord.clone());
+            }
+            let more = match new.coord(name) {
+                Some(more) if more.dims == coord.dims => more.clone(),
+                Some(more) if more.dims.is_empty() && coord.dims == [dim] => {
+                    interleave(more.clone(), new.schema, &steps[1..], dim)?
+                }
+                _ => {
+                    return Err(error!(
+                        Invalid,
+                        "the new cells need a coordinate {name:?} on {:?}", coord.dims
+                    ));
+                }
+            };
+            let blame = |cause| error!(Invalid, "the new coordinate {name:?}: {cause}");
+            let chained = cf::chain(&[coord, &more]).map_err(|(_, cause)| blame(cause))?;
+            if name == dim {
+                check_follows(&chained, steps[0])?;
+            }
+            interleave(chained, self.schema, &steps, dim)
+        };
+        let coords = self.labels.coords.iter().map(extend).collect::<Result<_>>()?;
+        Ok((schema, Labels { attrs: self.labels.attrs.clone(), coords }, written))
+    }
+
+    /// The box that `new` replaces. It is found by label on each dimension that `given` leaves out.
+    pub fn region(self, new: Labelled, given: &BTreeMap<String, Range<u64>>) -> Result<Region> {
+        self.check_alike(new)?;
+        given.keys().try_for_each(|dim| self.schema.axis(dim).map(drop))?;
+        let place = |(axis, dim): (usize, &String)| {
+            let (has, gets) = (self.schema.region.len(axis), new.schema.region.len(axis));
+            let Range { start, end } = match (given.get(dim), self.coord(dim), new.coord(dim)) {
+                (Some(range), ..) => range.clone(),
+                (None, Some(all), Some(some)) if !same_values(all, some) => find(all, some)?,
+                _ if gets == has => 0..has,
+                _ => {
+                    return Err(error!(
+                        Invalid,
+                        "{dim:?} has no coordinate to find the new cells by; give its range of indices"
+                    ));
+                }
+            };
+            ensure!(
+                end <= has,
+                Invalid,
+                "the region ends at {end} on {dim:?}, which has {has} cells; append the rest"
+            );
+            ensure!(
+                end.checked_sub(start) == Some(gets),
+                Invalid,
+                "the new {dim:?} has {gets} cells, and the region is {start}:{end}"
+            );
+            Ok(start..end)
+        };
+        let indices = self.schema.dims.iter().enumerate().map(place).collect::<Result<Region>>()?;
+        let replaced =
+            Schema { region: indices.plus(&self.schema.region.start()), ..self.schema.clone() };
+        let there = self.labels.select(&self.schema.region, &replaced)?;
+        there.coords.iter().try_for_each(|coord| new.check_agrees(coord))?;
+        Ok(replaced.region)
+    }
+
+    fn coord(&self, name: &str) -> Option<&Coord> {
+        self.labels.coords.iter().find(|coord| coord.name == name)
+    }
+
+    fn check_alike(self, new: Labelled) -> Result<()> {
+        let (has, gets) = (self.schema, new.schema);
+        ensure!(
+            has.dropped == 0,
+            Invalid,
+            "a selection dropped one of its dimensions; select a range, which keeps it"
+        );
+        let (dims, due) = (gets.dims.join(", "), has.dims.join(", "));
+        ensure!(gets.dims == has.dims, Invalid, "the new dimensions are ({dims}), not ({due})");
+        let (dtype, due) = (gets.dtype, has.dtype);
+        ensure!(dtype == due, Invalid, "the new cells are {dtype}, not {due}; convert them first");
+        new.labels.encode(gets)?;
+        let [own, due] = [new, self].map(|it| cf::text(&it.labels.attrs, "units"));
+        check_units(own, due).map_err(|cause| error!(Invalid, "the new cells do not fit: {cause}"))
+    }
+
+    /// Refuses to differ from a coordinate of the grid. One that is left out cannot differ.
+    fn check_agrees(self, due: &Coord) -> Result<()> {
+        let own = self.coord(&due.name).filter(|own| !own.dims.is_empty() && !due.dims.is_empty());
+        let agrees = own.is_none_or(|own| own.dims == due.dims && same_values(due, own));
+        ensure!(
+            agrees,
+            Invalid,
+            "the new coordinate {:?} has other values than the array's",
+            due.name
+        );
+        Ok(())
+    }
+}
+
+fn same_values(due: &Coord, own: &Coord) -> bool {
+    match (cf::positions(due, due), cf::positions(own, due)) {
+        (Ok(due), own) => own.is_ok_and(|own| own == due),
+        // Text, or numbers with gaps.
+        (Err(_), _) => due.values == own.values,
+    }
+}
+
+/// Refuses an index whose values from `old` on do not carry on in its direction.
+fn check_follows(index: &Coord, old: usize) -> Result<()> {
+    if let CoordValues::Text(names) = &index.values {
+        let mut seen = BTreeSet::from_iter(&names[..old]);
+        let twice = names[old..].iter().find(|name| !seen.insert(name));
+        return twice.map_or(Ok(()), |name| Err(error!(Invalid, "it already has {name:?}")));
+    }
+    let places = cf::positions(index, index)?;
+    let descends = places[0] > places[1] && (old > 1 || !cf::is_time(&index.attrs));
+    let follows = |step: &usize| {
+        places[step - 1] != places[*step] && (places[step - 1] > places[*step]) == descends
+    };
+    let Some(step) = (old..places.len()).find(|step| !follows(step)) else { return Ok(()) };
+    let (label, last) = (show(index, step)?, show(index, step - 1)?);
+    Err(match places[..old].contains(&places[step]) {
+        true => error!(
+            Invalid,
+            "it already has {label}, so nothing was added; to replace that, write to a region"
+        ),
+        false => error!(Invalid, "{label} does not come after {last}"),
+    })
+}
+
+/// Where the values of `some` stand, side by side, among `all`.
+fn find(all: &Coord, some: &Coord) -> Result<Range<u64>> {
+    fn run<T: PartialEq>(all: &[T], some: &[T]) -> Option<Range<u64>> {
+        let mut starts = (0..all.len()).filter(|&start| all[start] == some[0]);
+        let start = starts.next().filter(|_| starts.next().is_none())?;
+        all[start..].starts_with(some).then_some(start as u64..(start + some.len()) as u64)
+    }
+    let found = match (&all.values, &some.values) {
+        (CoordValues::Text(all), CoordValues::Text(some)) => run(all, some),
+        _ => {
+            let blame = |cause| error!(Invalid, "cannot search coordinate {:?}: {cause}", all.name);
+            run(&cf::positions(all, all).map_err(blame)?, &cf::positions(some, all).map_err(blame)?)
+        }
+    };
+    found.ok_or_else(|| {
+        let first = show(some, 0).unwrap_or_else(|_| format!("the first {:?}", some.name));
+        error!(Invalid, "it does not have the new labels once and side by side, from {first} on; append those that are new")
+    })
+}

@@ -1,0 +1,59 @@
+"""Appends and region writes, which start again when another writer gets in first."""
+
+import operator
+import random
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
+
+from ._session import Json, Session
+from ._upload import Source, upload
+from .errors import Invalid
+
+Region = Literal["auto"] | Mapping[str, slice | Literal["auto"]] | None
+
+# One of the writers wins each round, so this many can race.
+TRIES = 100
+
+
+def aligned(array: Any, dims: Sequence[str]) -> Any:
+    """A DataArray with these dimensions, if its own and its scalar coordinates are they."""
+    scalars = [dim for dim in dims if dim in array.coords and array[dim].ndim == 0]
+    array = array.expand_dims(scalars)
+    return array.transpose(*dims) if set(array.dims) == set(dims) else array
+
+
+def placing(append_dim: str | None, region: Region, sizes: Mapping[str, int]) -> Json:
+    """The fields of an upload that say where its cells go, in an array of these sizes."""
+    if region is None or region == "auto":
+        return {"append_dim": append_dim, "region": region}
+    if not isinstance(region, Mapping):
+        raise Invalid(f'region is "auto", or like {{"time": slice(10, 11)}}, not {region!r}')
+    if unknown := [dim for dim in region if dim not in sizes]:
+        raise Invalid(f"region names no dimension {unknown[0]!r}; the array has {', '.join(sizes)}")
+    ranges = {dim: _range(dim, part, sizes[dim]) for dim, part in region.items() if part != "auto"}
+    return {"append_dim": append_dim, "region": ranges}
+
+
+def _range(dim: str, part: object, size: int) -> list[int]:
+    mistake = Invalid(f'the region on {dim!r} is a slice of indices or "auto", not {part!r}')
+    if not isinstance(part, slice) or part.step not in (None, 1):
+        raise mistake
+    try:
+        start, stop, _ = part.indices(size)
+    except TypeError:
+        raise mistake from None
+    # A slice that runs past the end is refused, and not cut short.
+    return [start, stop if part.stop is None else max(stop, operator.index(part.stop))]
+
+
+def edit(session: Session, name: str, source: Source) -> Json:
+    """Uploads until no other writer has moved the array meanwhile. Returns the job's record."""
+    for losses in range(TRIES - 1):
+        start = time.monotonic()
+        record = upload(session, name, source)
+        if (record["error"] or {}).get("kind") != "conflict":
+            return record
+        # The more often it has lost, the more writers there are to make room for.
+        time.sleep((time.monotonic() - start) * random.uniform(0, min(losses, 16)))
+    return upload(session, name, source)
