@@ -10,7 +10,7 @@ mod labels;
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, Ranges, UrlRequest, Verification, ZarrUrl,
 };
-pub use cluster::{Floor, FloorRun, Health, Node, Status, Token, TokenRequest};
+pub use cluster::{Floor, FloorRun, Health, Node, NodeId, Phase, Status, Token, TokenRequest};
 pub use jobs::{
     FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,
     Stats, Submit, Upload, Where,

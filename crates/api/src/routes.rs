@@ -4,6 +4,7 @@ mod arrays;
 mod cluster;
 mod edit;
 mod jobs;
+mod nodes;
 mod submit;
 mod uploads;
 pub mod zarr;
@@ -40,6 +41,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::create_token))
         .routes(routes!(cluster::floor))
+        .routes(routes!(nodes::drain, nodes::undo_drain))
+        .routes(routes!(nodes::remove_node))
         .routes(routes!(arrays::list))
         .routes(routes!(arrays::info, arrays::remove))
         .routes(routes!(arrays::versions))

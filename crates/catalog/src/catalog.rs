@@ -16,8 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Config, Duties, GroupId, Holdings, Job, LabelsRef, Located, Member, Outcome, Stats, Status,
-    Submission, User, Verdict, Version,
+    Config, Course, Duties, GroupId, Holdings, Job, LabelsRef, Located, Member, Outcome, Stats,
+    Status, Submission, User, Verdict, Version,
     cache::Cache,
     link::{
         PATIENCE,
@@ -265,6 +265,14 @@ impl Catalog {
     /// The latest jobs, newest first.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
         self.read(Query::Jobs { limit }).await
+    }
+
+    /// Sets the course of the node with this id or address. `Conflict` says why it may not be.
+    pub async fn steer(&self, name: &str, course: Course) -> Result<NodeId> {
+        let (node, stamp) = self.read(Query::Node { name: name.into() }).await?;
+        self.fresh_members().await?;
+        let silent = self.0.node.members.silent();
+        self.write(Change::Steer { node, course, stamp, silent }).await.map(|()| node)
     }
 
     /// All that this node must keep.

@@ -60,8 +60,12 @@ impl Config {
         Ok(())
     }
 
-    /// The voters that the catalog must have before it records anything for users.
     pub(crate) fn least_voters(&self) -> usize {
-        if self.copies == 1 { 1 } else { VOTERS }
+        least_voters(self.copies)
     }
+}
+
+/// The voters that the catalog must have before it records anything for users.
+pub(crate) fn least_voters(copies: u32) -> usize {
+    if copies == 1 { 1 } else { VOTERS }
 }

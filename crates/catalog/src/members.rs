@@ -45,8 +45,11 @@ impl Members {
         for id in &update.retired {
             peers.remove(id);
         }
-        let list =
-            peers.into_values().map(|peer| Member { alive: !silent.contains(&peer.id), peer });
+        let list = peers.into_values().map(|peer| Member {
+            alive: !silent.contains(&peer.id),
+            draining: update.draining.contains(&peer.id),
+            peer,
+        });
         *known = Known { stamp: update.stamp, list: Arc::new(list.collect()), silent };
     }
 }

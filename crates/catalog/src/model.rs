@@ -28,6 +28,27 @@ pub struct Member {
     pub peer: Peer,
     /// Whether the leader has heard from it lately. A hint, never a proof.
     pub alive: bool,
+    /// Whether its data is being moved off.
+    pub draining: bool,
+}
+
+impl Member {
+    /// Whether it may be given new data.
+    pub fn takes_data(&self) -> bool {
+        self.alive && !self.draining
+    }
+}
+
+/// What an operator wants of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Course {
+    /// It keeps its share of the data.
+    #[default]
+    Stay,
+    /// It gets no new data, and gives up what it has.
+    Drain,
+    /// It leaves the cluster for good.
+    Remove,
 }
 
 /// The root of one version's manifest.
@@ -103,6 +124,14 @@ impl Input {
             Self::Version { name, number, cells } => Some((name, *number, *cells)),
             Self::Edit { base, .. } => Some((&base.name, base.number, base.cells)),
             Self::Fresh(_) => None,
+        }
+    }
+
+    /// The keepers that were chosen for its new cells.
+    pub fn placement(&self) -> Option<&Placement> {
+        match self {
+            Self::Fresh(placement) | Self::Edit { placement, .. } => Some(placement),
+            Self::Version { .. } => None,
         }
     }
 }
@@ -192,6 +221,8 @@ pub struct Receipt {
 pub struct FinishedShard {
     /// The hash of its page.
     pub page: Digest,
+    /// The size of one copy on disk.
+    pub stored_bytes: u64,
     /// One for each copy.
     pub receipts: Vec<Receipt>,
 }
@@ -203,8 +234,6 @@ pub enum Outcome {
     Commit {
         /// Every shard of the output.
         shards: BTreeMap<u32, FinishedShard>,
-        /// See [`Version::stored_bytes`].
-        stored_bytes: u64,
     },
     /// See [`JobState::Failed`].
     Fail {
@@ -233,14 +262,16 @@ pub struct Duties {
     pub incarnation: u64,
     /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
     pub jobs: BTreeMap<JobId, u64>,
-    /// Changes when it may have something to delete or to fill.
+    /// Changes when it may have something to delete.
     pub holdings_clock: u64,
+    /// Changes when it has a group to fill, or has been let go from one.
+    pub groups_clock: u64,
 }
 
 /// All that one node must keep, from one snapshot of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
-    /// The groups of which it is a member or a former member.
+    /// The groups in which it has any standing.
     pub groups: Vec<HeldGroup>,
     /// Jobs that may still commit. All that they wrote must stay.
     pub running: BTreeSet<JobId>,
@@ -275,6 +306,8 @@ pub enum Standing {
     Settled,
     /// It is new to the group, has restarted, or has found damage. It must check and fill.
     Filling,
+    /// It must fill, and will then take a member's place.
+    Arriving,
     /// It has left, and keeps what it has until every member is settled.
     Former,
 }

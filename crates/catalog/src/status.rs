@@ -18,14 +18,44 @@ pub struct Status {
     pub catalog_losses_tolerable: u32,
     /// The groups of keepers.
     pub groups: u64,
-    /// Those that lack a member, or have one that is still checking or filling.
-    pub groups_filling: u64,
-    /// Those with no live member that is known to have every shard.
-    pub groups_unavailable: u64,
+    /// The repair and moving that is left.
+    pub backlog: Backlog,
     /// The names that have a current version.
     pub arrays: u64,
     /// The jobs that may still commit.
     pub jobs_running: u64,
+}
+
+/// The repair and moving that is left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Whether there is none: every copy is on a live node, and none is to move or be let go.
+    pub is_clear: bool,
+    /// The groups that lack a member, or have one that is still checking or filling.
+    pub groups_filling: u64,
+    /// Those with no live member that is known to have every shard.
+    pub groups_unavailable: u64,
+    /// Those to which a new member is arriving.
+    pub groups_moving: u64,
+    /// The size of the copies that are missing, unchecked, or on silent nodes.
+    pub repair_bytes: u64,
+    /// About how much is still to move. A brick counts once for each version that has it.
+    pub move_bytes: u64,
+}
+
+/// Where a node is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It is taking its share of the stored data.
+    Joining,
+    /// It has its share.
+    Serving,
+    /// It is giving up its data, and its copy of the catalog.
+    Draining,
+    /// It has given up both.
+    Drained,
+    /// It is about to be retired for good.
+    Leaving,
 }
 
 /// One node's health.
@@ -39,6 +69,10 @@ pub struct NodeStatus {
     pub voter: bool,
     /// Whether it leads the catalog.
     pub leader: bool,
+    /// Where it is in its life.
+    pub phase: Phase,
+    /// The size of the groups that it keeps, or is copying.
+    pub stored_bytes: u64,
     /// The free space that it last reported, or 0.
     pub free_bytes: u64,
     /// The size of its file system, or 0.

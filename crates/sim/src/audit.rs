@@ -32,12 +32,11 @@ async fn check_nodes(client: &Client<'_>) -> Result<()> {
     }
     peers.sort();
     let status = client.ask(async |engine| engine.catalog().status().await).await?;
-    let Status { ready, groups_filling, catalog_losses_tolerable, data_losses_tolerable, .. } =
-        status;
+    let Status { ready, backlog, catalog_losses_tolerable, data_losses_tolerable, .. } = status;
     let all_back =
         status.nodes.iter().map(|node| node.alive.then_some(&node.peer)).eq(peers.iter().map(Some));
     let is_safe =
-        groups_filling == 0 && catalog_losses_tolerable == 2 && data_losses_tolerable == 2;
+        backlog.groups_filling == 0 && catalog_losses_tolerable == 2 && data_losses_tolerable == 2;
     ensure!(ready && all_back && is_safe, Unavailable, "{status:?}");
     Ok(())
 }

@@ -29,6 +29,14 @@ pub struct Status {
     pub groups_filling: u64,
     /// Groups with no live keeper that is known to have everything.
     pub groups_unavailable: u64,
+    /// Groups in which a member's place is being moved to another node.
+    pub groups_moving: u64,
+    /// The size of the copies that are missing, unchecked, or on silent nodes.
+    pub repair_bytes: u64,
+    /// About how much is still to move to new nodes, off draining ones, and back from stand-ins.
+    pub move_bytes: u64,
+    /// Whether every copy is on a live node, and nothing is left to repair or to move.
+    pub settled: bool,
     /// The names that have a current version.
     pub arrays: u64,
     /// The jobs that may still commit.
@@ -50,10 +58,50 @@ pub struct Node {
     pub voter: bool,
     /// Whether it leads the catalog.
     pub leader: bool,
+    /// Where it is in its life.
+    pub phase: Phase,
+    /// The data that it keeps, or is copying. A brick counts once for each version that has it.
+    pub stored_bytes: u64,
     /// Free space on its disk.
     pub free_bytes: u64,
     /// The size of its disk.
     pub total_bytes: u64,
+}
+
+/// Where a node is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is taking its share of the stored data.
+    Joining,
+    /// It has its share.
+    Serving,
+    /// It is giving up its data, and its copy of the catalog.
+    Draining,
+    /// It has given up both.
+    Drained,
+    /// It is about to be retired for good.
+    Leaving,
+}
+
+impl From<halocline_catalog::Phase> for Phase {
+    fn from(phase: halocline_catalog::Phase) -> Self {
+        use halocline_catalog::Phase::*;
+        match phase {
+            Joining => Self::Joining,
+            Serving => Self::Serving,
+            Draining => Self::Draining,
+            Drained => Self::Drained,
+            Leaving => Self::Leaving,
+        }
+    }
+}
+
+/// The node that a request was about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeId {
+    /// Its id.
+    pub id: String,
 }
 
 /// Asks for a user's token.

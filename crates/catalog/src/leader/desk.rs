@@ -130,6 +130,7 @@ impl Desk {
             Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
             Query::Job(id) => encode(state.job(id)?),
             Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),
+            Query::Node { name } => encode(&state.find_node(&name)?),
             Query::Holdings => encode(&state.holdings(node, self.liveness.lock().silent())),
         })
     }

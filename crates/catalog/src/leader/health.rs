@@ -27,6 +27,8 @@ impl Desk {
                 alive: liveness.live(id).is_some(),
                 voter: voters.contains(&id),
                 leader: id == self.link.me.id,
+                phase: state.phase(id, replica.membership.get_node(&id.0).is_some()),
+                stored_bytes: state.stored_bytes(id),
                 free_bytes: beat.free_bytes,
                 total_bytes: beat.total_bytes,
             }
@@ -34,7 +36,7 @@ impl Desk {
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();
         let down: BTreeSet<_> =
             nodes.iter().filter(|node| !node.alive).map(|node| node.peer.id).collect();
-        let safe_copies = || state.groups().map(|group| group.safe_copies(&down));
+        let (backlog, safe_copies) = state.backlog(&down);
         let spare_voters = replica.membership.get_joint_config().iter().map(|set| {
             // The last heartbeat of a voter that has just been replaced may still look fresh.
             let active =
@@ -45,11 +47,10 @@ impl Desk {
         Status {
             copies,
             ready,
-            data_losses_tolerable: safe_copies().min().unwrap_or(copies).saturating_sub(1),
+            data_losses_tolerable: safe_copies.saturating_sub(1),
             catalog_losses_tolerable: spare_voters.min().unwrap_or(0),
-            groups: state.groups().count() as u64,
-            groups_filling: state.groups().filter(|group| !group.is_settled(copies)).count() as u64,
-            groups_unavailable: safe_copies().filter(|&safe| safe == 0).count() as u64,
+            groups: state.group_count() as u64,
+            backlog,
             arrays: state.list().count() as u64,
             jobs_running: state.running_count() as u64,
             nodes,

@@ -3,6 +3,7 @@
 mod desk;
 mod health;
 mod liveness;
+mod regroup;
 mod roll_call;
 mod steward;
 mod voters;

@@ -17,6 +17,7 @@ use tokio::{
 
 use super::{desk::Desk, liveness::TICK};
 use crate::{
+    Course,
     consensus::{Replica, peer},
     link::{
         pace::{QUICK_BEAT, beat_interval},
@@ -100,7 +101,8 @@ impl Desk {
         loop {
             let mut retired: Vec<_> = {
                 let state = &self.voter.replica().state;
-                let retired = state.nodes().filter(|(_, node)| node.retired);
+                let retired =
+                    state.nodes().filter(|(_, node)| node.retired && node.course == Course::Stay);
                 let mut unclaimed: BTreeSet<_> = retired.map(|(_, node)| &node.addr).collect();
                 for (_, node) in state.active_nodes() {
                     unclaimed.remove(&node.addr);

@@ -2,10 +2,7 @@
 //!
 //! Each change is conditional on the state that prompted it, so one that lands late does no harm.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use halocline_core::NodeId;
@@ -14,6 +11,7 @@ use tokio::time::sleep;
 use super::{
     desk::Desk,
     liveness::{Liveness, TICK},
+    regroup,
 };
 use crate::{
     Config, Job,
@@ -34,7 +32,7 @@ impl Desk {
                 let (state, config) = (&replica.state, &self.link.config);
                 let mut changes = handovers(state, &liveness);
                 if tick % SLOW_ROUND_TICKS == 0 {
-                    changes.extend(repairs(state, &liveness, config));
+                    changes.extend(regroup::retirements(&replica, &liveness, config.dead_after));
                     changes.extend(tidying(state, self.clock_ms(), config));
                 }
                 changes
@@ -46,6 +44,9 @@ impl Desk {
                 _ => None,
             });
             self.link.greet_all(coordinators.collect()).await;
+            if tick % SLOW_ROUND_TICKS == 0 {
+                self.regroup().await;
+            }
         }
     }
 }
@@ -73,22 +74,6 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
         Some(Change::Assign { job: job.id, fence: job.fence, node })
     };
     orphans.into_iter().filter_map(hand_on).collect()
-}
-
-fn repairs(state: &State, liveness: &Liveness, config: &Config) -> Vec<Change> {
-    let mut changes = Vec::new();
-    let mut silent = BTreeSet::new();
-    for (id, node) in state.active_nodes().filter(|&(id, _)| liveness.live(id).is_none()) {
-        silent.insert(id);
-        if liveness.silent().contains(&id) && liveness.pulse(id).silence >= config.dead_after {
-            tracing::warn!(node = %id, addr = node.addr, "retiring a silent node");
-            changes.push(Change::Retire { node: id, incarnation: node.incarnation });
-        }
-    }
-    if !changes.is_empty() || state.can_refill(&silent) {
-        changes.push(Change::Refill { silent });
-    }
-    changes
 }
 
 fn tidying(state: &State, clock_ms: u64, config: &Config) -> Option<Change> {

@@ -1,4 +1,5 @@
-//! Keeps five voters: a live node becomes a learner, catches up, and takes a lost voter's place.
+//! Keeps five voters: a live node becomes a learner, catches up, and takes the place of one that is
+//! lost or draining.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,11 +40,14 @@ impl Desk {
             [voters] => voters,
             joint => return joint.last().cloned().map(Step::ReplaceAllVoters),
         };
-        let is_lost = |&id: &u64| {
+        let is_absent = |&id: &u64| {
             let gone = state.incarnation(NodeId(id)).is_none();
             id != self.link.me.id.0 && (gone || liveness.pulse(NodeId(id)).absence >= LOST_AFTER)
         };
-        let (lost, sound): (Vec<u64>, Vec<u64>) = voters.iter().copied().partition(is_lost);
+        let is_draining = |&id: &u64| state.draining().contains(&NodeId(id));
+        let is_lost = |id: &u64| is_absent(id) || is_draining(id);
+        let (mut lost, sound): (Vec<u64>, Vec<u64>) = voters.iter().copied().partition(is_lost);
+        lost.sort_by_key(is_absent);
         let (stray, learners): (Vec<u64>, Vec<u64>) =
             membership.non_write_voter_ids().partition(is_lost);
         let wanted = VOTERS.saturating_sub(sound.len());
@@ -76,9 +80,19 @@ impl Desk {
             return None;
         }
 
-        let outside = state.active_nodes().filter(|(id, _)| membership.get_node(&id.0).is_none());
+        let outside = state
+            .active_nodes()
+            .filter(|(id, _)| membership.get_node(&id.0).is_none() && !is_draining(&id.0));
         let mut candidates: Vec<_> =
             outside.filter_map(|(id, _)| liveness.live(id).map(|_| id)).collect();
+        // Only a cluster that keeps one copy may have fewer voters, and so nobody to seat.
+        let has_no_heir = candidates.is_empty() && learners.is_empty();
+        if has_no_heir
+            && lost.iter().any(is_draining)
+            && sound.len() >= self.link.config.least_voters()
+        {
+            return Some(Step::ReplaceAllVoters(sound.into_iter().collect()));
+        }
         // At random, so that a node which cannot take its seat is not chosen for ever.
         candidates.sort_by_cached_key(|_| self.link.platform.host.random());
         candidates.truncate(wanted - learners.len());

@@ -81,6 +81,7 @@ pub(crate) enum Query {
     Job(JobId),
     Jobs { limit: usize },
     Holdings,
+    Node { name: String },
     Clock,
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use halocline_core::{Digest, Error, JobId, NodeId, Peer, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::Retention;
-use crate::{GroupId, Job, Outcome, Stats, Submission, Verdict};
+use super::{Retention, Step};
+use crate::{Course, GroupId, Job, Outcome, Stats, Submission, Verdict};
 
 /// A change, stamped by the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,10 +33,18 @@ pub(crate) enum Change {
         node: NodeId,
         incarnation: u64,
     },
-    /// Gives the empty places in groups to nodes other than these.
-    Refill {
+    /// Sets a node's course, unless that has been set since the roster had this stamp.
+    Steer {
+        node: NodeId,
+        course: Course,
+        stamp: u64,
         silent: BTreeSet<NodeId>,
     },
+    /// Retires a node that is being removed, if nothing needs it.
+    Dismiss {
+        node: NodeId,
+    },
+    Regroup(Vec<Step>),
     Filled {
         node: NodeId,
         groups: Vec<(GroupId, u64)>,

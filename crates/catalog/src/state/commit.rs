@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{JobId, NodeId, Result, StageId, ensure, error};
 
-use super::{State, names::Stored};
-use crate::{FinishedShard, JobState, Outcome, Stats, Verdict, Version};
+use super::{State, groups::Shard, names::Stored};
+use crate::{
+    FinishedShard, GroupId, Input, JobState, Outcome, Stats, Submission, Verdict, Version,
+};
 
 impl State {
     pub(super) fn finish(
@@ -27,14 +29,14 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, stored_bytes } => match self.check_unmoved(id) {
+            Outcome::Commit { shards } => match self.check_unmoved(id) {
                 Err(conflict) => self.fail(id, conflict, wall_ms),
                 Ok(()) => {
                     let stale = self.stale_receipts(&shards)?;
                     if !stale.is_empty() {
                         return Ok(Verdict::Stale(stale));
                     }
-                    self.commit(id, &shards, stored_bytes, wall_ms);
+                    self.commit(id, &shards, wall_ms);
                 }
             },
         }
@@ -76,13 +78,7 @@ impl State {
         Ok(stale.map(|receipt| receipt.node).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
-    fn commit(
-        &mut self,
-        id: JobId,
-        shards: &BTreeMap<u32, FinishedShard>,
-        stored_bytes: u64,
-        wall_ms: u64,
-    ) {
+    fn commit(&mut self, id: JobId, shards: &BTreeMap<u32, FinishedShard>, wall_ms: u64) {
         let submission = &self.jobs[&id].submission;
         let cells = StageId { job: id, index: submission.program.stages.len() as u32 - 1 };
         let version = Version {
@@ -95,14 +91,35 @@ impl State {
             user: submission.user.clone(),
             description: submission.description.clone(),
             created_ms: wall_ms,
-            stored_bytes,
+            stored_bytes: shards.values().map(|shard| shard.stored_bytes).sum(),
         };
+        let job = self.jobs[&id].clone();
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
-            (index, self.attach(cells.shard(index), shard.page, &keepers(shard)))
+            let (nodes, kept) =
+                (keepers(shard), Shard { page: shard.page, bytes: shard.stored_bytes });
+            let home = self.home_for(&job.submission, index, &nodes);
+            (index, self.attach(cells.shard(index), kept, &nodes, home))
         };
         let shards = shards.iter().map(attach).collect();
+        if matches!(job.submission.input, Input::Fresh(_)) {
+            self.grow_latecomers(id);
+        }
         self.publish(Stored { version: version.clone(), shards });
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
+    }
+
+    /// The group that a shard belongs in: its source's, or that of the nodes which were to keep it.
+    fn home_for(&mut self, job: &Submission, index: u32, holders: &BTreeSet<NodeId>) -> GroupId {
+        let source = job.input.version().map(|(.., cells)| &self.versions[&cells]);
+        let alike = source.filter(|source| source.version.layout == job.layout);
+        if let Some(&group) = alike.and_then(|source| source.shards.get(&index)) {
+            return self.groups[&group].home.unwrap_or(group);
+        }
+        let meant =
+            job.input.placement().into_iter().flat_map(|placement| placement.keepers(index));
+        let meant = meant.map(|peer| peer.id).filter(|&id| self.incarnation(id).is_some());
+        let meant: BTreeSet<_> = meant.collect();
+        self.home_on(if meant.len() == holders.len() { &meant } else { holders })
     }
 }
 

@@ -20,7 +20,7 @@ impl State {
                 standing: group.keepers[&node],
                 safe_copies: group.safe_copies(silent),
                 others,
-                shards: group.shards.iter().map(|(&shard, &page)| (shard, page)).collect(),
+                shards: group.shards.iter().map(|(&id, shard)| (id, shard.page)).collect(),
             }
         };
         Holdings {

@@ -207,6 +207,7 @@ impl State {
         let incarnation = self.incarnation(node)?;
         let held = self.running.iter().filter(|(_, job)| job.holder == Some((node, incarnation)));
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
-        Some(Duties { incarnation, jobs, holdings_clock: self.holdings_clock })
+        let groups_clock = self.nodes[&node].groups_clock;
+        Some(Duties { incarnation, jobs, holdings_clock: self.holdings_clock, groups_clock })
     }
 }

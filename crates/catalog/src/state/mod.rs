@@ -4,26 +4,31 @@
 //! the same log holds the same state. Large records are shared, which makes a copy for a snapshot
 //! cheap.
 
+mod backlog;
 mod command;
 mod commit;
+mod courses;
 mod groups;
 mod holdings;
 mod jobs;
 mod labels;
+mod moves;
 mod names;
 mod nodes;
+mod plan;
 mod recent;
 #[cfg(test)]
 mod tests;
 mod tidy;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 pub(crate) use command::{Applied, Change, Command};
 use halocline_core::{Digest, Error, JobId, NodeId, Result, StageId, check_name, error};
+pub(crate) use moves::Step;
 pub(crate) use nodes::RosterUpdate;
 use serde::{Deserialize, Serialize};
 pub(crate) use tidy::Retention;
@@ -43,13 +48,19 @@ pub(crate) struct State {
     holdings_clock: u64,
     tokens: BTreeMap<Digest, String>,
 
-    /// Raised at each registration and retirement. Incarnations are drawn from it.
+    /// Raised at each registration, retirement and change of course. Incarnations are drawn from it.
     roster_stamp: u64,
     /// The stamp of the newest retirement that has been forgotten.
     roster_horizon: u64,
     nodes: BTreeMap<NodeId, nodes::Node>,
+    /// The active nodes that are giving up their data.
+    draining: BTreeSet<NodeId>,
+    /// Those that are still taking their share, and since when.
+    growing: BTreeMap<NodeId, u64>,
     last_group: u32,
     groups: BTreeMap<GroupId, Arc<groups::Group>>,
+    /// The strays, and every group that is short, filling, moving, or has former members.
+    restless: BTreeSet<GroupId>,
 
     names: BTreeMap<String, names::Name>,
     /// Every version that is readable, or read by a running job.
@@ -98,8 +109,14 @@ impl State {
             }
             Change::PutLabels { piece } => self.labels.put(piece, self.clock_ms),
             Change::Retire { node, incarnation } => self.retire(node, incarnation),
-            Change::Refill { silent } => self.refill(&silent),
-            Change::Filled { node, groups } => self.filled(node, &groups),
+            Change::Steer { node, course, stamp, silent } => {
+                self.steer(node, course, stamp, &silent)?;
+            }
+            Change::Dismiss { node } => self.dismiss(node),
+            Change::Regroup(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
+            Change::Filled { node, groups } => {
+                groups.into_iter().for_each(|(group, epoch)| self.filled(node, group, epoch));
+            }
             Change::Damaged { node, shard } => self.damaged(node, shard),
             Change::Tidy(retention) => self.tidy(retention, wall_ms),
         }

@@ -146,7 +146,7 @@ impl State {
         let groups = || found.iter().map(|&(&index, group)| (index, &self.groups[group]));
         Ok(Located {
             pages: groups()
-                .map(|(index, group)| (index, group.shards[&cells.shard(index)]))
+                .map(|(index, group)| (index, group.shards[&cells.shard(index)].page))
                 .collect(),
             placement: groups()
                 .map(|(index, group)| (index, group.sources().map(|id| self.peer(id))))

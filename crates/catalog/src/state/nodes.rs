@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::GroupId;
+use crate::{Course, GroupId, Standing};
 
 /// How many retired nodes that keep nothing are remembered, so that the leader can call them back.
 const RETIRED_KEPT: usize = 1000;
@@ -18,8 +18,16 @@ pub(crate) struct Node {
     pub incarnation: u64,
     pub retired: bool,
     attempt: u64,
-    /// Those of which it is a member or a former member.
+    pub course: Course,
+    /// The roster's stamp when its course was last set.
+    pub(super) steered_at: u64,
+    /// The newest job whose keepers were chosen without it.
+    pub(super) last_job_before: u64,
+    /// Those in which it has any standing, and their size.
     pub(super) groups: BTreeSet<GroupId>,
+    pub(super) bytes: u64,
+    /// See [`Duties::groups_clock`](crate::Duties::groups_clock).
+    pub(super) groups_clock: u64,
 }
 
 /// What has happened to the list of nodes since an earlier stamp.
@@ -28,6 +36,8 @@ pub(crate) struct RosterUpdate {
     pub stamp: u64,
     pub registered: Vec<Peer>,
     pub retired: Vec<NodeId>,
+    /// All that are draining now.
+    pub draining: BTreeSet<NodeId>,
     /// Whether `registered` is the whole list, as when some retirements have been forgotten.
     pub whole: bool,
 }
@@ -41,6 +51,15 @@ impl State {
         if let Some(node) = self.nodes.get(&peer.id).filter(|node| node.attempt == attempt) {
             return Ok(node.incarnation);
         }
+        // Until its groups have been repaired, a removed node may be needed as a source.
+        let is_gone =
+            |node: &Node| node.course == Course::Remove && node.retired && node.groups.is_empty();
+        ensure!(
+            !self.nodes.get(&peer.id).is_some_and(is_gone),
+            Invalid,
+            "this node has been removed from the cluster; to add it again, empty its folder"
+        );
+        let is_new = self.incarnation(peer.id).is_none();
         let predecessor =
             self.active_nodes().find(|(id, node)| *id != peer.id && node.addr == peer.addr);
         let vacated = match predecessor.map(|(id, node)| (id, node.incarnation)) {
@@ -56,11 +75,19 @@ impl State {
         let node = self.nodes.entry(peer.id).or_default();
         (node.addr, node.attempt) = (peer.addr, attempt);
         (node.incarnation, node.retired) = (self.roster_stamp, false);
-        for group in self.places_of(peer.id).into_iter().chain(vacated) {
-            self.start_filling(group, peer.id);
+        for group in node.groups.clone() {
+            match self.groups[&group].keepers[&peer.id] {
+                Standing::Former => {}
+                Standing::Arriving => self.set_standing(group, peer.id, Standing::Arriving),
+                Standing::Settled | Standing::Filling => {
+                    self.set_standing(group, peer.id, Standing::Filling);
+                }
+            }
         }
-        // Even with no place of its own, it may be the source that others were waiting for.
-        self.holdings_clock += 1;
+        vacated.into_iter().for_each(|group| self.refill(group, peer.id));
+        if is_new {
+            self.enlist(peer.id);
+        }
         Ok(self.roster_stamp)
     }
 
@@ -68,9 +95,11 @@ impl State {
         if self.incarnation(id) != Some(incarnation) {
             return;
         }
-        for group in self.places_of(id) {
+        for group in self.nodes[&id].groups.clone() {
             self.leave(group, id);
         }
+        self.draining.remove(&id);
+        self.growing.remove(&id);
         self.roster_stamp += 1;
         let node = self.nodes.get_mut(&id).expect("it has an incarnation");
         (node.incarnation, node.retired) = (self.roster_stamp, true);
@@ -105,7 +134,8 @@ impl State {
 
     pub fn roster_since(&self, since: u64) -> RosterUpdate {
         let whole = since == 0 || since < self.roster_horizon;
-        let mut update = RosterUpdate { stamp: self.roster_stamp, whole, ..<_>::default() };
+        let (stamp, draining) = (self.roster_stamp, self.draining.clone());
+        let mut update = RosterUpdate { stamp, draining, whole, ..<_>::default() };
         if since == self.roster_stamp {
             return update;
         }

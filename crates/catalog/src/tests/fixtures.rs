@@ -45,9 +45,9 @@ pub fn derivation(request_id: &str, source: &Version, output: &str) -> Submissio
 /// A commit with one shard for each list of receipts.
 pub fn commit(shards: impl IntoIterator<Item = Vec<Receipt>>) -> Outcome {
     let shard = |(index, receipts): (u32, _)| {
-        (index, FinishedShard { page: Digest::of_value(&index), receipts })
+        (index, FinishedShard { page: Digest::of_value(&index), stored_bytes: 400, receipts })
     };
-    Outcome::Commit { shards: (0..).zip(shards).map(shard).collect(), stored_bytes: 400 }
+    Outcome::Commit { shards: (0..).zip(shards).map(shard).collect() }
 }
 
 pub fn ended(verdict: Verdict) -> Job {

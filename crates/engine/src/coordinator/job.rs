@@ -136,11 +136,11 @@ impl Conductor {
     async fn commit(&self, shards: &BTreeMap<u32, Finished>) -> Verdict {
         let finished = |shard: &Finished| FinishedShard {
             page: shard.sealed.page,
+            stored_bytes: shard.sealed.stored_bytes,
             receipts: shard.holders.iter().map(|&(_, receipt)| receipt).collect(),
         };
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, finished(shard))).collect(),
-            stored_bytes: shards.values().map(|shard| shard.sealed.stored_bytes).sum(),
         };
         let sealed = shards.values().map(|shard| &shard.sealed);
         self.engine.platform.host.reached("job.before_commit");

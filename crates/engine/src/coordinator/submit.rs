@@ -106,7 +106,7 @@ impl Engine {
         let members = self.catalog.fresh_members().await?;
         let nodes: Vec<Peer> = members
             .iter()
-            .filter(|member| member.alive)
+            .filter(|member| member.takes_data())
             .map(|member| member.peer.clone())
             .collect();
         let (alive, copies) = (nodes.len(), self.catalog.copies() as usize);

@@ -32,8 +32,10 @@ impl Engine {
         groups: &[HeldGroup],
         ledger: &mut Ledger,
     ) -> Result<bool> {
-        let mut filling: Vec<_> =
-            groups.iter().filter(|group| group.standing == Standing::Filling).collect();
+        let mut filling: Vec<_> = groups
+            .iter()
+            .filter(|group| matches!(group.standing, Standing::Filling | Standing::Arriving))
+            .collect();
         filling.sort_by_key(|group| group.safe_copies);
         let (deadline, mut filled, mut failure) = (Instant::now() + FILL_SLICE, Vec::new(), None);
         for group in &filling {

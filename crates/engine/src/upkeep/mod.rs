@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 pub use check::Verification;
 use fill::Ledger;
-use halocline_catalog::Standing;
+use halocline_catalog::{Duties, Standing};
 use halocline_core::{Result, ShardId};
 use parking_lot::Mutex;
 use tokio::{
@@ -23,6 +23,8 @@ use crate::Engine;
 
 /// Repair shares each node's time with the users, as one more of them.
 const REPAIR_USER: u64 = 0;
+const BETWEEN_PASSES: Duration = Duration::from_millis(50);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 const IDLE_PASS: Duration = Duration::from_secs(120);
 const SHRINK_AFTER: Duration = Duration::from_secs(10);
 
@@ -52,29 +54,34 @@ impl Engine {
         let mut duties = self.catalog.duties();
         let mut ledger = Ledger::default();
         while duties.wait_for(Option::is_some).await.is_ok() {
-            let clock = |duties: &Option<halocline_catalog::Duties>| {
-                duties.as_ref().map(|d| (d.incarnation, d.holdings_clock))
+            let own = |duties: &Option<Duties>| {
+                duties.as_ref().map(|it| (it.incarnation, it.groups_clock))
             };
-            let seen = clock(&duties.borrow());
+            let shared = |duties: &Option<Duties>| duties.as_ref().map(|it| it.holdings_clock);
+            let seen = duties.borrow().clone();
             let is_done = self
                 .tidy(&mut ledger)
                 .await
                 .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
-            // Every node asks the one leader, so in a larger cluster each asks less often.
-            sleep(Duration::from_millis(200 + 10 * self.catalog.members().len() as u64)).await;
-            match is_done {
-                Ok(true) => {}
-                Ok(false) => continue,
-                Err(_) => {
-                    sleep(Duration::from_secs(1)).await;
-                    continue;
-                }
+            sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
+            if is_done != Ok(true) {
+                continue;
             }
-            let mut change = std::pin::pin!(async {
+            let (mut news, nodes) = (duties.clone(), self.catalog.members().len() as u64);
+            let leftovers = async {
+                // Every node asks the one leader, so in a larger cluster each asks less often.
+                sleep(Duration::from_millis(150 + 10 * nodes)).await;
                 tokio::select! {
                     biased;
                     () = self.alarms.bell.notified() => {}
-                    _ = duties.wait_for(|duties| clock(duties) != seen) => {}
+                    _ = news.wait_for(|now| shared(now) != shared(&seen)) => {}
+                }
+            };
+            let mut change = std::pin::pin!(async {
+                tokio::select! {
+                    biased;
+                    _ = duties.wait_for(|now| own(now) != own(&seen)) => {}
+                    () = leftovers => {}
                 }
             });
             if timeout(SHRINK_AFTER, &mut change).await.is_err() {

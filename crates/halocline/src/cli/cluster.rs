@@ -6,10 +6,11 @@ use anyhow::Result;
 use halocline_transport::Secrets;
 use serde_json::json;
 
+use super::nodes::watch;
 use crate::{
     client::Client,
     local,
-    model::{Node, Status},
+    model::{Node, Phase, Status},
     output::{Output, counted, headed, size},
 };
 
@@ -66,10 +67,21 @@ pub fn init(dir: &Path, out: Output) -> Result<()> {
     Ok(())
 }
 
-pub async fn status(client: &Client, out: Output) -> Result<()> {
-    let status = client.status().await?;
+pub async fn status(client: &Client, wait: bool, out: Output) -> Result<()> {
+    let left = |status: &Status| {
+        Ok((wait && !status.settled).then_some(status.repair_bytes + status.move_bytes))
+    };
+    let status = watch(client, "Copying", out, left).await?;
     let row = |node: &Node| {
-        let state = if node.alive { "alive" } else { "silent" };
+        let state = match node.phase {
+            _ if !node.alive => "silent",
+            Phase::Joining => "joining",
+            Phase::Serving => "alive",
+            Phase::Draining => "draining",
+            Phase::Drained => "drained",
+            Phase::Leaving => "leaving",
+        };
+        let (stored, free) = (size(node.stored_bytes), size(node.free_bytes));
         let role = if node.leader {
             "leader"
         } else if node.voter {
@@ -77,9 +89,10 @@ pub async fn status(client: &Client, out: Output) -> Result<()> {
         } else {
             ""
         };
-        [node.id.clone(), node.url.clone(), state.into(), size(node.free_bytes), role.into()]
+        [node.id.clone(), node.url.clone(), state.into(), stored, free, role.into()]
     };
-    let nodes = headed(["NODE", "URL", "STATE", "FREE", "CATALOG"], status.nodes.iter().map(row));
+    let nodes =
+        headed(["NODE", "URL", "STATE", "KEEPS", "FREE", "CATALOG"], status.nodes.iter().map(row));
     out.show(&status, format_args!("{nodes}\n\n{}", summary(&status)));
     Ok(())
 }
@@ -99,10 +112,18 @@ fn summary(status: &Status) -> String {
     };
     let repair = match status.groups_filling {
         0 => String::new(),
-        groups => format!(" Repair is under way in {}.", counted(groups, "group")),
+        groups => format!(
+            " Repair is under way in {}, with {} to check or copy.",
+            counted(groups, "group"),
+            size(status.repair_bytes)
+        ),
+    };
+    let moves = match status.move_bytes {
+        0 => String::new(),
+        bytes => format!(" About {} is still to move.", size(bytes)),
     };
     format!(
-        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}",
+        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}",
         counted(status.nodes.len(), "node")
     )
 }

@@ -6,6 +6,7 @@ mod demo;
 mod export;
 mod import;
 mod jobs;
+mod nodes;
 mod operations;
 mod placing;
 mod selection;
@@ -66,8 +67,8 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Run one node, until it is stopped
-    Node(node::Options),
+    /// Run one node until it is stopped, or drain or remove one
+    Node(nodes::Arguments),
     /// Copy one variable of NetCDF files or Zarr stores into the cluster, decoded as xarray would
     Import(import::Arguments),
     /// Write one version to a Zarr v3 store, with its coordinates and attributes
@@ -79,7 +80,11 @@ enum Command {
     #[command(flatten)]
     Jobs(jobs::Command),
     /// Show the nodes, and how many more losses the data can take
-    Status,
+    Status {
+        /// First wait until nothing is left to repair or to move
+        #[arg(long)]
+        wait: bool,
+    },
     /// Manage users' tokens
     #[command(subcommand)]
     Token(cluster::TokenCommand),
@@ -124,7 +129,7 @@ fn show_error(kind: ErrorKind, message: &str) {
 
 fn run(Arguments { cluster, json, command }: Arguments) -> Result<()> {
     raise_open_file_limit();
-    if let Command::Node(options) = &command {
+    if let Command::Node(nodes::Arguments { options: Some(options), .. }) = &command {
         return node::run(options);
     }
     let threads = node::cores().min(4);
@@ -151,13 +156,15 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Up { dir, asked } => cluster::up(&folder(dir)?, &asked, out).await,
         Command::Down { dir } => cluster::down(&folder(dir)?, out),
         Command::Init { dir } => cluster::init(&dir, out),
-        Command::Node(_) => unreachable!("a node has its own runtime"),
+        Command::Node(arguments) => {
+            arguments.command.expect("a node has its own runtime").run(&client()?, out).await
+        }
         Command::Import(command) => command.run(&client()?, out).await,
         Command::Export(command) => command.run(&client()?, out).await,
         Command::Operation(command) => command.run(&client()?, out).await,
         Command::Arrays(command) => command.run(&client()?, out).await,
         Command::Jobs(command) => command.run(&client()?, out).await,
-        Command::Status => cluster::status(&client()?, out).await,
+        Command::Status { wait } => cluster::status(&client()?, wait, out).await,
         Command::Token(command) => command.run(&client()?, out).await,
         Command::Bench(arguments) => arguments.run(&client()?, out).await,
     }

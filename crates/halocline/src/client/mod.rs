@@ -31,12 +31,13 @@ pub use edit::Placing;
 use halocline_core::{Result, ensure, error};
 pub use jobs::committed;
 use nodes::Nodes;
+use reqwest::Method;
 pub(crate) use transfer::blocking;
 use trust::Connections;
 
 use crate::{
     local::Cluster,
-    model::{Status, Token, TokenRequest},
+    model::{NodeId, Status, Token, TokenRequest},
 };
 
 /// A user's handle on a cluster. Clones share their connections.
@@ -115,6 +116,27 @@ impl Client {
         let status: Status = self.json(Call::get(&["status"])).await?;
         self.nodes.learn(&status);
         Ok(status)
+    }
+
+    /// Starts to drain the node with this id, URL or address, and gives its id.
+    pub async fn drain(&self, node: &str) -> Result<String> {
+        self.steer(Method::POST, node, &["drain"]).await
+    }
+
+    /// Ends a node's drain, and gives its id.
+    pub async fn undo_drain(&self, node: &str) -> Result<String> {
+        self.steer(Method::DELETE, node, &["drain"]).await
+    }
+
+    /// Has a drained or dead node retired for good, and gives its id.
+    pub async fn remove_node(&self, node: &str) -> Result<String> {
+        self.steer(Method::DELETE, node, &[]).await
+    }
+
+    async fn steer(&self, method: Method, node: &str, rest: &[&str]) -> Result<String> {
+        let node = node.split_once("://").map_or(node, |(_, addr)| addr.trim_end_matches('/'));
+        let call = Call::new(method, &[&["nodes", node], rest].concat());
+        self.json(call).await.map(|NodeId { id }| id)
     }
 
     /// Makes a token for a user. It needs the administrator's token.

@@ -19,7 +19,8 @@ use crate::interrupt::Interrupt;
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// The folder for this node's data, and nothing else
-    #[arg(long)]
+    // Clap learns from this group that the options were given, and leaves it empty by itself.
+    #[arg(long, group = "Options")]
     pub dir: PathBuf,
     /// A copy of the folder that `halocline init` made
     #[arg(long, value_name = "DIR")]

@@ -1,25 +1,36 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{NodeId, Peer};
+use halocline_platform::Space;
 
 use super::{Change, State};
-use crate::{HeldGroup, Standing, Standing::*, link::wire::Roster, members::Members};
+use crate::{HeldGroup, Standing, Standing::*, link::wire::Roster, members::Members, state::Step};
 
 impl State {
-    fn held(&self, node: u64) -> Vec<HeldGroup> {
+    pub(super) fn held(&self, node: u64) -> Vec<HeldGroup> {
         self.holdings(NodeId(node), &BTreeSet::new()).groups
     }
 
-    fn standings(&self, node: u64) -> Vec<Standing> {
+    pub(super) fn standings(&self, node: u64) -> Vec<Standing> {
         self.held(node).iter().map(|group| group.standing).collect()
     }
 
-    fn filling_done(&self, node: u64) -> Change {
+    pub(super) fn filling_done(&self, node: u64) -> Change {
         let groups = self.held(node).iter().map(|group| (group.id, group.epoch)).collect();
         Change::Filled { node: NodeId(node), groups }
     }
 
-    fn lose(&mut self, id: u64) {
+    /// One of the steward's rounds, a minute on, with these nodes silent.
+    pub(super) fn regroup(&mut self, silent: &[u64]) -> Vec<Step> {
+        self.clock_ms += 60_000;
+        let live = self.active_nodes().filter(|(id, _)| !silent.contains(&id.0));
+        let space = Space { free: 1 << 50, total: 1 << 50 };
+        let steps = self.plan(live.map(|(id, _)| (id, space)), self.clock_ms);
+        steps.iter().for_each(|&step| self.take_step(step));
+        steps
+    }
+
+    pub(super) fn lose(&mut self, id: u64) {
         let node = NodeId(id);
         self.run(Change::Retire { node, incarnation: self.incarnation(node).unwrap() }).unwrap();
     }
@@ -64,11 +75,12 @@ fn the_least_loaded_live_node_replaces_a_keeper_who_is_let_go_only_afterwards() 
     let mut state = State::with_nodes(6);
     state.create("a", &[[1, 2, 3], [1, 2, 4]]);
     state.lose(3);
-    state.run(Change::Refill { silent: [NodeId(5)].into() }).unwrap();
+    state.regroup(&[5]);
     assert_eq!([3, 5, 6].map(|node| state.standings(node)), [vec![Former], vec![], vec![Filling]]);
-    let clock = state.holdings_clock;
+    let clock = state.duties(NodeId(6)).unwrap().groups_clock;
+    assert!(clock > state.duties(NodeId(4)).unwrap().groups_clock);
     state.run(state.filling_done(6)).unwrap();
-    assert!(state.held(3).is_empty() && state.holdings_clock != clock);
+    assert!(state.held(3).is_empty() && state.restless.is_empty());
 }
 
 #[test]
@@ -77,9 +89,10 @@ fn an_empty_place_waits_for_a_node_and_former_keepers_stay_meanwhile() {
     state.create("a", &[[1, 2, 3]]);
     state.lose(3);
     state.run(state.filling_done(1)).unwrap();
-    assert!(!state.can_refill(&BTreeSet::new()) && state.standings(3) == [Former]);
+    assert!(state.regroup(&[]).is_empty() && state.standings(3) == [Former]);
     state.start_node(4, 4);
-    assert!(state.can_refill(&BTreeSet::new()));
+    state.regroup(&[]);
+    assert_eq!(state.standings(4), [Filling]);
 }
 
 #[test]
@@ -96,7 +109,7 @@ fn a_keeper_that_returns_is_a_source_after_all_three_were_lost() {
     let mut state = State::with_nodes(6);
     let version = state.create("a", &[[1, 2, 3]]);
     (1..=3).for_each(|node| state.lose(node));
-    state.run(Change::Refill { silent: BTreeSet::new() }).unwrap();
+    state.regroup(&[]);
     state.start_node(2, 20);
     let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
     assert!(state.held(4)[0].others.contains(&returned));

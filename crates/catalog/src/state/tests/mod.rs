@@ -1,6 +1,8 @@
 mod groups;
 mod jobs;
+mod moves;
 mod names;
+mod plans;
 
 use std::sync::Arc;
 

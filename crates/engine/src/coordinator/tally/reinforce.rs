@@ -77,7 +77,7 @@ impl Tally {
         let is_for_anyone = is_copy(&duty) || duty == Duty::Generate;
         let has_room = is_for_anyone && shard.attempts.len() < shard.keepers.len() + STAND_INS;
         let outsiders = members.iter().filter(|member| {
-            member.alive && (has_room || shard.attempts.contains_key(&member.peer.id))
+            member.takes_data() && (has_room || shard.attempts.contains_key(&member.peer.id))
         });
         let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
         let keepers = shard.keepers.iter().filter(|peer| !is_for_anyone || is_member(peer));

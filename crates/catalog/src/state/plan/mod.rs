@@ -1,0 +1,278 @@
+//! Deciding which node copies which group next: repair, then drains, strays and new nodes.
+//!
+//! Data moves only to a new node, off a draining one, or home from a stand-in. An uneven load alone
+//! moves nothing, so no job can set a cluster churning. Each round is planned afresh from the state,
+//! does a bounded amount, and costs nothing when there is nothing to do.
+
+mod loads;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::NodeId;
+use halocline_platform::Space;
+use loads::Loads;
+pub(super) use loads::share;
+
+use super::{State, Step, groups::Group};
+use crate::{GroupId, Standing};
+
+/// The most places that one round weighs against every node, for each kind of work.
+const CHOICES: usize = 256;
+/// A node copies one group at a time. It is given the next early, and more only if they are small.
+const QUEUE_GROUPS: std::ops::Range<usize> = 2..16;
+const QUEUE_BYTES: u64 = 256 << 20;
+/// Nodes tend to be added together, and the first must not take the others' shares.
+const GROW_AFTER_MS: u64 = 3000;
+
+/// What a live node has to copy, and the room that it has.
+struct Queue {
+    groups: usize,
+    bytes: u64,
+    /// Free space, less a margin for jobs and the catalog.
+    room: u64,
+}
+
+impl Queue {
+    fn is_full(&self) -> bool {
+        self.groups >= if self.bytes < QUEUE_BYTES { QUEUE_GROUPS.end } else { QUEUE_GROUPS.start }
+    }
+
+    fn fits(&self, group: &Group) -> bool {
+        self.bytes + group.bytes < self.room
+    }
+
+    fn push(&mut self, group: &Group) {
+        (self.groups, self.bytes) = (self.groups + 1, self.bytes + group.bytes);
+    }
+}
+
+struct Planner<'a> {
+    state: &'a State,
+    queues: BTreeMap<NodeId, Queue>,
+    /// Worked out when first needed, since that reads every group.
+    loads: Option<Loads>,
+    /// The members that each group gains in this round.
+    gains: BTreeMap<GroupId, Vec<NodeId>>,
+    steps: Vec<Step>,
+}
+
+impl State {
+    /// The next steps, given the nodes that are alive and their disks.
+    pub fn plan(&self, live: impl Iterator<Item = (NodeId, Space)>, clock_ms: u64) -> Vec<Step> {
+        if self.restless.is_empty() && self.draining.is_empty() && self.growing.is_empty() {
+            return Vec::new();
+        }
+        let queue = |(id, Space { free, total })| {
+            (
+                id,
+                Queue { groups: 0, bytes: 0, room: free.saturating_sub((total / 16).min(2 << 30)) },
+            )
+        };
+        let (queues, gains) = (live.map(queue).collect(), BTreeMap::new());
+        let mut planner = Planner { state: self, queues, loads: None, gains, steps: Vec::new() };
+        planner.review();
+        planner.repair();
+        planner.drain();
+        planner.fold();
+        if self.growing.values().all(|since_ms| since_ms + GROW_AFTER_MS <= clock_ms) {
+            planner.grow();
+        }
+        planner.steps
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn restless(&self) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
+        let state = self.state;
+        state.restless.iter().map(|&id| (id, state.groups[&id].as_ref()))
+    }
+
+    fn loads(&mut self) -> &mut Loads {
+        self.loads.get_or_insert_with(|| Loads::of(self.state))
+    }
+
+    /// Counts what is under way, and ends what is over or cannot finish.
+    fn review(&mut self) {
+        for (id, group) in self.restless() {
+            for node in group.with(Standing::Filling).chain(group.with(Standing::Arriving)) {
+                self.queues.entry(node).and_modify(|queue| queue.push(group));
+            }
+            let is_unfit = |node| {
+                self.state.draining.contains(&node)
+                    || self.queues.get(&node).is_some_and(|queue| queue.room == 0)
+            };
+            if group.with(Standing::Arriving).any(is_unfit) {
+                self.steps.push(Step::Abandon { group: id, epoch: group.epoch });
+            } else if self.state.needs_review(group) {
+                self.steps.push(Step::Review(id));
+            }
+        }
+    }
+
+    /// Fills empty places, the most endangered first, each on the node that has the least to copy.
+    fn repair(&mut self) {
+        let state = self.state;
+        let mut short: Vec<_> =
+            self.restless().filter(|(_, group)| group.vacancies(state.copies) > 0).collect();
+        short.sort_by_cached_key(|(_, group)| {
+            let safe = group.with(Standing::Settled).filter(|node| self.queues.contains_key(node));
+            (safe.count(), group.home.is_some())
+        });
+        let senders: BTreeSet<_> = short.iter().flat_map(|(_, group)| group.members()).collect();
+        let places =
+            short.into_iter().flat_map(|it| std::iter::repeat_n(it, it.1.vacancies(state.copies)));
+        for (id, group) in places.take(CHOICES) {
+            let home: Vec<_> = group.home.iter().flat_map(|&home| self.members(home)).collect();
+            let to = self.cheapest(id, |node, queue| {
+                let is_poor = (state.draining.contains(&node), !queue.fits(group));
+                // A former member that has come back probably has the shards already.
+                let is_strange = (!group.keepers.contains_key(&node), !home.contains(&node));
+                Some((is_poor, is_strange, queue.bytes, senders.contains(&node)))
+            });
+            if let Some(to) = to {
+                self.assign(id, None, to);
+            }
+        }
+    }
+
+    /// Moves draining nodes' places to the nodes that are least loaded. Strays go home instead.
+    fn drain(&mut self) {
+        let state = self.state;
+        let places = |&node| state.places_of(node).into_iter().map(move |id| (id, node));
+        let is_free = |(id, from): &(GroupId, NodeId)| {
+            let group = &state.groups[id];
+            let follows = |home| state.groups[&home].has_member(*from);
+            group.leaving.is_none() && !group.home.is_some_and(follows)
+        };
+        for (id, from) in state.draining.iter().flat_map(places).filter(is_free).take(CHOICES) {
+            let group = &state.groups[&id];
+            let to = self.way_home(group).map(|(_, to)| to).or_else(|| {
+                self.cheapest(id, |node, queue| takes(state, node, queue, group).then_some(()))
+            });
+            if let Some(to) = to {
+                self.try_move(id, from, to);
+            }
+        }
+    }
+
+    /// Moves strays towards their homes, one member at a time.
+    fn fold(&mut self) {
+        for (id, group) in self.restless() {
+            if let Some((from, to)) = self.way_home(group).filter(|_| self.is_healthy(group)) {
+                self.try_move(id, from, to);
+            }
+        }
+    }
+
+    /// A member of a stray that its home lacks, and a settled member of that home to replace it.
+    fn way_home(&self, group: &Group) -> Option<(NodeId, NodeId)> {
+        let home = &self.state.groups[&group.home?];
+        let is_ready = |node: &NodeId| {
+            let queue = self.queues.get(node).filter(|_| home.leaving != Some(*node));
+            !group.has_member(*node) && queue.is_some_and(|it| takes(self.state, *node, it, group))
+        };
+        let from = group.members().find(|&node| !home.has_member(node));
+        from.zip(home.with(Standing::Settled).find(is_ready))
+    }
+
+    /// Has new nodes take places in turn, each until no move is worth making.
+    fn grow(&mut self) {
+        let mut waiting: Vec<_> = self.state.growing.keys().copied().collect();
+        waiting.sort_by_key(|node| self.state.nodes[node].bytes);
+        let mut waiting = std::collections::VecDeque::from(waiting);
+        let mut choices = 0;
+        while let Some(to) = waiting.pop_front().filter(|_| choices < CHOICES) {
+            if self.queues.get(&to).is_none_or(Queue::is_full) {
+                continue;
+            }
+            choices += 1;
+            let moves = self.worthwhile_moves(to);
+            let mut healthy = moves.iter().copied();
+            if moves.is_empty() && self.queues[&to].groups == 0 {
+                self.steps.push(Step::Grown(to));
+            } else if healthy.any(|(id, from)| {
+                self.is_healthy(&self.state.groups[&id]) && self.try_move(id, from, to)
+            }) {
+                waiting.push_back(to);
+            }
+        }
+    }
+
+    /// The places that a new node should take from the fullest nodes, best first.
+    fn worthwhile_moves(&mut self, to: NodeId) -> Vec<(GroupId, NodeId)> {
+        let donors: BTreeSet<_> = self.loads().donors().collect();
+        let (state, mut moves) = (self.state, Vec::new());
+        for (from, id) in donors
+            .into_iter()
+            .flat_map(|from| state.nodes[&from].groups.iter().map(move |&id| (from, id)))
+        {
+            let group = &state.groups[&id];
+            let is_open =
+                group.home.is_none() && group.leaving != Some(from) && group.has_member(from);
+            if is_open && self.queues[&to].fits(group) && !self.members(id).any(|it| it == to) {
+                moves.extend(self.loads().gain(id, from, to).map(|gain| (gain, id, from)));
+            }
+        }
+        moves.sort_by(|a, b| b.0.total_cmp(&a.0));
+        moves.into_iter().map(|(_, id, from)| (id, from)).collect()
+    }
+
+    /// A group's members, and those that are about to be.
+    fn members(&self, id: GroupId) -> impl Iterator<Item = NodeId> {
+        let group = &self.state.groups[&id];
+        let gains = self.gains.get(&id).into_iter().flatten().copied();
+        group.members().chain(group.with(Standing::Arriving)).chain(gains)
+    }
+
+    fn is_healthy(&self, group: &Group) -> bool {
+        group.is_settled(self.state.copies)
+            && group.members().all(|node| self.queues.contains_key(&node))
+    }
+
+    /// The live outsider with the lowest rank, and among those the one that loads stay evenest on.
+    fn cheapest<R: Ord>(
+        &mut self,
+        id: GroupId,
+        rank: impl Fn(NodeId, &Queue) -> Option<R>,
+    ) -> Option<NodeId> {
+        let members: Vec<_> = self.members(id).collect();
+        let outside = self.queues.iter().filter(|(node, _)| !members.contains(node));
+        let ranked: Vec<_> =
+            outside.filter_map(|(&node, queue)| Some((rank(node, queue)?, node))).collect();
+        let best = ranked.iter().map(|(rank, _)| rank).min()?;
+        let (home, loads) = (self.state.groups[&id].home.unwrap_or(id), self.loads());
+        let level = ranked.iter().filter(|(rank, _)| rank == best);
+        let priced = level.map(|&(_, node)| (loads.price(home, node, 1.0), node));
+        priced.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, node)| node)
+    }
+
+    /// Starts a move, unless it has to wait for the group or for its target.
+    fn try_move(&mut self, id: GroupId, from: NodeId, to: NodeId) -> bool {
+        let is_free = !self.gains.contains_key(&id) && !self.queues[&to].is_full();
+        let can_start = is_free && self.state.can_move(&self.state.groups[&id], from, to);
+        if can_start {
+            self.assign(id, Some(from), to);
+        }
+        can_start
+    }
+
+    fn assign(&mut self, id: GroupId, from: Option<NodeId>, to: NodeId) {
+        let group = &self.state.groups[&id];
+        self.queues.entry(to).and_modify(|queue| queue.push(group));
+        self.gains.entry(id).or_default().push(to);
+        // A stray counts as being at its home already.
+        if group.home.is_none() {
+            self.loads().add(id, to, 1.0);
+            from.inspect(|&from| self.loads().add(id, from, -1.0));
+        }
+        self.steps.push(match from {
+            Some(from) => Step::Move { group: id, epoch: group.epoch, from, to },
+            None => Step::Refill { group: id, to },
+        });
+    }
+}
+
+/// Whether a group may be moved to a node.
+fn takes(state: &State, node: NodeId, queue: &Queue, group: &Group) -> bool {
+    !state.draining.contains(&node) && queue.fits(group)
+}

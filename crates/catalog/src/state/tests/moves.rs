@@ -1,0 +1,146 @@
+//! One group's moves, step by step.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{ErrorKind::*, NodeId, Result};
+use halocline_platform::Space;
+
+use super::{Applied, Change, State, kind};
+use crate::{
+    Course, Phase,
+    Standing::*,
+    Version,
+    tests::fixtures::{committed, derivation},
+};
+
+impl State {
+    pub(super) fn order(&mut self, node: u64, course: Course, silent: &[u64]) -> Result<Applied> {
+        let silent = silent.iter().map(|&id| NodeId(id)).collect();
+        self.run(Change::Steer { node: NodeId(node), course, stamp: self.roster_stamp, silent })
+    }
+
+    fn keepers(&self, version: &Version) -> Vec<u64> {
+        let keepers = self.locate(version.cells, None).unwrap().placement.keepers(0);
+        keepers.iter().map(|peer| peer.id.0).collect()
+    }
+
+    fn derive(&mut self, source: &Version, output: &str, nodes: [u64; 3]) -> Version {
+        let job = self.start(derivation(output, source, output)).unwrap();
+        committed(self.commit_on(&job, &[nodes]))
+    }
+}
+
+/// Six nodes, and an array on the first three, whose third place is on its way to the fourth.
+fn moving() -> (State, Version) {
+    let mut state = State::with_nodes(6);
+    let version = state.create("a", &[[1, 2, 3]]);
+    state.order(3, Course::Drain, &[]).unwrap();
+    state.regroup(&[5, 6]);
+    assert_eq!((state.standings(3), state.standings(4)), (vec![Settled], vec![Arriving]));
+    (state, version)
+}
+
+#[test]
+fn a_moved_member_keeps_its_copy_until_the_new_one_is_whole_and_its_readers_have_ended() {
+    let (mut state, version) = moving();
+    let reader = state.start(derivation("early", &version, "b")).unwrap();
+    assert_eq!((state.keepers(&version), state.backlog(&BTreeSet::new()).1), (vec![1, 2, 3], 3));
+    state.run(state.filling_done(4)).unwrap();
+    state.start(derivation("late", &version, "c")).unwrap();
+    state.regroup(&[]);
+    assert_eq!((state.keepers(&version), state.standings(3)), (vec![1, 2, 4, 3], vec![Former]));
+    state.run(Change::Cancel { job: reader.id }).unwrap();
+    state.regroup(&[]);
+    assert_eq!(state.keepers(&version), [1, 2, 4]);
+    assert_eq!(state.phase(NodeId(3), false), Phase::Drained);
+}
+
+#[test]
+fn an_output_that_commits_during_a_move_follows_its_source() {
+    let (mut state, version) = moving();
+    let vouched = state.filling_done(4);
+    let output = state.derive(&version, "b", [1, 2, 3]);
+    state.run(vouched).unwrap();
+    assert_eq!((state.keepers(&version), state.keepers(&output)), (vec![1, 2, 4], vec![1, 2, 3]));
+    state.settle(&[]);
+    assert_eq!((state.keepers(&output), state.group_count()), (vec![1, 2, 4], 1));
+}
+
+#[test]
+fn a_stand_in_gives_way_once_the_keeper_is_back_even_if_the_source_has_gone() {
+    let mut state = State::with_nodes(5);
+    let version = state.create("a", &[[1, 2, 3]]);
+    let output = state.derive(&version, "b", [1, 2, 5]);
+    state.derive(&output, "c", [1, 4, 5]);
+    state.rm("r", "a", true).unwrap();
+    assert_eq!(state.regroup(&[2, 3]), []);
+    state.settle(&[]);
+    assert_eq!((state.keepers(&output), state.group_count()), (vec![1, 2, 3], 1));
+    assert_eq!([3, 5].map(|node| state.stored_bytes(NodeId(node))), [800, 0]);
+}
+
+#[test]
+fn a_move_starts_again_if_its_target_restarts_and_goes_elsewhere_if_that_is_lost() {
+    let (mut state, version) = moving();
+    let stale = state.filling_done(4);
+    state.start_node(4, 4);
+    state.run(stale).unwrap();
+    assert_eq!(state.standings(4), [Arriving]);
+    state.lose(4);
+    state.settle(&[]);
+    assert_eq!(state.keepers(&version), [1, 2, 5]);
+}
+
+#[test]
+fn a_move_becomes_the_repair_of_a_member_that_is_lost() {
+    let (mut state, _) = moving();
+    state.lose(1);
+    assert_eq!([1, 3, 4].map(|node| state.standings(node)), [[Former], [Settled], [Filling]]);
+}
+
+#[test]
+fn a_move_to_a_disk_that_has_filled_is_called_off() {
+    let (mut state, _) = moving();
+    let space =
+        |id| (NodeId(id), Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40 });
+    for _ in 0..2 {
+        state.run(Change::Regroup(state.plan((1..=6).map(space), 0))).unwrap();
+    }
+    assert_eq!((state.standings(4), state.standings(5)), (vec![], vec![Arriving]));
+}
+
+#[test]
+fn no_node_is_removed_with_data_that_needs_it_or_from_too_few() {
+    let (mut state, _) = moving();
+    let refusal = |answer: Result<Applied>| answer.unwrap_err().message;
+    assert!(refusal(state.order(3, Course::Remove, &[])).contains("2 of its 3 copies"));
+    assert!(refusal(state.order(6, Course::Drain, &[])).contains("would have 4 live nodes"));
+    (7..=9).for_each(|node| state.start_node(node, node));
+    assert!(refusal(state.order(3, Course::Remove, &[1, 2, 3])).contains("the last copy"));
+    state.order(3, Course::Remove, &[3]).unwrap();
+    assert_eq!(kind(state.order(3, Course::Stay, &[])), Some(Conflict));
+}
+
+#[test]
+fn a_removed_node_may_return_only_while_it_is_needed() {
+    let (mut state, _) = moving();
+    state.order(3, Course::Remove, &[3]).unwrap();
+    state.lose(3);
+    state.start_node(3, 3);
+    state.run(Change::Dismiss { node: NodeId(3) }).unwrap();
+    assert_eq!(state.phase(NodeId(3), false), Phase::Leaving);
+    state.settle(&[]);
+    state.run(Change::Dismiss { node: NodeId(3) }).unwrap();
+    let peer = state.peer(NodeId(3));
+    assert_eq!(kind(state.run(Change::Register { peer, attempt: 0, copies: 3 })), Some(Invalid));
+}
+
+#[test]
+fn a_late_copy_of_a_drain_does_not_undo_its_undoing() {
+    let mut state = State::with_nodes(6);
+    let (node, stamp) = state.find_node("n3:1").unwrap();
+    let drain = Change::Steer { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
+    state.run(drain.clone()).unwrap();
+    state.order(3, Course::Stay, &[]).unwrap();
+    assert_eq!((kind(state.run(drain)), state.draining().len()), (Some(Conflict), 0));
+}

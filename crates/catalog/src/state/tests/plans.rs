@@ -1,0 +1,135 @@
+//! Whole clusters that grow, shrink and lose nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{NodeId, Peer};
+
+use super::State;
+use crate::{
+    Course, Standing, Version,
+    state::Step,
+    tests::fixtures::{commit, committed, creation},
+};
+
+/// Shorthand that takes no snapshots, since these states are large.
+impl State {
+    fn add_nodes(&mut self, ids: std::ops::RangeInclusive<u64>) {
+        for id in ids {
+            self.register(Peer { id: NodeId(id), addr: format!("n{id}:1") }, 1, 3).unwrap();
+        }
+    }
+
+    /// An array with four shards a node, on a ring that takes every `stride`th node in turn.
+    fn spread(&mut self, name: &str, stride: u64) -> Version {
+        let count = self.active_nodes().count() as u64;
+        let spacings = [[0, 1, 3], [0, 4, 9], [0, 5, 7], [0, 2, 8]];
+        let groups = spacings.iter().flat_map(|spacing| {
+            (0..count).map(move |first| spacing.map(|step| 1 + (first + step) * stride % count))
+        });
+        let outcome = commit(groups.map(|nodes| self.receipts(&nodes)));
+        let job = self.submit(creation(name, name), NodeId(1), 1, 0).unwrap();
+        committed(self.finish(job.id, job.fence, outcome, <_>::default(), 0).unwrap())
+    }
+
+    /// Plans and fills until nothing is left, and gives the steps that copied something.
+    pub(super) fn settle(&mut self, silent: &[u64]) -> Vec<Step> {
+        let mut copies = Vec::new();
+        for _ in 0..100 {
+            copies.extend(self.regroup(silent).into_iter().filter(|step| step.target().is_some()));
+            for id in self.restless.clone() {
+                let Some(group) = self.groups.get(&id).cloned() else { continue };
+                for node in group.with(Standing::Filling).chain(group.with(Standing::Arriving)) {
+                    self.filled(node, id, group.epoch);
+                }
+            }
+            if self.backlog(&BTreeSet::new()).0.is_clear {
+                return copies;
+            }
+        }
+        panic!("the cluster never settled: {:?}", self.backlog(&BTreeSet::new()));
+    }
+
+    /// The most shards of a version that any node has.
+    fn most_shards(&self, version: &Version) -> usize {
+        let placement = self.locate(version.cells, None).unwrap().placement;
+        let mut counts = BTreeMap::<_, usize>::new();
+        for keeper in placement.shards().flat_map(|shard| placement.keepers(shard)) {
+            *counts.entry(keeper.id).or_default() += 1;
+        }
+        counts.into_values().max().unwrap()
+    }
+}
+
+fn cluster(nodes: u64) -> State {
+    let mut state = State::default();
+    state.add_nodes(1..=nodes);
+    state
+}
+
+#[test]
+fn new_nodes_take_their_share_of_each_array_and_nothing_else_moves() {
+    for (before, after) in [(12, 13), (12, 18), (12, 24), (100, 110), (1000, 1010)] {
+        let mut state = cluster(before);
+        let arrays = [state.spread("a", 1), state.spread("b", 7)];
+        state.add_nodes(before + 1..=after);
+        let moves = state.settle(&[]);
+        assert!(moves.iter().all(|step| step.target().unwrap().0 > before));
+        let total: u64 = (1..=after).map(|node| state.stored_bytes(NodeId(node))).sum();
+        for node in before + 1..=after {
+            let part = (state.stored_bytes(NodeId(node)) * after) as f64 / total as f64;
+            assert!((0.8..1.1).contains(&part), "node {node} of {after} has {part} of a share");
+        }
+        for array in &arrays {
+            let (most, fair) = (state.most_shards(array), (12 * before).div_ceil(after) as usize);
+            assert!(most <= fair + 1, "{most} shards, against {fair}, on {after} nodes");
+        }
+    }
+}
+
+#[test]
+fn an_uneven_load_alone_moves_nothing() {
+    let mut state = cluster(12);
+    state.spread("a", 1);
+    state.add_nodes(13..=13);
+    state.settle(&[]);
+    state.create("heap", &[[1, 2, 3]; 50]);
+    state.start_node(5, 5);
+    assert_eq!(state.settle(&[]), []);
+}
+
+#[test]
+fn a_node_that_joins_while_an_array_is_being_made_takes_its_share_afterwards() {
+    let mut state = cluster(3);
+    let job = state.start(creation("a", "a")).unwrap();
+    state.add_nodes(4..=4);
+    state.settle(&[]);
+    state.commit_on(&job, &[[1, 2, 3]; 4]);
+    assert!(state.growing.keys().eq([&NodeId(4)]));
+}
+
+#[test]
+fn a_drain_moves_only_that_node_s_places_and_leaves_each_array_even() {
+    let mut state = cluster(13);
+    let arrays = [state.spread("a", 1), state.spread("b", 7)];
+    let places = state.places_of(NodeId(5)).len();
+    state.order(5, Course::Drain, &[]).unwrap();
+    assert_eq!((state.settle(&[]).len(), state.stored_bytes(NodeId(5))), (places, 0));
+    assert!(arrays.iter().all(|array| state.most_shards(array) <= 14));
+}
+
+#[test]
+fn each_lost_place_is_repaired_on_another_node_the_most_endangered_first() {
+    let mut state = cluster(1000);
+    let strides = [1, 3, 7, 9, 11, 13, 17, 19];
+    strides.iter().for_each(|&stride| drop(state.spread(&format!("a{stride}"), stride)));
+    [1, 2].into_iter().for_each(|node| state.retire(NodeId(node), node));
+    let (backlog, fewest) = state.backlog(&BTreeSet::new());
+    assert_eq!((backlog.repair_bytes, fewest), (2 * 12 * 8 * 400, 1));
+
+    let places: u64 = [1, 2].map(|id| state.nodes[&NodeId(id)].groups.len() as u64).iter().sum();
+    let steps = state.regroup(&[]);
+    let targets: BTreeSet<_> = steps.iter().filter_map(Step::target).collect();
+    assert_eq!(targets.len() as u64, places);
+    let Step::Refill { group, .. } = steps[0] else { panic!("{steps:?}") };
+    assert_eq!(state.groups[&group].safe_copies(&BTreeSet::new()), 1);
+}

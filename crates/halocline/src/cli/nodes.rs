@@ -1,0 +1,109 @@
+//! Running, draining and removing nodes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use halocline_core::error;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::{
+    client::Client,
+    model::{Phase, Status},
+    node,
+    output::{Output, Unit, size},
+};
+
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Option<Command>,
+    #[command(flatten)]
+    pub options: Option<node::Options>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Give a node no new data, and move its data to the others. It needs the administrator's token
+    Drain {
+        /// Its id, URL or HOST:PORT
+        node: String,
+        /// Return only once it keeps nothing
+        #[arg(long)]
+        wait: bool,
+        /// Stop draining it, and let it take its share again
+        #[arg(long, conflicts_with = "wait")]
+        undo: bool,
+    },
+    /// Retire a drained or dead node for good. It needs the administrator's token
+    Remove {
+        /// Its id, URL or HOST:PORT
+        node: String,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        let (id, text) = match self {
+            Self::Drain { node, undo: true, .. } => {
+                (client.undo_drain(&node).await?, "is not draining.".into())
+            }
+            Self::Drain { node, wait: false, .. } => {
+                let id = client.drain(&node).await?;
+                (id, "is draining. `halocline status` shows what is left.".into())
+            }
+            Self::Drain { node, .. } => {
+                let id = client.drain(&node).await?;
+                wait_until_drained(client, &id, out).await?;
+                (id, "is drained, and can be removed.".into())
+            }
+            Self::Remove { node } => {
+                let id = client.remove_node(&node).await?;
+                let left = |status: &Status| {
+                    Ok(status.nodes.iter().find(|it| it.id == id).map(|it| it.stored_bytes))
+                };
+                let text = match watch(client, "Removing", out, left).await?.repair_bytes {
+                    0 => "has been removed.".into(),
+                    bytes => format!("has been removed. Repair has {} to copy.", size(bytes)),
+                };
+                (id, text)
+            }
+        };
+        out.show(&json!({"id": id}), format_args!("Node {id} {text}"));
+        Ok(())
+    }
+}
+
+async fn wait_until_drained(client: &Client, id: &str, out: Output) -> Result<Status> {
+    let left = |status: &Status| match status.nodes.iter().find(|node| node.id == id) {
+        Some(node) => match node.phase {
+            Phase::Draining | Phase::Leaving => Ok(Some(node.stored_bytes)),
+            Phase::Drained => Ok(None),
+            Phase::Joining | Phase::Serving => Err(error!(Conflict, "the drain was undone").into()),
+        },
+        // It has been retired, and repair is making the copies that it had.
+        None => Ok((status.repair_bytes > 0).then_some(status.repair_bytes)),
+    };
+    watch(client, "Draining", out, left).await
+}
+
+/// Shows the bytes that are `left` until there are none, and gives the status then.
+pub async fn watch(
+    client: &Client,
+    label: &str,
+    out: Output,
+    left: impl Fn(&Status) -> Result<Option<u64>>,
+) -> Result<Status> {
+    let (bar, mut most) = (out.bar(Unit::Bytes, label.into(), 0), 0);
+    loop {
+        let status = client.status().await?;
+        let Some(bytes) = left(&status)? else { return Ok(status) };
+        most = most.max(bytes);
+        bar.set_length(most);
+        bar.set_position(most - bytes);
+        sleep(POLL).await;
+    }
+}
