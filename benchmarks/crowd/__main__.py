@@ -3,12 +3,14 @@
 import argparse
 from pathlib import Path
 
-from . import lab, nodes
+from . import lab, nodes, readers, versions
+
+CROWDS = {"nodes": nodes.run, "readers": readers.run, "versions": versions.run}
 
 parser = argparse.ArgumentParser(prog="python -m crowd")
 parser.add_argument("binary", type=Path, help="a release build of halocline")
-parser.add_argument("crowd", choices=["nodes"], help="what there is to be many of")
+parser.add_argument("crowd", choices=CROWDS, help="what there is to be many of")
 parser.add_argument("count", type=int)
 arguments = parser.parse_args()
 with lab.empty(arguments.binary.resolve()) as cluster:
-    nodes.run(cluster, arguments.count)
+    CROWDS[arguments.crowd](cluster, arguments.count)

@@ -16,9 +16,9 @@ def cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)
 
 
-def memory_mib(pid: int) -> float:
-    """The resident set, with the whole of the program's own pages, shared or not."""
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096 / 2**20
+def memory_mib(pid: int, field: str = "VmRSS") -> float:
+    """The resident set, or with `VmHWM` its peak. Both count the program's own, shared pages."""
+    return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
 
 
 def connections(pid: int) -> dict[str, Counter[str]]:

@@ -16,7 +16,10 @@ WATCH_SECONDS = 20
 
 def run(lab: Lab, nodes: int) -> None:
     leader = form(lab, nodes)
-    time.sleep(WATCH_SECONDS)
+    with meter.costs("a job on every node, and its purge", leader):
+        lab.job("generate", output="wide", dims=["time", "x"], shape=[4 * nodes, 1 << 16])
+        lab.purge("wide")
+        time.sleep(WATCH_SECONDS)
     idle(lab, leader)
     with meter.costs("100 statuses", leader):
         for _ in range(100):

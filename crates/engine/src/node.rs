@@ -81,6 +81,13 @@ impl Engine {
         self.memory.clients.reserve(bytes).await
     }
 
+    /// Frees the buffers that are kept for the next job, unless one is running.
+    pub fn shrink(&self) {
+        if self.runs.is_idle() {
+            self.store.shrink();
+        }
+    }
+
     pub(crate) fn me(&self) -> &Peer {
         self.catalog.me()
     }

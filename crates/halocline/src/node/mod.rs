@@ -1,5 +1,6 @@
 //! One node: the real disk, threads and network, wired to the engine and the HTTP API.
 
+mod idle;
 mod settings;
 
 use std::{io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
@@ -49,6 +50,7 @@ pub fn run(options: &Options) -> Result<()> {
     // These threads only pass messages. Cells are computed on the platform's workers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((threads / 2).clamp(1, 4))
+        .on_thread_park(idle::trim_thread)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
@@ -71,6 +73,7 @@ async fn serve(options: &Options, threads: usize) -> Result<()> {
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
     tracing::info!(listen = options.listen, %dir, threads, ?simd, "node started");
+    tokio::spawn(idle::watch(engine.clone()));
     let catalog = engine.catalog().clone();
     tokio::select! {
         served = halocline_api::serve(engine, secrets, clients) => Ok(served?),
