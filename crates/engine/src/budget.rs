@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
+use halocline_store::Account;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const UNIT_BYTES: u64 = 4096;
@@ -43,7 +45,9 @@ pub struct Memory {
     /// Carries and halos that wait for their brick's turn.
     pub inputs: Budget,
     /// Bricks being read and written.
-    pub buffers: Budget,
+    buffers: Budget,
+    /// The part of `buffers` that large jobs may hold, so that small ones need not queue behind them.
+    large_buffers: Budget,
     /// Cells being packed for other nodes.
     pub replies: Budget,
     /// Totals, carries and rims that others may ask for again.
@@ -57,8 +61,15 @@ impl Memory {
             clients: sixteenths(4),
             inputs: sixteenths(3),
             buffers: sixteenths(5),
+            large_buffers: Budget::new(bytes / 64 * 15),
             replies: sixteenths(1),
             memo_bytes: bytes / 16 * 3,
         }
+    }
+
+    /// Waits for room to read or write a brick.
+    pub async fn buffers(&self, bytes: u64, account: &Account) -> impl Send + use<> {
+        let large = (!account.is_small).then(|| self.large_buffers.reserve(bytes));
+        (OptionFuture::from(large).await, self.buffers.reserve(bytes).await)
     }
 }

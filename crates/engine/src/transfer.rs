@@ -163,6 +163,6 @@ impl Engine {
                 (checker, parcels) = step.await?;
             }
         }
-        draft.finish(entry.key, witness).await.map(drop)
+        draft.finish(entry.key, witness, ()).await.map(drop)
     }
 }

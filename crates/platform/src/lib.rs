@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space};
 pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
-pub use workers::{Share, Task, Workers};
+pub use workers::{Rush, Share, Task, Workers};
 
 /// The wall clock, randomness and test hooks of the machine that a node runs on.
 pub trait Host: Send + Sync + 'static {

@@ -18,6 +18,9 @@ pub struct Share {
     pub urgent: bool,
 }
 
+/// Holds bulk work back from the disk until it is dropped.
+pub type Rush = Box<dyn Send + Sync>;
+
 /// A node's threads. Every task given to them runs.
 pub trait Workers: Send + Sync + 'static {
     /// The number of computing tasks that run at once.
@@ -26,6 +29,10 @@ pub trait Workers: Send + Sync + 'static {
     fn spawn_compute(&self, share: Share, task: Task);
     /// Starts a task that mostly waits for the disk.
     fn spawn_io(&self, task: Task);
+    /// Queues a task that keeps the disk busy for a few milliseconds, such as a large write.
+    fn spawn_bulk(&self, share: Share, task: Task);
+    /// Asks bulk tasks to give way to work that somebody is waiting for. They do so only briefly.
+    fn rush(&self) -> Rush;
 }
 
 impl dyn Workers {
@@ -48,6 +55,17 @@ impl dyn Workers {
     {
         let (task, result) = with_result(work);
         self.spawn_io(task);
+        result
+    }
+
+    /// Queues `work` for a turn at the disk at once, and gives a future of its result.
+    pub fn bulk<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (task, result) = with_result(work);
+        self.spawn_bulk(share, task);
         result
     }
 }

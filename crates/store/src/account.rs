@@ -13,13 +13,20 @@ pub type Counts = BTreeMap<String, u64>;
 pub struct Account {
     /// Whose turn the work takes.
     pub share: Share,
+    /// Whether the work writes so little that it need not wait for turns at the disk.
+    pub is_small: bool,
     counts: Arc<Mutex<Counts>>,
 }
 
 impl Account {
     /// An account with nothing counted.
     pub fn new(share: Share) -> Self {
-        Self { share, counts: Arc::default() }
+        Self { share, is_small: false, counts: Arc::default() }
+    }
+
+    /// An account for work that [is small](Self::is_small).
+    pub fn small(share: Share) -> Self {
+        Self { is_small: true, ..Self::new(share) }
     }
 
     /// Raises one count.

@@ -189,16 +189,22 @@ impl Draft {
         let (result, mut packer) = step.await;
         if !packer.has_room() {
             let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));
-            let ((full, offset), draft) = (packer.swap(spare), self.file.clone());
-            let turn = store.write_turns.clone().acquire_owned().await;
-            let write = store.platform.workers.io(move || {
-                let _turn = turn;
-                draft.file.write_at(&full, offset).map(|()| full)
-            });
-            self.writing = Some(write.boxed());
+            let (full, offset) = packer.swap(spare);
+            self.writing = Some(self.write(full, offset));
         }
         self.packer = Some(packer);
         result
+    }
+
+    /// Starts a write, which gives its buffer back.
+    fn write(&self, bytes: Buffer, offset: u64) -> BoxFuture<'static, io::Result<Buffer>> {
+        let (draft, workers) = (self.file.clone(), &self.file.store.platform.workers);
+        let write = move || draft.file.write_at(&bytes, offset).map(|()| bytes);
+        if self.account.is_small {
+            workers.io(write).boxed()
+        } else {
+            workers.bulk(self.account.share, write).boxed()
+        }
     }
 
     async fn written(&mut self) -> io::Result<Option<Buffer>> {
@@ -206,7 +212,13 @@ impl Draft {
     }
 
     /// Writes the rest, syncs it and names it. Gives its entry and its size.
-    pub async fn finish(mut self, key: Key, witness: Digest) -> Result<(Entry, u64)> {
+    /// Whatever is `held` is dropped before the sync, which needs no core and no buffer.
+    pub async fn finish(
+        mut self,
+        key: Key,
+        witness: Digest,
+        held: impl Send,
+    ) -> Result<(Entry, u64)> {
         let store = self.file.store.clone();
         if let Some(spare) = self.written().await? {
             store.buffers.give(spare);
@@ -215,12 +227,12 @@ impl Draft {
         packer.index.contents.witness = witness;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
         let (is_layered, account) = (!packer.index.layers.is_empty(), self.account.clone());
-        let size = store.blocking(move |store| {
-            store.platform.host.reached("brick.half_written");
-            let (tail, offset) = packer.end();
-            draft.file.write_at(&tail, offset)?;
-            let size = offset + tail.len() as u64;
-            store.buffers.give(tail);
+        store.platform.host.reached("brick.half_written");
+        let (tail, offset) = packer.end();
+        let size = offset + tail.len() as u64;
+        store.buffers.give(self.write(tail, offset).await?);
+        drop(held);
+        let named = store.blocking(move |store| {
             store.platform.host.reached("brick.before_sync");
             draft.file.sync()?;
             store.platform.host.reached("brick.after_sync");
@@ -230,9 +242,9 @@ impl Draft {
             // Opening it proves that the layers which were linked are those that it points at.
             let stored =
                 is_layered.then(|| store.brick(draft.shard, entry, &account)).transpose()?;
-            Ok((size, stored.map_or(size, |brick| brick.stored_bytes())))
+            Ok(stored.map_or(size, |brick| brick.stored_bytes()))
         });
-        let (size, stored_bytes) = size.await?;
+        let stored_bytes = named.await?;
         self.account.add("fsyncs", 1);
         self.account.add("bytes_written", size);
         Ok((entry, stored_bytes))

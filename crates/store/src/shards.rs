@@ -4,9 +4,8 @@ use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
 use futures::future::try_join;
 use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, error};
-use halocline_platform::{Access, Platform};
+use halocline_platform::{Access, Platform, Share};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::{Account, Brick, Entry, Page, buffer::Pool, known::Known};
 
@@ -20,8 +19,6 @@ pub struct Shared {
     pub(crate) platform: Platform,
     pub(crate) compress: bool,
     pub(crate) buffers: Pool,
-    /// Turns at writing a full buffer. A short queue at the disk keeps small jobs' syncs quick.
-    pub(crate) write_turns: Arc<Semaphore>,
     bricks: Mutex<Known>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
@@ -45,9 +42,7 @@ impl Store {
         platform.disk.create_dir(ROOT)?;
         platform.disk.sync_dir("")?;
         let (buffers, bricks, on_damage) = (Pool::default(), Mutex::default(), Box::new(on_damage));
-        let write_turns = Arc::new(Semaphore::new((platform.workers.cores() / 4).clamp(2, 8)));
-        let store =
-            Self(Arc::new(Shared { write_turns, platform, compress, buffers, bricks, on_damage }));
+        let store = Self(Arc::new(Shared { platform, compress, buffers, bricks, on_damage }));
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = Entry::from_file_name(&name) {
@@ -184,18 +179,20 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes a shard.
-    pub fn remove(&self, shard: ShardId) -> Result<()> {
-        for entry in self
-            .platform
-            .disk
-            .list(&folder(shard))?
-            .iter()
-            .filter_map(|name| Entry::from_file_name(name))
-        {
+    /// Deletes a shard, a file in each turn: freeing blocks can keep a disk as busy as writing them.
+    pub async fn remove(&self, shard: ShardId, share: Share) -> Result<()> {
+        let list = self.blocking(move |store| Ok(store.platform.disk.list(&folder(shard))?));
+        let (names, Platform { disk, workers, .. }) = (list.await?, &self.platform);
+        for entry in names.iter().filter_map(|name| Entry::from_file_name(name)) {
             self.bricks.lock().remove(shard, entry);
         }
-        Ok(self.platform.disk.remove_dir(&folder(shard))?)
+        for name in names {
+            let (disk, path) = (disk.clone(), format!("{}/{name}", folder(shard)));
+            // A draft may remove itself meanwhile. Any other failure comes again below.
+            drop(workers.bulk(share, move || disk.remove_file(&path)).await);
+        }
+        let disk = disk.clone();
+        Ok(workers.bulk(share, move || disk.remove_dir(&folder(shard))).await?)
     }
 
     /// Gives the memory of unused buffers back.

@@ -49,7 +49,7 @@ async fn write(store: &Store, shard: ShardId, tiling: &Tiling) -> Entry {
         });
         add.await.unwrap();
     }
-    draft.finish(Key { recipe: KEY, line: 1 }, Digest::default()).await.unwrap().0
+    draft.finish(Key { recipe: KEY, line: 1 }, Digest::default(), ()).await.unwrap().0
 }
 
 /// Whether every tile reads back as it was written.
@@ -91,10 +91,10 @@ async fn a_reused_brick_outlives_the_shard_that_made_it() {
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();
     let entry = write(&store, shard(1), &tiling).await;
     store.link(&store.brick(shard(1), entry, &account()).unwrap(), shard(2), entry).unwrap();
-    store.remove(shard(1)).unwrap();
+    store.remove(shard(1), account().share).await.unwrap();
     assert_eq!(store.find(KEY), Some((entry, shard(2))));
     assert!(read(&store, shard(2), entry, &tiling).unwrap());
-    store.remove(shard(2)).unwrap();
+    store.remove(shard(2), account().share).await.unwrap();
     assert_eq!((store.find(KEY), machine.drive().files()), (None, vec![]));
 }
 

@@ -178,7 +178,8 @@ async fn write(
             }
             records.append(&mut write.records);
         }
-        let result;
+        let (_rush, result);
+        _rush = workers.rush();
         (file, result) = workers
             .io(move || {
                 let appended = file.append(&records);

@@ -100,8 +100,8 @@ impl Engine {
         account: &Account,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(Entry, u64, Digest)> {
-        let _memory =
-            self.memory.buffers.reserve(Draft::memory_bytes() + producer.memory_bytes()).await;
+        let memory =
+            self.memory.buffers(Draft::memory_bytes() + producer.memory_bytes(), account).await;
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
         if let Some(inheritance) = producer.inheritance() {
             draft.inherit(inheritance).await?;
@@ -118,8 +118,8 @@ impl Engine {
             (producer, more) = step.await?;
         }
         let witness = producer.witness();
-        drop((producer, turn));
-        let (entry, size) = draft.finish(key, witness).await?;
+        drop(producer);
+        let (entry, size) = draft.finish(key, witness, (memory, turn)).await?;
         Ok((entry, size, witness))
     }
 
@@ -130,7 +130,7 @@ impl Engine {
         mut state: S,
         advance: fn(&mut S) -> Result<bool>,
     ) -> Result<S> {
-        let _memory = self.memory.buffers.reserve(PRODUCER_BYTES).await;
+        let _memory = self.memory.buffers(PRODUCER_BYTES, account).await;
         let mut more = true;
         while more {
             let step = self.workers().compute(account.share, move || -> Result<_> {

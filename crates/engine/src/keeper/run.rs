@@ -23,6 +23,9 @@ use crate::{
     wire::{Duty, DutyState, Report, RunId, Setup, Spec, Ticket},
 };
 
+/// A stage that writes no more than this on the average keeper goes ahead of others at the disk.
+const SMALL_BYTES: u64 = 16 << 20;
+
 pub struct Run {
     pub engine: Engine,
     pub id: RunId,
@@ -75,7 +78,11 @@ impl Run {
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
-        let account = |urgent| Account::new(Share { user, job: id.stage.job.0, urgent });
+        let bytes = stage.output.cells() * stage.output_dtype().size() as u64;
+        let is_small = bytes.saturating_mul(engine.catalog.copies().into())
+            <= SMALL_BYTES * placement.nodes().len() as u64;
+        let account = if is_small { Account::small } else { Account::new };
+        let account = |urgent| account(Share { user, job: id.stage.job.0, urgent });
         let cores = engine.workers().cores();
         let copies = layout.positions(&stage.reads()).cells() * u64::from(engine.catalog.copies());
         Ok(Self {
@@ -135,6 +142,7 @@ impl Run {
     }
 
     async fn perform(self: Arc<Self>, shard: u32, duty: Duty) {
+        let _rush = self.account.is_small.then(|| self.engine.workers().rush());
         let state = self.make_shard(shard, duty).await;
         self.news.send_modify(|news| {
             news.duties.entry(shard).and_modify(|(_, held)| *held = state);

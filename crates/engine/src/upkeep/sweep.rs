@@ -6,7 +6,8 @@ use futures::{StreamExt, stream};
 use halocline_catalog::Holdings;
 use halocline_core::{JobId, Result, ShardId};
 
-use crate::Engine;
+use super::REPAIR_USER;
+use crate::{Engine, node::errand};
 
 /// Shards deleted at once. Each deletion may wait its turn at a busy disk.
 const DELETERS: usize = 8;
@@ -42,7 +43,7 @@ impl Engine {
             Ok((kept, unwanted))
         });
         let (kept, unwanted) = sweeping.await?;
-        let remove = |shard| self.store.blocking(move |store| store.remove(shard));
+        let remove = |shard| self.store.remove(shard, errand(REPAIR_USER).share);
         if !unwanted.is_empty() {
             self.platform.host.reached("sweep.before_delete");
         }

@@ -13,18 +13,24 @@ use halocline_core::{Result, error};
 use super::stream::Stream;
 use crate::{Access, Disk, File, Space, Workers};
 
-pub(super) struct Folder {
-    root: PathBuf,
+/// A folder that no other node is using.
+pub(super) struct Locked {
+    pub root: PathBuf,
     /// The folder itself, which holds the lock.
+    handle: fs::File,
+}
+
+struct Folder {
+    root: PathBuf,
     handle: fs::File,
     workers: Arc<dyn Workers>,
 }
 
-impl Folder {
-    pub fn lock(dir: &Path, workers: Arc<dyn Workers>) -> Result<Self> {
+impl Locked {
+    pub fn new(dir: &Path) -> Result<Self> {
         let name = dir.display();
         let unusable = |cause| error!(Invalid, "cannot use {name} as a data folder: {cause}");
-        let folder = Self::create(dir, workers).map_err(unusable)?;
+        let folder = Self::create(dir).map_err(unusable)?;
         match folder.handle.try_lock() {
             Ok(()) => Ok(folder),
             Err(TryLockError::Error(cause)) => Err(unusable(cause)),
@@ -35,14 +41,18 @@ impl Folder {
         }
     }
 
-    fn create(dir: &Path, workers: Arc<dyn Workers>) -> io::Result<Self> {
+    fn create(dir: &Path) -> io::Result<Self> {
         let root = std::path::absolute(dir)?;
         let missing = root.ancestors().take_while(|dir| !dir.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
-        Ok(Self { handle: fs::File::open(&root)?, root, workers })
+        Ok(Self { handle: fs::File::open(&root)?, root })
+    }
+
+    pub fn disk(self, workers: Arc<dyn Workers>) -> impl Disk {
+        Folder { root: self.root, handle: self.handle, workers }
     }
 }
 

@@ -3,6 +3,7 @@
 mod disk;
 mod fair;
 mod stream;
+mod traffic;
 mod workers;
 
 use std::{
@@ -19,10 +20,11 @@ use crate::{Host, Network, Platform};
 ///
 /// The folder is made if need be, and stays locked against other nodes while its disk is in use.
 pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result<Platform> {
-    let workers = Arc::new(workers::Threads::new(threads));
+    let folder = disk::Locked::new(dir)?;
+    let workers = Arc::new(workers::Threads::new(threads, traffic::Traffic::new(&folder.root)?));
     Ok(Platform {
         host: Arc::new(System),
-        disk: Arc::new(disk::Folder::lock(dir, workers.clone())?),
+        disk: Arc::new(folder.disk(workers.clone())),
         network,
         workers,
     })

@@ -8,8 +8,11 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::fair::FairQueue;
-use crate::{Share, Task, Workers};
+use super::{
+    fair::FairQueue,
+    traffic::{Traffic, knob},
+};
+use crate::{Rush, Share, Task, Workers};
 
 const IO_THREADS: usize = 128;
 const IDLE: Duration = Duration::from_secs(10);
@@ -23,16 +26,20 @@ const IO_SHARE: Share = Share { user: 0, job: 0, urgent: false };
 pub(super) struct Threads {
     compute: Arc<Pool>,
     io: Arc<Pool>,
+    bulk: Arc<Pool>,
+    traffic: Arc<Traffic>,
 }
 
 impl Threads {
-    pub fn new(cores: usize) -> Self {
+    pub fn new(cores: usize, traffic: Traffic) -> Self {
         // Only Linux gives each thread a priority of its own.
         let base = rustix::process::getpriority_process(None).ok();
         let priority = base.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
         Self {
             compute: Pool::new("compute", cores.max(1), priority),
             io: Pool::new("io", IO_THREADS, None),
+            bulk: Pool::new("bulk", knob("TURNS", (cores / 4).clamp(2, 8) as u64) as usize, None),
+            traffic: Arc::new(traffic),
         }
     }
 }
@@ -48,6 +55,15 @@ impl Workers for Threads {
 
     fn spawn_io(&self, task: Task) {
         self.io.spawn(IO_SHARE, task);
+    }
+
+    fn spawn_bulk(&self, share: Share, task: Task) {
+        let traffic = self.traffic.clone();
+        self.bulk.spawn(share, Box::new(move || traffic.in_turn(task)));
+    }
+
+    fn rush(&self) -> Rush {
+        Box::new(self.traffic.rush())
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::up_to;
-use crate::{Share, Task, Workers};
+use crate::{Rush, Share, Task, Workers};
 
 pub(super) struct SimWorkers {
     pub rng: Mutex<Rng>,
@@ -23,6 +23,14 @@ impl Workers for SimWorkers {
 
     fn spawn_compute(&self, _: Share, task: Task) {
         self.spawn_io(task);
+    }
+
+    fn spawn_bulk(&self, _: Share, task: Task) {
+        self.spawn_io(task);
+    }
+
+    fn rush(&self) -> Rush {
+        Box::new(())
     }
 
     fn spawn_io(&self, task: Task) {
