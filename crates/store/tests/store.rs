@@ -118,8 +118,8 @@ async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
             Ok(())
         });
         add.await.unwrap();
-        assert_eq!(draft.finish(entry.key, Digest::default()).await.unwrap().0, entry);
-        store.remove(shard(job - 1)).unwrap();
+        assert_eq!(draft.finish(entry.key, Digest::default(), ()).await.unwrap().0, entry);
+        store.remove(shard(job - 1), account().share).await.unwrap();
         assert!(read(&store, shard(job), entry, &tiling).unwrap());
         assert!(machine.drive().files().len() as u32 <= changes.ilog2() + 1);
     }
@@ -127,7 +127,7 @@ async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
 
     store.link(&store.brick(shard(changes), entry, &writer).unwrap(), shard(99), entry).unwrap();
     store.seal(shard(99), &Page([(BrickId(0), entry)].into()), &writer).await.unwrap();
-    store.remove(shard(changes)).unwrap();
+    store.remove(shard(changes), account().share).await.unwrap();
     machine.power_cut();
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();
     assert!(read(&store, shard(99), entry, &tiling).unwrap());

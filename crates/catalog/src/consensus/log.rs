@@ -178,8 +178,8 @@ async fn write(
             }
             records.append(&mut write.records);
         }
-        let (_rush, result);
-        _rush = workers.rush();
+        let _rush = workers.rush();
+        let result;
         (file, result) = workers
             .io(move || {
                 let appended = file.append(&records);

@@ -8,10 +8,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{
-    fair::FairQueue,
-    traffic::{Traffic, knob},
-};
+use super::{fair::FairQueue, traffic::Traffic};
 use crate::{Rush, Share, Task, Workers};
 
 const IO_THREADS: usize = 128;
@@ -38,7 +35,8 @@ impl Threads {
         Self {
             compute: Pool::new("compute", cores.max(1), priority),
             io: Pool::new("io", IO_THREADS, None),
-            bulk: Pool::new("bulk", knob("TURNS", (cores / 4).clamp(2, 8) as u64) as usize, None),
+            // Enough to keep a disk busy, and few enough that its queue soon drains.
+            bulk: Pool::new("bulk", (cores / 4).clamp(2, 8), None),
             traffic: Arc::new(traffic),
         }
     }
@@ -59,11 +57,11 @@ impl Workers for Threads {
 
     fn spawn_bulk(&self, share: Share, task: Task) {
         let traffic = self.traffic.clone();
-        self.bulk.spawn(share, Box::new(move || traffic.in_turn(task)));
+        self.bulk.spawn(share, Box::new(move || traffic.after_rush(task)));
     }
 
     fn rush(&self) -> Rush {
-        Box::new(self.traffic.rush())
+        Box::new(self.traffic.rush().ok())
     }
 }
 
