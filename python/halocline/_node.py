@@ -22,7 +22,7 @@ from .errors import Invalid
 
 SILENCE_SECONDS = 1.0
 PROBE_SECONDS = 2.0
-IDLE_CONNECTIONS = 8
+IDLE_CONNECTIONS = 16
 CERTIFICATE_BYTES = 1 << 16
 
 #: What a dead, stalled or unreachable node causes.

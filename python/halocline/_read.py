@@ -1,8 +1,8 @@
-"""Reading cells: a box is cut into pieces, which are fetched in parallel into the result."""
+"""Reading cells. A large box comes in parts, in parallel, straight from their keepers."""
 
-import math
+import random
 import sys
-from collections.abc import Iterator
+import threading
 from http.client import HTTPResponse, IncompleteRead
 from typing import Any
 
@@ -13,51 +13,58 @@ from ._session import Json, Session, in_parallel, route
 
 Box = tuple[range, ...]
 
-PIECE_BYTES = 16 << 20
-#: Tiles span several steps of the first axis, so thinner pieces would decode each many times.
-PIECE_STEPS = 32
+#: Up to this size, asking where a box is kept costs more than it saves.
+ONE_CALL_BYTES = 4 << 20
+STREAMS = 16
+#: Cells that are not contiguous in the result pass through a buffer that stays in the cache.
+BUFFER_BYTES = 1 << 20
 
 
 def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
     """The cells of a box of one version."""
     cells = np.empty([len(axis) for axis in box], array["dtype"])
-    pieces = list(_split(box, PIECE_BYTES // cells.itemsize))
 
-    def fetch(piece: Box) -> None:
-        ranges = ",".join(f"{axis.start}:{axis.stop}" for axis in piece)
-        target = route("arrays", array["name"], "cells", version=array["version"], box=ranges)
-        pairs = zip(piece, box, strict=True)
-        view = cells[tuple(slice(a.start - b.start, a.stop - b.start) for a, b in pairs) or ...]
-        prefer = session.shuffled() if len(pieces) > 1 else ()
-        session.send("GET", target, None, lambda response: _fill(view, response), prefer=prefer)
+    def target(what: str, ranges: Box) -> str:
+        text = ",".join(f"{axis.start}:{axis.stop}" for axis in ranges)
+        return route("arrays", array["name"], what, version=array["version"], box=text)
 
-    in_parallel(fetch, pieces)
+    def fetch(part: Json) -> None:
+        ranges = tuple(range(*axis) for axis in part["ranges"])
+        pairs = zip(ranges, box, strict=True)
+        view = cells[tuple(slice(a.start - b.start, a.stop - b.start) for a, b in pairs)]
+        prefer = session.shuffled(part["keepers"])
+        session.send("GET", target("cells", ranges), None, lambda r: _fill(view, r), prefer=prefer)
+
+    if cells.nbytes <= ONE_CALL_BYTES:
+        session.send("GET", target("cells", box), None, lambda response: _fill(cells, response))
+    else:
+        parts = session.call("GET", target("parts", box))
+        # Neighbours share a keeper.
+        in_parallel(fetch, random.Random().sample(parts, len(parts)), STREAMS)
     return cells if sys.byteorder == "little" else cells.byteswap(inplace=True)
 
 
-def _split(box: Box, most_cells: int) -> Iterator[Box]:
-    """Pieces that are each at most PIECE_STEPS contiguous runs of the box."""
-    if math.prod(map(len, box)) <= most_cells:
-        yield box
-        return
-    inner = (axis for axis in range(1, len(box)) if len(box[axis]) > 1)
-    axis = 0 if len(box[0]) > PIECE_STEPS else next(inner, 0)
-    # Tiles mostly start at round numbers, and a tile that is cut is decoded once for each piece.
-    first, last = box[axis][0], box[axis][-1]
-    step = 1 << (first ^ last).bit_length() - 1
-    middle = last // step * step - first
-    for half in (box[axis][:middle], box[axis][middle:]):
-        yield from _split((*box[:axis], half, *box[axis + 1 :]), most_cells)
+class _Scratch(threading.local):
+    def __init__(self) -> None:
+        self.buffer = np.empty(BUFFER_BYTES, np.uint8)
+
+
+_scratch = _Scratch()
 
 
 def _fill(view: NDArray[Any], response: HTTPResponse) -> None:
-    if not view.flags.c_contiguous:
-        for step in view:
-            _fill(step, response)
-        return
-    rest = view.data.cast("B")
-    while rest:
-        count = response.readinto(rest)
-        if count == 0:
-            raise IncompleteRead(b"", len(rest))
-        rest = rest[count:]
+    if view.flags.c_contiguous:
+        rest = view.reshape(-1).data.cast("B")
+        while rest:
+            count = response.readinto(rest)
+            if count == 0:
+                raise IncompleteRead(b"", len(rest))
+            rest = rest[count:]
+    elif view.nbytes <= BUFFER_BYTES:
+        passing = _scratch.buffer[: view.nbytes].view(view.dtype).reshape(view.shape)
+        _fill(passing, response)
+        view[...] = passing
+    else:
+        half = len(view) // 2
+        for piece in (view[:half], view[half:]) if half else view:
+            _fill(piece, response)

@@ -28,7 +28,7 @@ SUSPECT_SECONDS = 30.0
 CALL_SECONDS = 300.0
 #: After so many nodes have each said "unavailable", the fault is not with the node.
 REFUSALS = 5
-#: Reads or parts in flight at once.
+#: Parts in flight at once.
 PARALLEL_CALLS = 8
 
 
@@ -43,11 +43,13 @@ def route(*segments: object, **query: object) -> str:
     return f"{path}?{urlencode(given)}" if given else path
 
 
-def in_parallel(work: Callable[[T], U], items: Sequence[T]) -> list[U]:
+def in_parallel(
+    work: Callable[[T], U], items: Sequence[T], threads: int = PARALLEL_CALLS
+) -> list[U]:
     """Maps `work` over `items` on a few threads. The first error stops the rest."""
     if len(items) == 1:
         return [work(items[0])]
-    pool = ThreadPoolExecutor(PARALLEL_CALLS, thread_name_prefix="halocline")
+    pool = ThreadPoolExecutor(threads, thread_name_prefix="halocline")
     try:
         futures = [pool.submit(work, item) for item in items]
         for future in as_completed(futures):

@@ -1,6 +1,8 @@
 """Putting, reading, describing and deleting arrays."""
 
+import os
 import pickle
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,7 @@ import pytest
 import xarray as xr
 
 import halocline
+from conftest import Cluster
 from halocline import _lazy, _read
 from support import N, assert_same, fresh, run, sea, without_history
 
@@ -35,12 +38,17 @@ def test_masked_cells_are_missing(client: halocline.Client, dtype: str, stored: 
     assert_same(client.put(fresh(), values).read(), np.array([1, N, 3], stored))
 
 
-def test_a_large_read_is_split(client: halocline.Client, monkeypatch: pytest.MonkeyPatch) -> None:
-    values = sea().values
-    array = run(client.put(fresh(), values, ["t", "y", "x"]).isel(t=slice(3, None)))
-    for piece_bytes in (100_000, 3000):
-        monkeypatch.setattr(_read, "PIECE_BYTES", piece_bytes)
-        assert_same(array.isel(t=slice(2, 70), x=slice(-50, -1)).read(), values[5:73, :, -50:-1])
+def test_a_large_read_comes_in_parts_though_a_keeper_is_dead(own_cluster: Cluster) -> None:
+    values = np.arange(150 * 2 * 190 * 300, dtype=np.int32).reshape(150, 2, 190, 300)
+    client = halocline.connect(own_cluster.dir)
+    whole = client.put("whole", values, ["t", "z", "y", "x"], (7, 2, 190, 110))
+    array = run(whole.isel(t=slice(3, None), z=1))
+    for node in own_cluster.file["nodes"][:2]:
+        assert_same(whole.read(), values)
+        part = array.isel(t=slice(2, 140), x=slice(-250, -1))
+        assert_same(part.read(), values[5:143, 1, :, -250:-1])
+        os.kill(node["pid"], signal.SIGKILL)
+    assert_same(array.read(), values[3:, 1])
 
 
 def test_a_lazy_file_keeps_its_labels(client: halocline.Client, tmp_path: Path) -> None:

@@ -45,6 +45,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
         name: version.name.clone(),
         version: version.number,
         schema: (&version.schema).into(),
+        tiles: version.schema.squeeze(&version.layout.cuts).iter().map(|cut| cut.tile).collect(),
         bytes: version.schema.bytes(),
         stored_bytes: version.stored_bytes,
         brick_shape: version.layout.cuts.iter().map(|cut| cut.brick).collect(),

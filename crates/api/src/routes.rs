@@ -5,6 +5,7 @@ mod cluster;
 mod edit;
 mod jobs;
 mod nodes;
+mod parts;
 mod submit;
 mod uploads;
 pub mod zarr;
@@ -48,6 +49,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(arrays::versions))
         .routes(routes!(arrays::labels))
         .routes(routes!(arrays::cells))
+        .routes(routes!(parts::parts))
         .routes(routes!(arrays::verify))
         .routes(routes!(zarr::url))
         .routes(routes!(submit::plan))

@@ -1,12 +1,15 @@
 //! Reading cells for a client.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Located, Version};
-use halocline_core::{BrickId, Region, Result, copy_cells, ensure, error, limits};
+use halocline_core::{
+    BrickId, Digest, Region, Result, TILE_CELLS, copy_cells, ensure, error, limits,
+};
 use halocline_store::{Account, Buffer};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::{
     Engine,
@@ -15,8 +18,10 @@ use crate::{
     wire::{GetTiles, Named},
 };
 
-/// Requests that one read keeps in flight.
-const WINDOW: usize = 8;
+/// Runs of tiles that one read keeps in flight. Together they are no larger than the read.
+const WINDOW: usize = 32;
+/// A read of few tiles is cut into shorter runs, so that more cores share it, but none shorter than this.
+const LEAST_RUN: u64 = 2;
 
 struct Reading<'a> {
     engine: &'a Engine,
@@ -71,23 +76,54 @@ impl Engine {
 impl Reading<'_> {
     async fn run(&self) -> Result<()> {
         let layout = &self.version.layout;
-        let mut requests = Vec::new();
+        let (mut runs, mut tiles) = (Vec::new(), 0);
         for brick in layout.bricks(&self.region) {
             let part = layout.clip(brick, &self.region).expect("the brick touches the region");
             let stored =
                 layout.clip(brick, &self.version.schema.region).expect("the region is the array's");
-            requests.extend(
-                batches(&layout.tiling(&stored), &part).map(|tiles| (brick, part.clone(), tiles)),
-            );
+            for run in batches(&layout.tiling(&stored), &part) {
+                tiles += run.end - run.start;
+                runs.push((brick, part.clone(), run));
+            }
         }
-        stream::iter(requests)
+        // The parts of a large read already keep many cores busy.
+        let is_sparse = self.region.cells() < tiles * TILE_CELLS / 4;
+        let longest = if is_sparse { tiles.div_ceil(WINDOW as u64).max(LEAST_RUN) } else { tiles };
+        let runs = runs.into_iter().flat_map(|(brick, part, run)| {
+            let shorter =
+                move |first: u64| (brick, part.clone(), first..run.end.min(first + longest));
+            (run.start..run.end).step_by(longest as usize).map(shorter)
+        });
+        stream::iter(runs.collect::<Vec<_>>())
             .map(|(brick, part, tiles)| self.fetch(brick, part, tiles))
             .buffer_unordered(WINDOW)
             .try_collect()
             .await
     }
 
-    async fn fetch(&self, brick: BrickId, part: Region, tiles: std::ops::Range<u64>) -> Result<()> {
+    /// Decodes tiles from this node's own disk straight into the result.
+    async fn read_own(&self, page: Digest, brick: BrickId, tiles: Range<u64>) -> Result<()> {
+        let shard = self.version.cells.shard(self.version.layout.shard_of(brick));
+        let (store, account) = (self.engine.store.clone(), self.account.clone());
+        let (region, cells) = (self.region.clone(), self.cells.clone());
+        let decoding = self.engine.workers().compute(account.share, move || {
+            let mut brick = store.brick(shard, store.page(shard, page)?.entry(brick)?, &account)?;
+            let (tiling, size) = (&brick.contents().tiling, brick.contents().dtype.size());
+            let part = tiling.region.intersect(&region).expect("the brick touches the region");
+            let touched = tiling.touching(&part);
+            let positions = tiles.map(|tile| touched.point(tile));
+            brick.read_ahead(positions.clone());
+            let mut buffer = Buffer::default();
+            for position in positions {
+                let (tile, _) = brick.read_tile(&position, &mut buffer)?;
+                paste(&cells, &region, (&tile, &buffer), size);
+            }
+            Ok(())
+        });
+        decoding.await
+    }
+
+    async fn fetch(&self, brick: BrickId, part: Region, tiles: Range<u64>) -> Result<()> {
         let Self { engine, version, located, account, .. } = self;
         let index = version.layout.shard_of(brick);
         let page = *located
@@ -98,7 +134,12 @@ impl Reading<'_> {
         let mut keepers = located.placement.keepers(index);
         let members = keepers.len().min(engine.catalog.copies() as usize);
         keepers[..members].rotate_left(engine.platform.host.random() as usize % members.max(1));
-        keepers[..members].sort_by_key(|keeper| keeper != engine.me());
+        if keepers[..members].contains(engine.me()) {
+            if let Ok(Ok(())) = timeout(PATIENCE, self.read_own(page, brick, tiles.clone())).await {
+                return Ok(());
+            }
+            keepers[..members].sort_by_key(|keeper| keeper == engine.me());
+        }
 
         let (shard, tiling) = (version.cells.shard(index), version.layout.tiling(&part));
         let brick = Named::InPage { page, brick };
@@ -117,10 +158,18 @@ impl Reading<'_> {
             tiles.zip(parcels).try_for_each(|(number, parcel)| {
                 let tile = tiling.tile(&tiling.positions().point(number));
                 parcel.unpack(dtype, &tile, &mut buffer)?;
-                copy_cells((&tile, &buffer), (&region, &mut cells.lock()), dtype.size());
+                paste(&cells, &region, (&tile, &buffer), dtype.size());
                 Ok(())
             })
         });
         unpacking.await
+    }
+}
+
+/// Copies a tile into a read's result, unless the read has ended without it, and taken that away.
+fn paste(result: &Mutex<Vec<u8>>, region: &Region, tile: (&Region, &[u8]), size: usize) {
+    let mut cells = result.lock();
+    if !cells.is_empty() {
+        copy_cells(tile, (region, &mut cells), size);
     }
 }

@@ -196,14 +196,14 @@ pub struct Upload {
     pub parts: Vec<Part>,
 }
 
-/// A box of at most 64 MiB to send.
+/// A box of at most 64 MiB to send or to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Part {
-    /// Its id in the upload.
+    /// Its id among the parts.
     pub id: u64,
     /// Its cells.
     pub ranges: Ranges,
-    /// The URLs of the nodes that will keep it. Any node takes it, but these save a hop.
+    /// The URLs of the nodes that keep it. Any node will do, but these save a hop.
     pub keepers: Vec<String>,
 }
 

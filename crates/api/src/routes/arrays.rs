@@ -87,6 +87,21 @@ pub struct Read {
     ranges: Option<String>,
 }
 
+impl Read {
+    /// The version, and where the box lies in its grid.
+    pub async fn open(self, api: &Api, name: &str) -> Result<(Version, Region)> {
+        let version = api.catalog().open(name, Some(self.version)).await?;
+        let shape = version.schema.shown().region.shape();
+        let whole = Region::of_shape(&shape);
+        let ranges = self.ranges.map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
+        let region = Region::from(&ranges);
+        ensure!(whole.contains(&region), Invalid, "box {ranges} does not fit in shape {shape:?}");
+        ensure!(region.cells() > 0, Invalid, "box {ranges} is empty");
+        let region = version.schema.stored(&region);
+        Ok((version, region))
+    }
+}
+
 /// At most 64 MiB of one version's cells: little-endian, in C order.
 #[utoipa::path(get, path = "/v1/arrays/{name}/cells", params(("name" = String, Path), Read),
     responses((status = OK, content_type = "application/octet-stream")))]
@@ -96,22 +111,16 @@ pub async fn cells(
     Path(name): Path<String>,
     Query(read): Query<Read>,
 ) -> Reply<Bytes> {
-    let version = api.catalog().open(&name, Some(read.version)).await?;
-    let (schema, shape) = (&version.schema, version.schema.shown().region.shape());
-    let whole = Region::of_shape(&shape);
-    let ranges = read.ranges.map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
-    let region = Region::from(&ranges);
-    ensure!(whole.contains(&region), Invalid, "box {ranges} does not fit in shape {shape:?}");
-    ensure!(region.cells() > 0, Invalid, "box {ranges} is empty");
-    let bytes = region.cells() * schema.dtype.size() as u64;
+    let (version, region) = read.open(&api, &name).await?;
+    let bytes = region.cells() * version.schema.dtype.size() as u64;
     ensure!(
         bytes <= limits::READ_BYTES,
         Invalid,
-        "box {ranges} has {bytes} bytes; split it into reads of at most {} MiB",
+        "the box has {bytes} bytes; split it into reads of at most {} MiB",
         limits::READ_BYTES >> 20
     );
     let room = api.engine.reserve(bytes).await;
-    let cells = api.engine.read(&user.name, &version, &schema.stored(&region)).await?;
+    let cells = api.engine.read(&user.name, &version, &region).await?;
     Ok(body::held(cells, room))
 }
 

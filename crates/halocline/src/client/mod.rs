@@ -20,6 +20,7 @@ mod call;
 mod edit;
 mod jobs;
 mod nodes;
+mod read;
 mod transfer;
 mod trust;
 

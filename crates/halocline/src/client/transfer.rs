@@ -1,74 +1,24 @@
-//! Cells in and out: in parts, several at a time, in bounded memory.
+//! Cells in: in parts, several at a time, in bounded memory.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure, limits};
-use reqwest::{Method, Url};
+use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure};
+use reqwest::Method;
 
 use super::{
     Call, Client, Placing,
-    arrays::about,
     jobs::{WAIT, waiting},
     request_id,
 };
-use crate::model::{ArrayInfo, FinishUpload, Job, NewUpload, Part, PartReceipt, Ranges, Upload};
+use crate::model::{FinishUpload, Job, NewUpload, Part, PartReceipt, Upload};
 
 /// The cells that one transfer keeps in flight.
 const FLIGHT_BYTES: u64 = 512 << 20;
 const FLIGHT_PARTS: usize = 32;
 
 impl Client {
-    /// Every cell of a version: little-endian, in C order.
-    pub async fn read_all(&self, array: &ArrayInfo) -> Result<Vec<u8>> {
-        self.read(array, &Region::of_shape(&array.schema.shape)).await
-    }
-
-    /// The cells of a box of any size, indexed from 0: little-endian, in C order.
-    pub async fn read(&self, array: &ArrayInfo, region: &Region) -> Result<Vec<u8>> {
-        let (shape, size) = (&array.schema.shape, array.schema.dtype.size());
-        let (ranges, name) = (Ranges::from(region), &array.name);
-        let is_inside = Region::of_shape(shape).contains(region);
-        ensure!(is_inside, Invalid, "box {ranges} is not inside {name}, of shape {shape:?}");
-        let parts = slabs(region.clone(), limits::READ_BYTES / size as u64);
-        if let [part] = &parts[..] {
-            return Ok(self.read_part(array, part, Vec::new()).await?.into());
-        }
-        let width = width(parts.iter().map(Region::cells), size);
-        let reads = stream::iter(parts)
-            .map(|part| async move { self.read_part(array, &part, self.nodes.spread()).await });
-        let append = |mut all: Vec<u8>, cells: Bytes| async move {
-            all.extend_from_slice(&cells);
-            Ok(all)
-        };
-        reads.buffered(width).try_fold(Vec::new(), append).await
-    }
-
-    /// Reads boxes of at most [`limits::READ_BYTES`], and hands each to `sink` on a thread that may
-    /// block.
-    pub async fn download<S>(&self, array: &ArrayInfo, parts: Vec<Region>, sink: S) -> Result<()>
-    where
-        S: Fn(&Region, &[u8]) -> Result<()> + Send + Sync + 'static,
-    {
-        let width = width(parts.iter().map(Region::cells), array.schema.dtype.size());
-        let sink = &Arc::new(sink);
-        let transfers = stream::iter(parts).map(|part| async move {
-            let (cells, sink) =
-                (self.read_part(array, &part, self.nodes.spread()).await?, sink.clone());
-            blocking(move || sink(&part, &cells)).await
-        });
-        transfers.buffer_unordered(width).try_collect().await
-    }
-
-    async fn read_part(&self, array: &ArrayInfo, part: &Region, via: Vec<Url>) -> Result<Bytes> {
-        let call = about(array, Method::GET, "cells").query("box", Ranges::from(part));
-        let cells = self.bytes(call.prefer(via)).await?;
-        let (got, wanted) = (cells.len() as u64, part.cells() * array.schema.dtype.size() as u64);
-        ensure!(got == wanted, Corrupt, "a node sent {got} bytes of cells, not {wanted}");
-        Ok(cells)
-    }
-
     /// Uploads an array that is in memory, and returns the job once it has ended.
     pub async fn put(
         &self,
@@ -166,44 +116,15 @@ impl Client {
 }
 
 /// How many parts with these numbers of cells may be in flight.
-fn width(cells: impl Iterator<Item = u64>, size: usize) -> usize {
+pub(super) fn width(cells: impl Iterator<Item = u64>, size: usize) -> usize {
     let largest = cells.max().unwrap_or(0).max(1) * size as u64;
     // More parts than the network and the cores can use only cost fresh memory, which is slow.
     let useful = crate::node::cores().clamp(FLIGHT_PARTS / 2, FLIGHT_PARTS);
     ((FLIGHT_BYTES / largest) as usize).clamp(1, useful)
 }
 
-/// Cuts a box into boxes of at most `cells`, whose cells follow one another in C order.
-fn slabs(region: Region, cells: u64) -> Vec<Region> {
-    let axis = (0..region.rank()).find(|&axis| region.len(axis) > 1);
-    match axis {
-        _ if region.cells() == 0 => Vec::new(),
-        Some(axis) if region.cells() > cells => {
-            let (range, half) = (&region.0[axis], region.len(axis).next_power_of_two() / 2);
-            let halves = [range.start..range.start + half, range.start + half..range.end];
-            halves.into_iter().flat_map(|half| slabs(region.with(axis, half), cells)).collect()
-        }
-        _ => vec![region],
-    }
-}
-
 /// Runs work that blocks or computes, off the threads that pass messages.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;
     outcome.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slabs_are_small_enough_and_keep_c_order() {
-        let region = Region(vec![2..5, 1..2, 3..10, 0..6]);
-        for most in [1, 5, 6, 41, 42, 100, 126] {
-            let slabs = slabs(region.clone(), most);
-            assert!(slabs.iter().all(|slab| slab.cells() <= most));
-            assert!(slabs.iter().flat_map(Region::points).eq(region.points()));
-        }
-    }
 }
