@@ -140,8 +140,10 @@ fn codec() {
     round_trip("int16", DType::Int16, &region, cast_slice(&short));
 }
 
-/// Times distinct tiles, so that the branch predictor cannot learn them.
+/// Times tiles with different coasts.
 fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
+    /// Together the tiles are larger than the cache, so each is encoded several times in a row.
+    const REPEATS: usize = 16;
     let crop = |nth: u64| {
         let tile = Region::of_shape(&TILE).plus(&[nth * 128 + 48, 0, 96, nth * 128]);
         let mut part = Aligned::new(tile.cells() as usize * dtype.size());
@@ -158,9 +160,9 @@ fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
     let encoded: Vec<Vec<u8>> = tiles.iter_mut().map(encode).collect();
     let all = tiles.len() * bytes;
     let ratio = encoded.iter().map(Vec::len).sum::<usize>() as f64 / all as f64;
-    report(&format!("encode {name}, to {ratio:.3}"), all, || {
-        for cells in &mut tiles {
-            black_box(tile::encode(dtype, &TILE, cells.bytes(), true, &mut room));
+    report(&format!("encode {name}, to {ratio:.3}"), REPEATS * all, || {
+        for nth in 0..REPEATS * tiles.len() {
+            black_box(tile::encode(dtype, &TILE, tiles[nth / REPEATS].bytes(), true, &mut room));
         }
     });
     report(&format!("decode {name}"), all, || {

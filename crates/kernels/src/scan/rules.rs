@@ -174,13 +174,14 @@ macro_rules! extreme {
 
             #[inline(always)]
             fn lift(self, cell: $type, _: u64) -> $type {
-                if $is_missing(cell) { Self::IDENTITY } else { cell }
+                cell
             }
 
             #[inline(always)]
             fn combine(earlier: $type, later: $type) -> $type {
-                let beats = if MAX { later > earlier } else { later < earlier };
-                if beats | $is_missing(earlier) { later } else { earlier }
+                // A missing `earlier` never holds.
+                let holds = if MAX { earlier >= later } else { earlier <= later };
+                if holds | $is_missing(later) { earlier } else { later }
             }
 
             #[inline(always)]

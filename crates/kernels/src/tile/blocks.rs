@@ -1,29 +1,26 @@
-//! Bit-packing of the stream of differences.
+//! The stream of differences, as bit-packed blocks.
 //!
-//! A block is its count as a `u16`, two bytes (`width` and `shift`), a word (`base`, the least
-//! difference), and `(difference - base) >> shift` in `width` bits for each difference. These are
-//! dealt in turn to the lanes of 64-byte rows, and each lane is packed from its lowest bit, so one
-//! shift serves a whole vector. Every block but the last has [`BLOCK`] differences.
+//! A block is two bytes (`width` and `shift`), a word (`base`, the least difference), and
+//! `(difference - base) >> shift` for each difference, [packed](super::bits) in `width` bits.
+//! Above 32 bits, the low halves come first and then the high ones. Only the last block is short.
 
-use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Zeroable, cast_mut, cast_ref};
 
 use super::{
-    masks::GROUP,
+    bits::{BLOCK, Frame},
     vectors::{load, store},
     word::Word,
 };
 
-const BLOCK: usize = 512;
-const ROW_BYTES: usize = 64;
-/// Bytes of a block before its base.
-const HEAD: usize = 4;
+/// The most differences that are given or taken at a time.
+pub(super) const SPAN: usize = BLOCK;
 /// Differences held at a time: enough that packing never waits on a recent store.
 const BATCH: usize = 4 * BLOCK;
 
 #[repr(align(64))]
-struct Batch<W>([W; BATCH + GROUP]);
+struct Batch<W>([W; BATCH + 2 * SPAN]);
 
-/// Takes differences a group at a time, and packs them.
+/// Takes differences a span at a time, and packs them.
 pub(super) struct Packer<'a, W> {
     batch: Batch<W>,
     held: usize,
@@ -39,8 +36,8 @@ impl<'a, W: Word> Packer<'a, W> {
 
     /// Where the next differences go.
     #[inline(always)]
-    pub fn room(&mut self) -> &mut [W; GROUP] {
-        self.batch.0[self.held..].first_chunk_mut().expect("a full batch is packed at once")
+    pub fn room(&mut self) -> &mut [W] {
+        &mut self.batch.0[self.held..][..SPAN]
     }
 
     /// Keeps the first `count` differences in the room. `None` if the output is full.
@@ -49,7 +46,7 @@ impl<'a, W: Word> Packer<'a, W> {
         self.held += count;
         if self.held >= BATCH {
             self.pack(BATCH)?;
-            self.batch.0.copy_within(BATCH.., 0);
+            self.batch.0.copy_within(BATCH..self.held, 0);
             self.held -= BATCH;
         }
         Some(())
@@ -58,7 +55,7 @@ impl<'a, W: Word> Packer<'a, W> {
     /// Returns the number of bytes written.
     #[inline(always)]
     pub fn finish(&mut self) -> Option<usize> {
-        // Repeating a difference fills the last row without widening its block.
+        // Repeating a difference fills the last block without widening it.
         let filler = self.batch.0[self.held.saturating_sub(1)];
         self.room().fill(filler);
         self.pack(self.held)?;
@@ -67,146 +64,134 @@ impl<'a, W: Word> Packer<'a, W> {
 
     #[inline(always)]
     fn pack(&mut self, count: usize) -> Option<()> {
-        for start in (0..count).step_by(BLOCK) {
+        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch.0.as_chunks().0) {
             let (count, into) = (BLOCK.min(count - start), &mut self.into[self.written..]);
-            let block = &self.batch.0[start..][..rows::<W>(count) * ROW_BYTES / size_of::<W>()];
             let frame = Frame::of(block);
-            let (header, body) = into.split_at_mut_checked(HEAD + size_of::<W>())?;
-            store(count as u16, header);
-            store([frame.width as u8, frame.shift as u8], &mut header[2..]);
-            store(frame.base, &mut header[HEAD..]);
-            let body = body.get_mut(..frame.bytes(count))?;
-            frame.pack(cast_slice(block), body.as_chunks_mut().0);
+            let (header, body) = into.split_at_mut_checked(2 + size_of::<W>())?;
+            store([frame.width as u8, frame.shift as u8], header);
+            store(frame.base, &mut header[2..]);
+            let body = body.get_mut(..frame.block_bytes(count))?;
+            frame.pack_block(block, count, body);
             self.written += header.len() + body.len();
         }
         Some(())
     }
 }
 
-/// Gives back differences a group at a time.
+/// Gives back differences a span at a time.
 pub(super) struct Unpacker<'a, W> {
     batch: Batch<W>,
     next: usize,
     end: usize,
     from: &'a [u8],
+    /// The differences that are still packed.
+    left: usize,
 }
 
 impl<'a, W: Word> Unpacker<'a, W> {
     #[inline(always)]
-    pub fn new(from: &'a [u8]) -> Self {
-        Self { batch: Batch(Zeroable::zeroed()), next: GROUP, end: GROUP, from }
+    pub fn new(from: &'a [u8], count: usize) -> Self {
+        Self { batch: Batch(Zeroable::zeroed()), next: SPAN, end: SPAN, from, left: count }
     }
 
-    /// The next `count` differences, followed by anything. `None` if the stream is malformed.
+    /// A span that starts with the next `count` differences. `None` if the stream is malformed.
     #[inline(always)]
-    pub fn take(&mut self, count: usize) -> Option<&[W; GROUP]> {
-        if self.next + GROUP > self.end && !self.from.is_empty() {
+    pub fn take(&mut self, count: usize) -> Option<&[W]> {
+        if self.next + count > self.end {
             self.refill()?;
         }
-        let start = self.next;
         self.next += count;
-        self.batch.0.get(start..)?.first_chunk().filter(|_| self.next <= self.end)
+        Some(&self.batch.0[self.next - count..][..SPAN])
     }
 
-    /// Whether every difference has been taken.
+    /// Whether every byte has been used.
     pub fn is_empty(&self) -> bool {
-        self.next == self.end && self.from.is_empty()
+        self.from.is_empty()
     }
 
     #[inline(always)]
     fn refill(&mut self) -> Option<()> {
-        self.batch.0.copy_within(self.end - GROUP..self.end, 0);
-        (self.next, self.end) = (self.next + GROUP - self.end, GROUP);
-        // The end of the batch stays free, so that a whole group can always be lent.
-        while self.end + BLOCK <= BATCH && !self.from.is_empty() {
-            let (header, rest) = self.from.split_at_checked(HEAD + size_of::<W>())?;
-            let count = usize::from(load::<u8, u16>(header));
-            let (width, shift) = (header[2].into(), header[3].into());
-            let frame = Frame::<W> { base: load(&header[HEAD..]), width, shift };
-            let (body, rest) = rest.split_at_checked(frame.bytes(count))?;
-            let counts = if rest.is_empty() { 1..=BLOCK } else { BLOCK..=BLOCK };
-            if shift + width.max(1) > W::BITS || !counts.contains(&count) {
+        let (start, count) = (SPAN - (self.end - self.next), self.left.min(BATCH));
+        self.batch.0.copy_within(self.next..self.end, start);
+        (self.next, self.end, self.left) = (start, SPAN + count, self.left - count);
+        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch.0[SPAN..].as_chunks_mut().0)
+        {
+            let (header, rest) = self.from.split_at_checked(2 + size_of::<W>())?;
+            let (width, shift) = (header[0].into(), header[1].into());
+            if shift + u32::max(width, 1) > W::BITS {
                 return None;
             }
-            let block = cast_slice_mut(&mut self.batch.0[self.end..][..BLOCK]);
-            frame.unpack(body.as_chunks().0, &mut block[..rows::<W>(count)]);
-            (self.from, self.end) = (rest, self.end + count);
+            let (frame, count) = (Frame { base: load(&header[2..]), width, shift }, count - start);
+            let (body, rest) = rest.split_at_checked(frame.block_bytes(count.min(BLOCK)))?;
+            frame.unpack_block(body, count.min(BLOCK), block);
+            self.from = rest;
         }
         Some(())
     }
 }
 
-#[inline(always)]
-fn rows<W>(count: usize) -> usize {
-    (count * size_of::<W>()).div_ceil(ROW_BYTES)
-}
-
-/// The bits in which a block's differences vary.
-#[derive(Clone, Copy)]
-struct Frame<W> {
-    base: W,
-    width: u32,
-    shift: u32,
-}
-
 impl<W: Word> Frame<W> {
+    /// The bits in which a block's differences vary.
     #[inline(always)]
-    fn of(block: &[W]) -> Self {
-        let (mut least, mut greatest, mut any, mut all) = (!W::ZERO, W::ZERO, W::ZERO, !W::ZERO);
+    fn of(block: &[W; BLOCK]) -> Self {
+        let (mut least, mut greatest, mut varying) = (block[0], block[0], W::ZERO);
         for &difference in block {
-            // Differences are signed.
-            let rank = difference.plus(W::SIGN);
-            (least, greatest) = (least.min(rank), greatest.max(rank));
-            (any, all) = (any | difference, all & difference);
+            (least, greatest) = (least.signed_min(difference), greatest.signed_max(difference));
+            varying = varying | (difference ^ block[0]);
         }
-        let (varying, span): (u64, u64) = ((any & !all).into(), greatest.minus(least).into());
-        let shift = varying.trailing_zeros() % u64::BITS;
-        let width = u64::BITS - (span >> shift).leading_zeros();
-        Self { base: least.minus(W::SIGN), width, shift }
+        let shift = varying.into().trailing_zeros() % u64::BITS;
+        let width = u64::BITS - (greatest.minus(least).into() >> shift).leading_zeros();
+        Self { base: least, width, shift }
+    }
+
+    /// The frames of the low and the high halves of what is packed.
+    #[inline(always)]
+    fn halves(self) -> [Frame<u32>; 2] {
+        let half = |width| Frame { base: 0, width, shift: 0 };
+        [half(self.width.min(32)), half(self.width.saturating_sub(32))]
     }
 
     #[inline(always)]
-    fn bytes(self, count: usize) -> usize {
-        (rows::<W>(count) * self.width as usize).div_ceil(W::BITS as usize) * ROW_BYTES
+    fn narrow(self) -> Frame<u32> {
+        Frame { base: self.base.into() as u32, width: self.width, shift: self.shift }
     }
 
     #[inline(always)]
-    fn pack(self, rows: &[W::Row], into: &mut [[u8; ROW_BYTES]]) {
-        let (mut open, mut used, mut into) = (W::Row::zeroed(), 0, into.iter_mut());
-        for &row in rows {
-            let row = map(row, row, |word: W, _| word.minus(self.base) >> self.shift);
-            open = map(open, row, |open: W, word| open | word << used);
-            if used + self.width >= W::BITS {
-                into.next().into_iter().for_each(|full| store(open, full));
-                open = map(row, row, |word: W, _| word >> 1 >> (W::BITS - 1 - used));
-            }
-            used = (used + self.width) % W::BITS;
+    fn block_bytes(self, count: usize) -> usize {
+        let [low, high] = self.halves();
+        low.bytes(count) + high.bytes(count)
+    }
+
+    #[inline(always)]
+    fn pack_block(self, block: &[W; BLOCK], count: usize, into: &mut [u8]) {
+        if W::BITS == 32 {
+            return self.narrow().pack(cast_ref(block), into);
         }
-        into.for_each(|last| store(open, last));
+        let ([low, high], mut halves) = (self.halves(), Halves([0; BLOCK], [0; BLOCK]));
+        for ((low, high), difference) in halves.0.iter_mut().zip(&mut halves.1).zip(block) {
+            let number = difference.minus(self.base).into() >> self.shift;
+            (*low, *high) = (number as u32, (number >> 32) as u32);
+        }
+        let (first, second) = into.split_at_mut(low.bytes(count));
+        low.pack(&halves.0, first);
+        high.pack(&halves.1, second);
     }
 
     #[inline(always)]
-    fn unpack(self, from: &[[u8; ROW_BYTES]], rows: &mut [W::Row]) {
-        let Some(last) = from.len().checked_sub(1) else {
-            return cast_slice_mut(rows).fill(self.base);
-        };
-        let mask = !W::ZERO >> (W::BITS - self.width);
-        for (nth, row) in rows.iter_mut().enumerate() {
-            let bit = nth * self.width as usize;
-            let (at, used) = (bit / W::BITS as usize, bit as u32 % W::BITS);
-            let (low, high) = (load(&from[at]), load(&from[last.min(at + 1)]));
-            *row = map(low, high, |low: W, high| {
-                let word = (low >> used | high << 1 << (W::BITS - 1 - used)) & mask;
-                (word << self.shift).plus(self.base)
-            });
+    fn unpack_block(self, from: &[u8], count: usize, block: &mut [W; BLOCK]) {
+        if W::BITS == 32 {
+            return self.narrow().unpack(from, cast_mut(block));
+        }
+        let ([low, high], mut halves) = (self.halves(), Halves([0; BLOCK], [0; BLOCK]));
+        let (first, second) = from.split_at(low.bytes(count));
+        low.unpack(first, &mut halves.0);
+        high.unpack(second, &mut halves.1);
+        for ((&low, &high), difference) in halves.0.iter().zip(&halves.1).zip(block) {
+            let number = u64::from(high) << 32 | u64::from(low);
+            *difference = W::truncate(number << self.shift).plus(self.base);
         }
     }
 }
 
-#[inline(always)]
-fn map<W: Word>(mut a: W::Row, b: W::Row, lane: impl Fn(W, W) -> W) -> W::Row {
-    for (a, &b) in a.as_mut().iter_mut().zip(b.as_ref()) {
-        *a = lane(*a, b);
-    }
-    a
-}
+#[repr(align(64))]
+struct Halves([u32; BLOCK], [u32; BLOCK]);

@@ -1,59 +1,133 @@
-//! The masks that say which cells of a group need no difference.
+//! The masks that say which cells need a difference, and their stored form.
 //!
-//! A group is a byte of flags, then its blank mask unless that is as in the row above, then its
-//! changed mask unless no cell changed or all that are not blank did. Gaps are random, so neither
-//! direction branches on the flags.
+//! Masks are stored eight groups at a time: three bytes of flags, with a bit for each group, and
+//! then the masks that the flags do not imply. A `present` mask is implied if it is as in an earlier
+//! row, and a `changed` mask if no cell changed or all that are present did.
 
-use std::hint::select_unpredictable as select;
-
-use super::vectors::{load, store};
+use super::vectors::{Vectors, load, store};
 
 /// Cells in a group.
 pub(super) const GROUP: usize = 64;
-/// The most bytes that a group's masks take.
-pub(super) const MASK_BYTES: usize = 17;
+const OCTET: usize = 8;
+/// The most bytes that an octet takes.
+const OCTET_BYTES: usize = 3 + 2 * OCTET * size_of::<u64>();
 
-const BLANK_FOLLOWS: u8 = 1;
-const CHANGED_FOLLOWS: u8 = 2;
-const ALL_CHANGED: u8 = 4;
-
-/// A bit for each cell of a group. A cell that is in neither mask repeats its column's last value.
-#[derive(Clone, Copy, Default)]
+/// For each group of a tile, two words with a bit for each cell.
 pub(super) struct Masks {
-    pub blank: u64,
-    pub changed: u64,
+    /// The cells that are not blank, after `back` words of zeros.
+    present: Vec<u64>,
+    /// The cells that are present, and differ from the last in their column.
+    changed: Vec<u64>,
+    /// Whole rows of groups, enough that no mask of an octet is implied by another in it.
+    back: usize,
 }
 
 impl Masks {
-    /// Writes one group's masks, and returns the number of bytes used.
-    #[inline(always)]
-    pub fn write(self, blank_above: u64, into: &mut [u8; MASK_BYTES]) -> usize {
-        let (blank_follows, all_changed) = (self.blank != blank_above, self.changed == !self.blank);
-        let changed_follows = !all_changed & (self.changed != 0);
-        into[0] = (u8::from(blank_follows) * BLANK_FOLLOWS)
-            | (u8::from(changed_follows) * CHANGED_FOLLOWS)
-            | (u8::from(all_changed) * ALL_CHANGED);
-        let second = 1 + 8 * usize::from(blank_follows);
-        store(self.blank, &mut into[1..]);
-        store(self.changed, &mut into[second..]);
-        second + 8 * usize::from(changed_follows)
+    pub fn new(rows: usize, groups_a_row: usize) -> Self {
+        let len = (rows * groups_a_row).next_multiple_of(OCTET);
+        let back = OCTET.next_multiple_of(groups_a_row);
+        Self { present: vec![0; back + len], changed: vec![0; len], back }
     }
 
-    /// Takes one group's masks from the front of `bytes`.
+    /// The `present` and the `changed` masks, from this group on.
     #[inline(always)]
-    pub fn read(blank_above: u64, bytes: &mut &[u8]) -> Option<Self> {
-        let mut padded = [0; MASK_BYTES];
-        let from = bytes.first_chunk().unwrap_or_else(|| {
-            padded[..bytes.len()].copy_from_slice(bytes);
-            &padded
-        });
-        let has = |flag: u8| from[0] & flag != 0;
-        let second = 1 + 8 * usize::from(has(BLANK_FOLLOWS));
-        let blank = select(has(BLANK_FOLLOWS), load(&from[1..]), blank_above);
-        let implied = select(has(ALL_CHANGED), !blank, 0);
-        let changed = select(has(CHANGED_FOLLOWS), load(&from[second..]), implied);
-        *bytes = bytes.get(second + 8 * usize::from(has(CHANGED_FOLLOWS))..)?;
-        (from[0] < (ALL_CHANGED | CHANGED_FOLLOWS) && blank & changed == 0)
-            .then_some(Self { blank, changed })
+    pub fn from(&mut self, group: usize) -> [&mut [u64]; 2] {
+        [&mut self.present[self.back + group..], &mut self.changed[group..]]
     }
+
+    /// Returns the number of bytes written, or `None` if they do not fit.
+    #[inline(always)]
+    pub fn write<V: Vectors<u64>>(&self, vectors: V, into: &mut [u8]) -> Option<usize> {
+        let (mut written, mut spill) = (0, [0; OCTET_BYTES]);
+        let present =
+            self.present[self.back..].as_chunks().0.iter().zip(self.present.as_chunks().0);
+        for ((present, earlier), changed) in present.zip(self.changed.as_chunks().0) {
+            let masks = [earlier, present, changed];
+            written += if let Some(room) = into[written..].first_chunk_mut() {
+                write_octet(vectors, masks, room)
+            } else {
+                let len = write_octet(vectors, masks, &mut spill);
+                into[written..].get_mut(..len)?.copy_from_slice(&spill[..len]);
+                len
+            };
+        }
+        Some(written)
+    }
+
+    /// Reads all the masks, and gives the number of changed cells. `None` if they are malformed.
+    #[inline(always)]
+    pub fn read<V: Vectors<u64>>(&mut self, vectors: V, mut bytes: &[u8]) -> Option<usize> {
+        let mut padded = [0; OCTET_BYTES];
+        for (nth, changed) in self.changed.as_chunks_mut().0.iter_mut().enumerate() {
+            let from = bytes.first_chunk().unwrap_or_else(|| {
+                padded[..bytes.len()].copy_from_slice(bytes);
+                &padded
+            });
+            let (earlier, present) = self.present[nth * OCTET..].split_at_mut(self.back);
+            let masks = (earlier.first_chunk()?, present.first_chunk_mut()?, changed);
+            bytes = bytes.get(read_octet(vectors, from, masks)..)?;
+        }
+        bytes.is_empty().then_some(count(&self.changed))
+    }
+}
+
+/// The number of cells in some masks.
+#[inline(always)]
+pub(super) fn count(masks: &[u64]) -> usize {
+    masks.iter().map(|mask| mask.count_ones() as usize).sum()
+}
+
+#[inline(always)]
+fn write_octet<V: Vectors<u64>>(
+    vectors: V,
+    [earlier, present, changed]: [&[u64; OCTET]; 3],
+    into: &mut [u8; OCTET_BYTES],
+) -> usize {
+    let (mut new, mut not_all, mut any) = (0, 0, 0);
+    for at in V::starts(OCTET) {
+        let (present, changed) = (load(&present[at..]), load(&changed[at..]));
+        new |= vectors.differ(present, load(&earlier[at..])) << at;
+        not_all |= vectors.differ(changed, present) << at;
+        any |= vectors.differ(changed, vectors.splat(0)) << at;
+    }
+    let some = any & not_all;
+    store([new as u8, some as u8, !not_all as u8], into);
+    let mut len = 3;
+    for (masks, stored) in [(present, new), (changed, some)] {
+        for at in V::starts(OCTET) {
+            let stored = V::lanes(stored, at);
+            store(vectors.compress(stored, load(&masks[at..])), &mut into[len..]);
+            len += size_of::<u64>() * stored.count_ones() as usize;
+        }
+    }
+    len
+}
+
+#[inline(always)]
+fn read_octet<V: Vectors<u64>>(
+    vectors: V,
+    from: &[u8; OCTET_BYTES],
+    (earlier, present, changed): (&[u64; OCTET], &mut [u64; OCTET], &mut [u64; OCTET]),
+) -> usize {
+    let ([new, some, all], mut len) = (load::<u8, [u8; 3]>(from).map(u64::from), 3);
+    *present = *earlier;
+    len += read_stored(vectors, new, &from[len..], present);
+    for at in V::starts(OCTET) {
+        let implied = vectors.select(V::lanes(all, at), load(&present[at..]), vectors.splat(0));
+        store(implied, &mut changed[at..]);
+    }
+    len + read_stored(vectors, some, &from[len..], changed)
+}
+
+/// Replaces the flagged masks with stored ones, and gives the number of bytes that they took.
+#[inline(always)]
+fn read_stored<V: Vectors<u64>>(vectors: V, flags: u64, from: &[u8], masks: &mut [u64]) -> usize {
+    let mut len = 0;
+    for at in V::starts(OCTET) {
+        let flags = V::lanes(flags, at);
+        let stored = vectors.expand(flags, load(&from[len..]));
+        store(vectors.select(flags, stored, load(&masks[at..])), &mut masks[at..]);
+        len += size_of::<u64>() * flags.count_ones() as usize;
+    }
+    len
 }

@@ -12,6 +12,8 @@
 //! Encodings keep every bit pattern, and are the same at every vector width. Nothing here needs
 //! aligned bytes.
 
+mod bits;
+mod blank;
 mod blocks;
 mod hash;
 mod masks;
@@ -91,10 +93,10 @@ pub fn decode(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> 
     decoded.ok_or_else(|| error!(Corrupt, "a {dtype} tile of shape {shape:?} is malformed"))
 }
 
-/// The place of the `nth` cell of a sample. A large prime spreads it over both rows and columns.
+/// The place of the `nth` cell of a sample. The golden ratio spreads it over rows and columns.
 #[inline(always)]
 fn sampled(nth: usize, cells: usize) -> usize {
-    nth * 40_503_007 % cells
+    ((u64::from((nth as u32).wrapping_mul(0x9e37_79b9)) * cells as u64) >> 32) as usize
 }
 
 fn repeat(cell: &[u8], cells: &mut [u8]) {

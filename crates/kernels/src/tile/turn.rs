@@ -5,7 +5,8 @@
 
 use halocline_core::DType;
 
-use crate::{float::Float, transpose::transpose};
+use super::vectors::load;
+use crate::transpose::transpose;
 
 const SAMPLES: usize = 16;
 /// The bits a cell that turning must seem to save, since it costs half as much again as packing.
@@ -48,21 +49,24 @@ impl Turn {
     /// About how many bits each sampled cell takes if compared along this axis. NaNs tell nothing.
     fn costs(self, dtype: DType, cells: &[u8]) -> [Option<i64>; SAMPLES] {
         let word = |place: usize| {
-            let bytes = cells[place * self.size..][..self.size].iter().rev();
-            let bits = bytes.fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-            let is_missing = match dtype {
-                DType::Float32 => f32::of_bits(bits).is_missing(),
-                DType::Float64 => f64::of_bits(bits).is_missing(),
-                _ => false,
-            };
-            (!is_missing).then_some(bits as i64)
+            let cell = &cells[place * self.size..];
+            match (dtype, self.size) {
+                (DType::Float32, _) if load::<u8, f32>(cell).is_nan() => None,
+                (DType::Float64, _) if load::<u8, f64>(cell).is_nan() => None,
+                (_, 1) => Some(cell[0].into()),
+                (_, 2) => Some(load::<u8, u16>(cell).into()),
+                (_, 4) => Some(load::<u8, u32>(cell).into()),
+                _ => Some(load::<u8, i64>(cell)),
+            }
         };
+        let count = cells.len() / self.size;
         std::array::from_fn(|nth| {
-            let place = super::sampled(nth, cells.len() / self.size);
+            let place = super::sampled(nth, count);
             let first = place - (place / self.inner % self.len).min(2) * self.inner;
-            let [a, b, c] = [0, 1, 2].map(|step| word(first + step.min(self.len - 1) * self.inner));
+            let at = |step: usize| word(first + step.min(self.len - 1) * self.inner);
+            let (a, b, c) = (at(0)?, at(1)?, at(2)?);
             // A repeat is free, and so is a steady climb.
-            let (rise, next) = (b?.wrapping_sub(a?), c?.wrapping_sub(b?));
+            let (rise, next) = (b.wrapping_sub(a), c.wrapping_sub(b));
             let change = if rise == 0 { 0 } else { next.wrapping_sub(rise).unsigned_abs() };
             Some((u64::BITS - change.leading_zeros()).into())
         })

@@ -1,11 +1,8 @@
 //! The codec's inner loops, written once over the few vector operations that they need.
 
-use bytemuck::{Pod, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
+use bytemuck::{Pod, bytes_of, bytes_of_mut, cast_slice, cast_slice_mut, pod_read_unaligned};
 
-use super::{
-    masks::{GROUP, Masks},
-    word::Word,
-};
+use super::{masks::GROUP, word::Word};
 use crate::simd::Baseline;
 
 /// Operations on vectors of `W`. A mask has a bit for each lane, and no others.
@@ -14,61 +11,134 @@ pub(super) trait Vectors<W: Word>: Copy {
     const LANES: usize = size_of::<Self::Vector>() / size_of::<W>();
 
     fn splat(self, word: W) -> Self::Vector;
-    fn equal(self, a: Self::Vector, b: Self::Vector) -> u64;
+    fn differ(self, a: Self::Vector, b: Self::Vector) -> u64;
     fn plus(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn minus(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     /// `set` in the masked lanes, and `clear` in the others.
     fn select(self, mask: u64, set: Self::Vector, clear: Self::Vector) -> Self::Vector;
     /// Moves the masked lanes to the front. The other lanes may hold anything.
     fn compress(self, mask: u64, vector: Self::Vector) -> Self::Vector;
-    /// Moves the front lanes to the masked ones, and zeroes the others.
+    /// Moves the front lanes to the masked ones. The other lanes may hold anything.
     fn expand(self, mask: u64, vector: Self::Vector) -> Self::Vector;
+
+    /// Where each vector starts among this many lanes.
+    #[inline(always)]
+    fn starts(lanes: usize) -> impl Iterator<Item = usize> {
+        (0..lanes / Self::LANES).map(|nth| nth * Self::LANES)
+    }
+
+    /// The part of a longer mask that belongs to the vector that starts `at` a lane.
+    #[inline(always)]
+    fn lanes(mask: u64, at: usize) -> u64 {
+        mask >> at & ((1 << Self::LANES) - 1)
+    }
+
+    /// As [`Self::lanes`], for a mask in memory, whose whole bytes need no shifts.
+    #[inline(always)]
+    fn get_lanes(mask: &u64, at: usize) -> u64 {
+        match Self::LANES {
+            16 => load::<u8, u16>(&bytes_of(mask)[at / 8..]).into(),
+            8 => bytes_of(mask)[at / 8].into(),
+            _ => Self::lanes(*mask, at),
+        }
+    }
+
+    /// Sets a vector's part of a mask that started as zero.
+    #[inline(always)]
+    fn set_lanes(mask: &mut u64, at: usize, lanes: u64) {
+        match Self::LANES {
+            16 => store(lanes as u16, &mut bytes_of_mut(mask)[at / 8..]),
+            8 => bytes_of_mut(mask)[at / 8] = lanes as u8,
+            _ => *mask |= lanes << at,
+        }
+    }
 }
 
-/// Classifies a group of cells, puts the differences of those that changed at the front of
-/// `differences`, and brings `last` up to date.
+/// Classifies whole groups of cells, puts the differences of those that changed at the front of
+/// `differences`, and brings `last` up to date. Gives the number that changed.
 #[inline(always)]
 pub(super) fn split<W: Word, V: Vectors<W>>(
     vectors: V,
     cells: &[u8],
     blank: W,
-    last: &mut [W; GROUP],
-    differences: &mut [W; GROUP],
-) -> Masks {
-    let (cells, blank) = (&cells[..size_of_val(last)], vectors.splat(blank));
-    let (mut masks, mut count) = (Masks::default(), 0);
-    for at in (0..GROUP / V::LANES).map(|nth| nth * V::LANES) {
-        let (cell, above) = (load(&cells[at * size_of::<W>()..]), load(&last[at..]));
-        let is_blank = vectors.equal(cell, blank);
-        let changed = !(is_blank | vectors.equal(cell, above)) & ((1 << V::LANES) - 1);
-        store(vectors.select(is_blank, above, cell), &mut last[at..]);
-        store(vectors.compress(changed, vectors.minus(cell, above)), &mut differences[count..]);
-        count += changed.count_ones() as usize;
-        masks.blank |= is_blank << at;
-        masks.changed |= changed << at;
+    last: &mut [W],
+    [present, changed]: [&mut [u64]; 2],
+    differences: &mut [W],
+) -> usize {
+    let (word, blank, mut total) = (blank, vectors.splat(blank), 0);
+    let groups = cells.chunks_exact(size_of::<[W; GROUP]>()).zip(last.as_chunks_mut::<GROUP>().0);
+    for ((cells, last), (present, changed)) in groups.zip(present.iter_mut().zip(changed)) {
+        if is_land(cells, word) {
+            continue;
+        }
+        let (differences, mut count) = (&mut differences[total..][..GROUP], 0);
+        for at in V::starts(GROUP) {
+            let (cell, above) = (load(&cells[at * size_of::<W>()..]), load(&last[at..]));
+            let is_present = vectors.differ(cell, blank);
+            let is_changed = is_present & vectors.differ(cell, above);
+            store(vectors.select(is_present, cell, above), &mut last[at..]);
+            let difference = vectors.compress(is_changed, vectors.minus(cell, above));
+            store(difference, &mut differences[count..]);
+            count += is_changed.count_ones() as usize;
+            V::set_lanes(present, at, is_present);
+            V::set_lanes(changed, at, is_changed);
+        }
+        total += count;
     }
-    masks
+    total
+}
+
+/// Whether a whole group is blank. Its ends settle that for nearly all that are not.
+#[inline(always)]
+fn is_land<W: Word>(cells: &[u8], blank: W) -> bool {
+    let differs = |nth: usize| load::<u8, W>(&cells[nth * size_of::<W>()..]) ^ blank;
+    differs(0) | differs(GROUP - 1) == W::ZERO
+        && (0..GROUP).fold(W::ZERO, |any, nth| any | differs(nth)) == W::ZERO
 }
 
 /// The inverse of [`split`].
 #[inline(always)]
 pub(super) fn join<W: Word, V: Vectors<W>>(
     vectors: V,
-    masks: Masks,
-    differences: &[W; GROUP],
+    [present, changed]: [&[u64]; 2],
+    differences: &[W],
     blank: W,
-    last: &mut [W; GROUP],
+    last: &mut [W],
     cells: &mut [u8],
 ) {
-    let (cells, blank) = (&mut cells[..size_of_val(last)], vectors.splat(blank));
-    let mut count = 0;
-    for at in (0..GROUP / V::LANES).map(|nth| nth * V::LANES) {
-        let lanes = |mask: u64| mask >> at & ((1 << V::LANES) - 1);
-        let difference = vectors.expand(lanes(masks.changed), load(&differences[count..]));
-        let cell = vectors.plus(load(&last[at..]), difference);
-        count += lanes(masks.changed).count_ones() as usize;
-        store(cell, &mut last[at..]);
-        store(vectors.select(lanes(masks.blank), blank, cell), &mut cells[at * size_of::<W>()..]);
+    let (blank, mut total) = (vectors.splat(blank), 0);
+    let groups = cells.chunks_exact_mut(size_of::<[W; GROUP]>());
+    let groups = groups.zip(last.as_chunks_mut::<GROUP>().0);
+    for ((cells, last), (present, changed)) in groups.zip(present.iter().zip(changed)) {
+        if *present == 0 {
+            V::starts(GROUP).for_each(|at| store(blank, &mut cells[at * size_of::<W>()..]));
+            continue;
+        }
+        let (differences, mut count) = (&differences[total..][..GROUP], 0);
+        for at in V::starts(GROUP) {
+            let (is_present, is_changed) = (V::get_lanes(present, at), V::get_lanes(changed, at));
+            let difference = vectors.expand(is_changed, load(&differences[count..]));
+            let above = load(&last[at..]);
+            let cell = vectors.select(is_changed, vectors.plus(above, difference), above);
+            count += is_changed.count_ones() as usize;
+            store(cell, &mut last[at..]);
+            store(vectors.select(is_present, cell, blank), &mut cells[at * size_of::<W>()..]);
+        }
+        total += count;
+    }
+}
+
+/// Gives each column that starts blank a neighbour's value. Otherwise its first difference would
+/// be a whole value, and widen its block.
+#[inline(always)]
+pub(super) fn guess_blanks<W: Word, V: Vectors<W>>(vectors: V, present: &[u64], last: &mut [W]) {
+    let mut guess = W::ZERO;
+    for (last, present) in last.as_chunks_mut::<GROUP>().0.iter_mut().zip(present) {
+        guess = last.get(present.trailing_zeros() as usize).copied().unwrap_or(guess);
+        for at in V::starts(GROUP) {
+            let (is_present, guess) = (V::get_lanes(present, at), vectors.splat(guess));
+            store(vectors.select(is_present, load(&last[at..]), guess), &mut last[at..]);
+        }
     }
 }
 
@@ -94,8 +164,8 @@ impl<W: Word> Vectors<W> for Baseline {
     }
 
     #[inline(always)]
-    fn equal(self, a: W, b: W) -> u64 {
-        u64::from(a == b)
+    fn differ(self, a: W, b: W) -> u64 {
+        u64::from(a != b)
     }
 
     #[inline(always)]
@@ -119,7 +189,7 @@ impl<W: Word> Vectors<W> for Baseline {
     }
 
     #[inline(always)]
-    fn expand(self, mask: u64, vector: W) -> W {
-        self.select(mask, vector, W::ZERO)
+    fn expand(self, _: u64, vector: W) -> W {
+        vector
     }
 }

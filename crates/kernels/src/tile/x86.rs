@@ -24,30 +24,32 @@ macro_rules! vectors {
 type Y = __m256i;
 type Z = __m512i;
 
+// On AMD, the zeroing forms of `compress` and `expand` wait for their register's old value, which
+// chains every vector to the one before.
 vectors! { Avx512, u32, Z;
     fn splat(word: u32) -> Z { _mm512_set1_epi32(word as i32) }
-    fn equal(a: Z, b: Z) -> u64 { _mm512_cmpeq_epi32_mask(a, b).into() }
+    fn differ(a: Z, b: Z) -> u64 { _mm512_cmpneq_epi32_mask(a, b).into() }
     fn plus(a: Z, b: Z) -> Z { _mm512_add_epi32(a, b) }
     fn minus(a: Z, b: Z) -> Z { _mm512_sub_epi32(a, b) }
     fn select(mask: u64, set: Z, clear: Z) -> Z { _mm512_mask_blend_epi32(mask as u16, clear, set) }
     fn compress(mask: u64, vector: Z) -> Z { _mm512_mask_compress_epi32(vector, mask as u16, vector) }
-    fn expand(mask: u64, vector: Z) -> Z { _mm512_maskz_expand_epi32(mask as u16, vector) }
+    fn expand(mask: u64, vector: Z) -> Z { _mm512_mask_expand_epi32(vector, mask as u16, vector) }
 }
 
 vectors! { Avx512, u64, Z;
     fn splat(word: u64) -> Z { _mm512_set1_epi64(word as i64) }
-    fn equal(a: Z, b: Z) -> u64 { _mm512_cmpeq_epi64_mask(a, b).into() }
+    fn differ(a: Z, b: Z) -> u64 { _mm512_cmpneq_epi64_mask(a, b).into() }
     fn plus(a: Z, b: Z) -> Z { _mm512_add_epi64(a, b) }
     fn minus(a: Z, b: Z) -> Z { _mm512_sub_epi64(a, b) }
     fn select(mask: u64, set: Z, clear: Z) -> Z { _mm512_mask_blend_epi64(mask as u8, clear, set) }
     fn compress(mask: u64, vector: Z) -> Z { _mm512_mask_compress_epi64(vector, mask as u8, vector) }
-    fn expand(mask: u64, vector: Z) -> Z { _mm512_maskz_expand_epi64(mask as u8, vector) }
+    fn expand(mask: u64, vector: Z) -> Z { _mm512_mask_expand_epi64(vector, mask as u8, vector) }
 }
 
 vectors! { Avx2, u32, Y;
     fn splat(word: u32) -> Y { _mm256_set1_epi32(word as i32) }
-    fn equal(a: Y, b: Y) -> u64 {
-        _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(a, b))) as u64
+    fn differ(a: Y, b: Y) -> u64 {
+        _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(a, b))) as u64 ^ 0xff
     }
     fn plus(a: Y, b: Y) -> Y { _mm256_add_epi32(a, b) }
     fn minus(a: Y, b: Y) -> Y { _mm256_sub_epi32(a, b) }
@@ -58,8 +60,8 @@ vectors! { Avx2, u32, Y;
 
 vectors! { Avx2, u64, Y;
     fn splat(word: u64) -> Y { _mm256_set1_epi64x(word as i64) }
-    fn equal(a: Y, b: Y) -> u64 {
-        _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(a, b))) as u64
+    fn differ(a: Y, b: Y) -> u64 {
+        _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(a, b))) as u64 ^ 0xf
     }
     fn plus(a: Y, b: Y) -> Y { _mm256_add_epi64(a, b) }
     fn minus(a: Y, b: Y) -> Y { _mm256_sub_epi64(a, b) }
@@ -120,6 +122,5 @@ fn compress<const MASKS: usize>(moves: &Moves<MASKS>, mask: u64, vector: Y) -> Y
 #[inline]
 #[target_feature(enable = "avx2")]
 fn expand<const MASKS: usize>(moves: &Moves<MASKS>, mask: u64, vector: Y) -> Y {
-    let moved = _mm256_permutevar8x32_epi32(vector, look_up(&moves.expand, mask));
-    select(moves, mask, moved, _mm256_setzero_si256())
+    _mm256_permutevar8x32_epi32(vector, look_up(&moves.expand, mask))
 }
