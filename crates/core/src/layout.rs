@@ -193,10 +193,50 @@ impl Layout {
 
     /// The bricks that a region touches, by shard.
     pub fn deal(&self, region: &Region) -> BTreeMap<u32, Vec<BrickId>> {
-        let mut shards = BTreeMap::<_, Vec<_>>::new();
-        self.bricks(region)
-            .for_each(|brick| shards.entry(self.shard_of(brick)).or_default().push(brick));
+        self.deal_to(region, |_| true)
+    }
+
+    /// The bricks that a region touches, in just some of the shards.
+    pub fn deal_to(
+        &self,
+        region: &Region,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> BTreeMap<u32, Vec<BrickId>> {
+        let wanted = self.shards(region).into_iter().filter(|&shard| is_wanted(shard));
+        let mut shards: BTreeMap<_, _> = wanted.map(|shard| (shard, Vec::new())).collect();
+        self.visit(region, &mut Vec::new(), 1, &mut |brick, _| {
+            shards.entry(self.shard_of(brick)).and_modify(|bricks| bricks.push(brick));
+        });
         shards
+    }
+
+    /// How many of a region's cells each shard has, of those that have any.
+    pub fn cells_by_shard(&self, region: &Region) -> BTreeMap<u32, u64> {
+        let mut shards = vec![0; self.shards as usize];
+        self.visit(region, &mut Vec::new(), 1, &mut |brick, cells| {
+            shards[self.shard_of(brick) as usize] += cells;
+        });
+        (0..).zip(shards).filter(|&(_, cells)| cells > 0).collect()
+    }
+
+    /// Shows each brick whose position starts with `outer`, and its cells in the region, in C order.
+    /// It allocates nothing for a brick, since there may be millions.
+    fn visit(
+        &self,
+        region: &Region,
+        outer: &mut Vec<u64>,
+        cells: u64,
+        see: &mut impl FnMut(BrickId, u64),
+    ) {
+        let Some((cut, within)) = self.cuts.iter().zip(&region.0).nth(outer.len()) else {
+            return see(self.brick_at(outer), cells);
+        };
+        for place in cut.bricks(within) {
+            let Range { start, end } = cut.cells(place);
+            outer.push(place);
+            self.visit(region, outer, cells * (end.min(within.end) - start.max(within.start)), see);
+            outer.pop();
+        }
     }
 
     /// The tiles of `part`, which lies in one brick.

@@ -48,6 +48,21 @@ proptest! {
     }
 
     #[test]
+    fn a_shard_is_dealt_its_own_bricks_and_their_cells(
+        (schema, selection) in arrays(4, 12, 20),
+        brick_bytes in 1..512u64,
+    ) {
+        let layout = Layout::choose(&schema, brick_bytes, 7);
+        let (even, cells) = (layout.deal_to(&selection, |n| n % 2 == 0), layout.cells_by_shard(&selection));
+        for shard in 0..7 {
+            let own: Vec<_> = layout.bricks(&selection).filter(|&b| layout.shard_of(b) == shard).collect();
+            let sizes = own.iter().map(|&brick| layout.clip(brick, &selection).unwrap().cells());
+            prop_assert_eq!(cells.get(&shard).copied(), sizes.reduce(u64::wrapping_add));
+            prop_assert_eq!(even.get(&shard), (shard % 2 == 0 && !own.is_empty()).then_some(&own));
+        }
+    }
+
+    #[test]
     fn a_selection_clips_tiles_without_moving_them(
         (schema, selection) in arrays(3, 40, 60),
         brick_bytes in 1..8192u64,

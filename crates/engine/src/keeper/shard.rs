@@ -140,8 +140,7 @@ impl Run {
     ) -> BTreeMap<u32, Vec<BrickId>> {
         let run = self.clone();
         let listing = self.engine.workers().compute(self.exchange.share, move || {
-            let mut shards = run.layout.deal(&run.stage.output);
-            shards.retain(|&shard, _| is_wanted(&run, shard));
+            let mut shards = run.layout.deal_to(&run.stage.output, |shard| is_wanted(&run, shard));
             if matches!(run.stage.op, Op::Scan(Scan { reverse: true, .. })) {
                 shards.values_mut().for_each(|bricks| bricks.reverse());
             }
