@@ -14,11 +14,17 @@ pub trait Weigh {
     fn bytes(&self) -> u64;
 }
 
-type Pending<V> = Shared<BoxFuture<'static, Result<V>>>;
+pub type Pending<V> = Shared<BoxFuture<'static, Result<V>>>;
+
+struct Slot<V> {
+    value: Pending<V>,
+    /// Its size, once it is made.
+    bytes: u64,
+    readers: u64,
+}
 
 struct Table<K, V> {
-    /// Each value, with its size once it is made.
-    values: BTreeMap<K, (Pending<V>, u64)>,
+    values: BTreeMap<K, Slot<V>>,
     /// The keys of finished values, oldest first.
     ages: BTreeMap<u64, K>,
     clock: u64,
@@ -36,17 +42,18 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         Self { table: Arc::new(Mutex::new(table)), capacity }
     }
 
-    /// The key's value. If `make` is needed it runs until `stop`, even if all who asked give up.
-    /// A failure is not remembered.
+    /// The key's value, and how many have asked for it. If `make` is needed it runs until `stop`,
+    /// even if all who asked give up. A failure is not remembered.
     pub fn get(
         &self,
         key: K,
         stop: &CancellationToken,
         make: BoxFuture<'static, Result<V>>,
-    ) -> Pending<V> {
+    ) -> (Pending<V>, u64) {
         let mut table = self.table.lock();
-        if let Some((value, _)) = table.values.get(&key) {
-            return value.clone();
+        if let Some(slot) = table.values.get_mut(&key) {
+            slot.readers += 1;
+            return (slot.value.clone(), slot.readers);
         }
         let stopped = || error!(Unavailable, "the job has stopped on this node");
         let (shared, capacity, stop, made_key) =
@@ -59,8 +66,8 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         });
         let value =
             task.map(move |joined| joined.unwrap_or_else(|_| Err(stopped()))).boxed().shared();
-        table.values.insert(key, (value.clone(), 0));
-        value
+        table.values.insert(key, Slot { value: value.clone(), bytes: 0, readers: 1 });
+        (value, 1)
     }
 
     /// Forgets the finished values that are not wanted.
@@ -73,10 +80,10 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
 
 impl<K: Ord, V> Table<K, V> {
     fn settle(&mut self, key: K, bytes: Option<u64>, capacity: u64) {
-        let (Some(bytes), Some((_, size))) = (bytes, self.values.get_mut(&key)) else {
+        let (Some(bytes), Some(slot)) = (bytes, self.values.get_mut(&key)) else {
             return self.remove(&key);
         };
-        (*size, self.bytes, self.clock) = (bytes, self.bytes + bytes, self.clock + 1);
+        (slot.bytes, self.bytes, self.clock) = (bytes, self.bytes + bytes, self.clock + 1);
         self.ages.insert(self.clock, key);
         while self.bytes > capacity && self.ages.len() > 1 {
             let (_, oldest) = self.ages.pop_first().expect("there are two or more");
@@ -85,6 +92,6 @@ impl<K: Ord, V> Table<K, V> {
     }
 
     fn remove(&mut self, key: &K) {
-        self.bytes -= self.values.remove(key).map_or(0, |(_, bytes)| bytes);
+        self.bytes -= self.values.remove(key).map_or(0, |slot| slot.bytes);
     }
 }

@@ -221,6 +221,8 @@ pub struct Face {
     pub lanes: Vec<Bytes>,
     /// The sum of a hash of each brick's total in it. See [`Sealed::balance`].
     pub proof: u128,
+    /// The longest chain of requests that went into it, each waiting for the next.
+    pub rounds: u64,
 }
 
 /// A face, compressed for the network: its encoded lanes, and the length of each when decoded.
@@ -244,7 +246,7 @@ impl PackedFace {
             encoded.into()
         };
         let lanes = face.lanes.iter().map(pack).collect();
-        Self(Face { lanes, proof: face.proof }, face.lanes.iter().map(Bytes::len).collect())
+        Self(Face { lanes, ..*face }, face.lanes.iter().map(Bytes::len).collect())
     }
 
     pub fn unpack(self, dtype: DType) -> Result<Face> {
@@ -254,7 +256,7 @@ impl PackedFace {
                 .map(|()| lane.into())
         };
         let lanes = self.0.lanes.iter().zip(self.1).map(unpack).collect::<Result<_>>()?;
-        Ok(Face { lanes, proof: self.0.proof })
+        Ok(Face { lanes, ..self.0 })
     }
 }
 

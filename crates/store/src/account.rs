@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use halocline_platform::Share;
 use parking_lot::Mutex;
 
-/// Named counts, such as `bytes_read`.
+/// Named counts, such as `bytes_read`. One whose name starts with `most_` is a peak, and not a sum.
 pub type Counts = BTreeMap<String, u64>;
 
 /// A share of the node's time, and the counts charged to it. Clones count together.
@@ -29,10 +29,11 @@ impl Account {
         Self { is_small: true, ..Self::new(share) }
     }
 
-    /// Raises one count.
+    /// Raises a sum by this amount, or a peak to it.
     pub fn add(&self, name: &str, amount: u64) {
         let mut counts = self.counts.lock();
         match counts.get_mut(name) {
+            Some(peak) if name.starts_with("most_") => *peak = amount.max(*peak),
             Some(count) => *count += amount,
             None => drop(counts.insert(name.to_owned(), amount)),
         }

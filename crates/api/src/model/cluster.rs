@@ -41,6 +41,8 @@ pub struct Status {
     pub arrays: u64,
     /// The jobs that may still commit.
     pub jobs_running: u64,
+    /// The entries in the catalog's log since the cluster was founded.
+    pub catalog_writes: u64,
     /// Its nodes.
     pub nodes: Vec<Node>,
 }

@@ -76,6 +76,7 @@ pub async fn status(State(api): State<Api>) -> Reply<Json<Status>> {
         settled: status.backlog.is_clear,
         arrays: status.arrays,
         jobs_running: status.jobs_running,
+        catalog_writes: status.catalog_writes,
         nodes: nodes.collect(),
     }))
 }

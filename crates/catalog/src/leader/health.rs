@@ -53,6 +53,7 @@ impl Desk {
             backlog,
             arrays: state.list().count() as u64,
             jobs_running: state.running_count() as u64,
+            catalog_writes: replica.applied.map_or(0, |last| last.index),
             nodes,
         }
     }

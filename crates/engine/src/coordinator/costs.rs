@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::wire::{Report, RunId, Sealed};
 
 /// The counts that every job's stats have, even at zero.
-const ALWAYS_COUNTED: [&str; 14] = [
+const ALWAYS_COUNTED: [&str; 16] = [
     "bytes_read",
     "bytes_written",
     "bytes_sent",
@@ -25,6 +25,8 @@ const ALWAYS_COUNTED: [&str; 14] = [
     "messages",
     "files_created",
     "fsyncs",
+    "most_rounds",
+    "most_readers",
     "hedges",
     "stand_ins",
     "disagreements",

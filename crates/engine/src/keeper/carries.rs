@@ -186,7 +186,10 @@ impl Run {
         let (face, counts) = self.engine.peers.any(owners, &call, patience, account).await?;
         account.merge(&counts);
         let dtype = self.face_dtype();
-        self.engine.workers().compute(self.exchange.share, move || face.unpack(dtype)).await
+        let face =
+            self.engine.workers().compute(self.exchange.share, move || face.unpack(dtype)).await?;
+        account.add("most_rounds", face.rounds + 1);
+        Ok(Face { rounds: face.rounds + 1, ..face })
     }
 
     /// Evaluates a term on this node, once.
@@ -208,12 +211,7 @@ impl Run {
                 _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
             }
         };
-        let answer = self.engine.runs.memo.get(
-            (self.id, Question::Face { column, term }),
-            &self.stop,
-            make.boxed(),
-        );
-        answer
+        self.answer(Question::Face { column, term }, make.boxed())
             .map(|answer| match answer? {
                 Answer::Face(face) => Ok(face),
                 Answer::Rim(_) => unreachable!("a face's key holds a face"),
@@ -231,6 +229,7 @@ impl Run {
                 .map(|(a, b)| scanner.combine(a, b).into())
                 .collect(),
             proof: earlier.proof.wrapping_add(later.proof),
+            rounds: earlier.rounds.max(later.rounds),
         });
         combining.await
     }
@@ -247,6 +246,7 @@ impl Run {
             &cells,
             &(source.entry.hash, seed.as_ref().map(|seed| hash(&seed.lanes))),
         );
+        let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
         let claim = self.claim(key).await;
         let lanes = match self.stored_total(key).await {
             Some(lanes) => lanes,
@@ -274,7 +274,7 @@ impl Run {
         self.store_total(key, lanes.clone(), claim);
         // Only a brick that is part of the output has keepers who will confirm its total.
         let is_output = cells.intersect(&self.stage.output).is_some();
-        Ok(Face { proof: if is_output { proof(brick, hash(&lanes)) } else { 0 }, lanes })
+        Ok(Face { proof: if is_output { proof(brick, hash(&lanes)) } else { 0 }, lanes, rounds })
     }
 
     async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {

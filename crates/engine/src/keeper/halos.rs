@@ -32,9 +32,7 @@ impl Engine {
     ) -> Result<(Parcel, Counts)> {
         let run = self.runs.find(run).await?;
         let making = run.clone().read_rim(brick).map(|rim| rim.map(Arc::new).map(Answer::Rim));
-        let Answer::Rim(rim) =
-            self.runs.memo.get((run.id, Question::Rim(brick)), &run.stop, making.boxed()).await?
-        else {
+        let Answer::Rim(rim) = run.answer(Question::Rim(brick), making.boxed()).await? else {
             unreachable!("a rim's key holds a rim")
         };
         let (dtype, compress) = (run.stage.input, self.settings.compress);
@@ -79,6 +77,7 @@ impl Run {
             let (parcel, counts) =
                 self.engine.peers.any(self.keepers(brick), &call, PATIENCE, &self.account).await?;
             self.account.merge(&counts);
+            self.account.add("most_rounds", 1);
             self.engine.platform.host.reached("halo.received");
             Ok::<_, halocline_core::Error>((call.cells, parcel))
         };

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::BoxFuture;
 use halocline_core::{BrickId, Result, error};
 use tokio::{sync::watch, time::timeout};
 
 use super::{claims::Claims, halos::Rim, run::Run};
 use crate::{
     Engine,
-    memo::{Memo, Weigh},
+    memo::{Memo, Pending, Weigh},
     wire::{Face, Order, Release, Report, RunId, Setup, Term},
 };
 
@@ -41,7 +42,7 @@ impl Weigh for Answer {
 
 pub struct Runs {
     table: watch::Sender<BTreeMap<RunId, Arc<Run>>>,
-    pub(super) memo: Memo<(RunId, Question), Answer>,
+    memo: Memo<(RunId, Question), Answer>,
     pub(super) claims: Claims,
 }
 
@@ -73,6 +74,19 @@ impl Runs {
         stopped.iter().for_each(|(_, run)| run.stop.cancel());
         self.memo.retain(|(id, _)| !which(id));
         stopped.iter().any(|(_, run)| run.is_busy())
+    }
+}
+
+impl Run {
+    /// Makes an answer once on this node, however many ask for it.
+    pub(super) fn answer(
+        &self,
+        question: Question,
+        make: BoxFuture<'static, Result<Answer>>,
+    ) -> Pending<Answer> {
+        let (answer, readers) = self.engine.runs.memo.get((self.id, question), &self.stop, make);
+        self.exchange.add("most_readers", readers);
+        answer
     }
 }
 
