@@ -1,11 +1,11 @@
 //! Very many chunks cost no more than a few, and very large ones need no more memory.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use futures::future::join_all;
 use halocline::{
     client::{Client, committed, request_id},
-    model::{ArrayInfo, Generate},
+    model::{ArrayInfo, Generate, Submit},
 };
 use halocline_core::{DType, Region};
 use halocline_reference::Array;
@@ -56,6 +56,78 @@ async fn files_syncs_and_messages_do_not_grow_with_chunks() {
     }
 }
 
+/// A job's counts, and the writes that the catalog took meanwhile. Repair may add to either, so
+/// each is the least of three runs.
+async fn least_costs(lab: &Lab, source: &ArrayInfo, steps: &Value) -> BTreeMap<String, u64> {
+    let mut least = BTreeMap::new();
+    for _ in 0..3 {
+        let request =
+            Client::request(source, serde_json::from_value(steps.clone()).unwrap(), "out");
+        let before = lab.status().await.catalog_writes;
+        let job = lab.run(&Submit { reuse: false, ..request }).await;
+        committed(&job).unwrap();
+        let writes = ("catalog_writes".into(), lab.status().await.catalog_writes - before);
+        for (name, count) in job.stats.counts.into_iter().chain([writes]) {
+            least.entry(name).and_modify(|least| *least = count.min(*least)).or_insert(count);
+        }
+    }
+    least
+}
+
+/// The most sockets that any node has open.
+fn most_sockets(lab: &Lab) -> usize {
+    let sockets = |node| {
+        let open = fs::read_dir(format!("/proc/{}/fd", lab.process(node, "Pid"))).unwrap();
+        let targets = open.flatten().flat_map(|entry| fs::read_link(entry.path()));
+        targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
+    };
+    (0..lab.size()).map(sockets).max().unwrap()
+}
+
+#[tokio::test]
+async fn catalog_writes_readers_and_connections_do_not_grow_with_chunks() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 32KiB").await;
+    for chunks in [[64, 16, 16], [1; 3]] {
+        let sea = generate(&lab, [256, 64, 64], chunks).await;
+        // A rim is read by three keepers on each of four sides. A hedge goes to another copy.
+        for (steps, readers) in [(cumsum(), 2..=12), (smooth(1), 6..=12)] {
+            let costs = least_costs(&lab, &sea, &steps).await;
+            assert_eq!(costs["catalog_writes"], 2);
+            assert!(readers.contains(&costs["most_readers"]), "{costs:?}");
+        }
+        // Three channels each way to every node, and a few for listening and for clients.
+        assert!(most_sockets(&lab) <= 6 * lab.size() + 10, "{}", most_sockets(&lab));
+    }
+}
+
+#[tokio::test]
+async fn rounds_grow_with_the_logarithm_of_the_chunks_along_time() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 1KiB").await;
+    for (chunks, bricks, levels) in [(2_000, 8, 1), (20_000, 79, 3), (200_000, 782, 4)] {
+        let sea = generate(&lab, [chunks, 1, 1], [1; 3]).await;
+        let costs = least_costs(&lab, &sea, &cumsum()).await;
+        assert_eq!((costs["chunks_total"], costs["bricks_total"]), (chunks, bricks));
+        // Once up and once down the tree, whose blocks each have eight branches.
+        assert!((levels..=2 * levels).contains(&costs["most_rounds"]), "{costs:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_small_job_costs_the_same_among_two_million_chunks() {
+    let lab = Lab::start("--nodes 1 --copies 1 --brick-bytes 64KiB").await;
+    let steps = json!([{"op": "isel", "ranges": {"time": {"start": 5, "stop": 55}}}, cumsum()[0]]);
+    let small = generate(&lab, [2_000, 2, 5], [1; 3]).await;
+    let small = least_costs(&lab, &small, &steps).await;
+    let large = generate(&lab, [200_000, 2, 5], [1; 3]).await;
+    assert_eq!(least_costs(&lab, &large, &cumsum()).await["chunks_total"], 2_000_000);
+    let large = least_costs(&lab, &large, &steps).await;
+    for cost in ["chunks_total", "bricks_total", "files_created", "fsyncs", "catalog_writes"] {
+        assert_eq!(small[cost], large[cost], "{cost}");
+    }
+    assert!(large["bytes_read"] <= 2 * small["bytes_read"], "{small:?} grew to {large:?}");
+    check_peak_memory(&lab, 256);
+}
+
 #[tokio::test]
 async fn jobs_that_together_exceed_the_memory_all_finish() {
     let lab = Lab::start("--nodes 5 --memory 32MiB --threads 2").await;
@@ -75,21 +147,25 @@ async fn middle_rows(lab: &Lab, array: &ArrayInfo) -> Array {
     Array::from_bytes(&DIMS, "float32", &region.shape(), chunks, bytes).unwrap()
 }
 
-/// Six chunks of 200 MB, which together are larger than the bound on memory.
-async fn generate(lab: &Lab, chunks: [u64; 3]) -> ArrayInfo {
+async fn generate(lab: &Lab, shape: [u64; 3], chunks: [u64; 3]) -> ArrayInfo {
     let request = Generate {
         request_id: request_id(),
         output: "sea".into(),
         dims: DIMS.map(String::from).to_vec(),
-        shape: vec![6 * chunks[0], chunks[1], chunks[2]],
+        shape: shape.to_vec(),
         chunks: Some(chunks.to_vec()),
         dtype: None,
         seed: 1,
     };
     let job = lab.end(lab.client.generate(&request, Duration::ZERO).await.unwrap()).await;
-    let sea = committed(&job).unwrap();
+    committed(&job).unwrap().clone()
+}
+
+/// Six chunks of 200 MB, which together are larger than the bound on memory.
+async fn generate_large(lab: &Lab, chunks: [u64; 3]) -> ArrayInfo {
+    let sea = generate(lab, [6 * chunks[0], chunks[1], chunks[2]], chunks).await;
     assert_eq!(sea.bytes, 6 * 200_000_000);
-    sea.clone()
+    sea
 }
 
 /// Runs a job that reaches at most three rows, checks its middle rows, and frees its output.
@@ -104,17 +180,17 @@ async fn run_large(lab: &Lab, sea: &ArrayInfo, steps: Value) {
     lab.client.remove(&name, true).await.unwrap();
 }
 
-fn check_peak_memory(lab: &Lab) {
+fn check_peak_memory(lab: &Lab, mib: u64) {
     let peak = lab.process(0, "VmHWM");
-    assert!(peak.trim_end_matches(" kB").parse::<u64>().unwrap() < 1 << 20, "the peak is {peak}");
+    assert!(peak.trim_end_matches(" kB").parse::<u64>().unwrap() < mib << 10, "the peak is {peak}");
 }
 
 async fn chunks_of_200_mb_fit_in_a_gibibyte(chunks: [u64; 3]) {
     let lab = Lab::start("--nodes 1 --copies 1").await;
-    let sea = generate(&lab, chunks).await;
+    let sea = generate_large(&lab, chunks).await;
     run_large(&lab, &sea, cumsum()).await;
     run_large(&lab, &sea, smooth(1)).await;
-    check_peak_memory(&lab);
+    check_peak_memory(&lab, 1024);
 }
 
 #[tokio::test]
@@ -131,11 +207,11 @@ async fn one_step_chunks_of_200_mb_fit_in_a_gibibyte() {
 #[tokio::test]
 async fn many_threads_and_jobs_share_one_gibibyte() {
     let lab = Lab::start("--nodes 1 --copies 1 --threads 32 --memory 512MiB").await;
-    let sea = generate(&lab, [1, 5000, 10_000]).await;
+    let sea = generate_large(&lab, [1, 5000, 10_000]).await;
     let jobs = join_all((1..=3).map(|passes| run_large(&lab, &sea, smooth(passes))));
     let row_block = |lat| Region(vec![0..6, lat..lat + 250, 0..10_000]);
     let blocks: Vec<_> = (0..5000).step_by(250).map(row_block).collect();
     let reads = join_all((0..3).map(|_| lab.client.download(&sea, blocks.clone(), |_, _| Ok(()))));
     tokio::join!(jobs, reads).1.into_iter().for_each(Result::unwrap);
-    check_peak_memory(&lab);
+    check_peak_memory(&lab, 1024);
 }
