@@ -133,11 +133,7 @@ impl Engine {
             _ => Digest::of_value(&(op, &schema)).number() as u64,
         } as usize;
         let dealing = self.workers().compute(errand(user_number(user)).share, move || {
-            let mut cells = BTreeMap::<u32, u64>::new();
-            for brick in layout.bricks(&schema.region) {
-                *cells.entry(layout.shard_of(brick)).or_default() +=
-                    layout.clip(brick, &schema.region).map_or(0, |part| part.cells());
-            }
+            let cells = layout.cells_by_shard(&schema.region);
             let groups = deal(cells, vec![0; nodes.len()], copies, first);
             let placement = groups
                 .into_iter()
