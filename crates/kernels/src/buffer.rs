@@ -12,6 +12,7 @@ pub(crate) struct Buffer(Vec<Line>);
 
 impl Buffer {
     /// The first `len` items.
+    #[inline]
     pub fn items<T: Pod>(&mut self, len: usize) -> &mut [T] {
         let bytes = len * size_of::<T>();
         let lines = bytes.div_ceil(size_of::<Line>());

@@ -4,20 +4,27 @@
 //! edge no special case. Each pass writes one cell less of the halo than the pass before.
 
 mod mean;
+mod narrow;
 
 use std::{mem, ops::Range};
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use halocline_core::{DType, Region, Smooth, copy_cells};
 
-use self::mean::{Pass, Runs};
+use self::{
+    mean::{Pass, Runs},
+    narrow::Lattice,
+};
 use crate::{buffer::Buffer, float::Float, simd::vectorised};
+
+/// Cells of float32 in the widest vector.
+const VECTOR: usize = 16;
 
 /// Memory that [`smooth`] reuses from call to call.
 #[derive(Default)]
 pub struct Scratch {
     cropped: Vec<Buffer>,
-    planes: [Buffer; 2],
+    planes: [Buffer; 3],
 }
 
 /// Writes the cells of `to` after every pass, given boxes of `dtype` cells that cover `window`.
@@ -25,7 +32,7 @@ pub struct Scratch {
 ///
 /// On each side of each smoothed axis, `window` reaches `smooth.passes` cells beyond `to`, or else
 /// stops at the domain's edge. On the other axes it equals `to`, and no box splits it. The caller
-/// unrolls periodic axes. Integers give float64.
+/// unrolls periodic axes. For one pass, the window's corners may be left uncovered. Integers give float64.
 pub fn smooth(
     smooth: &Smooth,
     dtype: DType,
@@ -100,9 +107,11 @@ impl Sheets {
         Runs { count: self.part_rows.len(), len: self.part_cells.len(), pitch }
     }
 
-    /// Cells from one framed row to the next. Adjacent rows share the frame between them.
+    /// Cells from one framed row to the next. Adjacent rows share the frame between them, and long
+    /// rows are a whole number of vectors apart.
     fn pitch(&self) -> usize {
-        self.row_len + self.stride
+        let least = self.row_len + self.stride;
+        if least > 2 * VECTOR { least.next_multiple_of(VECTOR) } else { least }
     }
 
     /// Where the part starts in a framed plane of the box.
@@ -122,13 +131,11 @@ impl Sheets {
         }
     }
 
-    /// A plane of the box with only its frame filled in.
-    fn frame<'a, F: Float>(&self, memory: &'a mut Buffer) -> &'a mut [F] {
-        let plane = memory.items((self.rows + 2) * self.pitch());
-        for (row, cells) in plane.chunks_exact_mut(self.pitch()).enumerate() {
-            let inside = if (1..=self.rows).contains(&row) { self.row_len } else { 0 };
-            cells[inside..].fill(F::MISSING);
-        }
+    /// A framed plane of the box, all missing. It starts after `lead` more cells.
+    fn frame<'a, F: Float>(&self, lead: usize, memory: &'a mut Buffer) -> &'a mut [F] {
+        let len = lead + (self.rows + 2) * self.pitch();
+        let plane = memory.items(len.next_multiple_of(narrow::BATCH));
+        vectorised!(|_| plane.fill(F::MISSING));
         plane
     }
 }
@@ -174,27 +181,43 @@ impl Job<'_> {
     fn run<T: Pod, F: Float>(
         &self,
         output: &mut [u8],
-        planes: &mut [Buffer; 2],
+        planes: &mut [Buffer; 3],
         convert: impl Fn(T) -> F + Copy,
     ) {
         let Self { smooth, sheets, pieces } = self;
         let (output, pitch) = (cast_slice_mut::<_, F>(output), sheets.pitch());
         let pass = Pass { pitch, stride: sheets.stride, center_weight: smooth.center_weight };
         let wanted = sheets.runs(sheets.middle * sheets.part_cells.len());
-        let [mut plane, mut next] = planes.each_mut().map(|memory| sheets.frame(memory));
+        let [first, second, codes] = planes;
+        // The wanted cells start on a vector.
+        let lead = sheets.framed().wrapping_neg() % VECTOR;
+        let (mut plane, mut next) = (sheets.frame(lead, first), &mut [][..]);
+        if smooth.passes > 1 {
+            next = sheets.frame(lead, second);
+        }
+        let may_be_narrow = size_of::<F>() == size_of::<f32>() && smooth.center_weight == 1.0;
         for number in 0..sheets.outer * sheets.middle {
             let (outer, middle) = (number / sheets.middle, number % sheets.middle);
             for Piece { cells, in_box, framed } in pieces {
                 let (start, runs) = in_box.locate(outer, middle);
-                let to = (&mut plane[*framed..], pitch);
+                let to = (&mut plane[lead + framed..], pitch);
                 gather(&cast_slice(cells)[start..], runs, to, convert);
             }
+            let lattice = may_be_narrow.then(|| Lattice::of(cast_slice(plane))).flatten();
+            let mut run = |plane: &[F], start, means: &mut [F], runs| match lattice {
+                Some(lattice) => {
+                    let plane = (cast_slice(plane), codes.items(plane.len()));
+                    lattice.run(pass, plane, start, cast_slice_mut(means), runs);
+                }
+                None => pass.run(plane, start, means, runs),
+            };
             for part in (1..smooth.passes as usize).rev().map(|margin| sheets.widened(margin)) {
-                pass.run(plane, part.framed(), &mut next[part.framed()..], part.runs(pitch));
+                let start = lead + part.framed();
+                run(plane, start, &mut next[start..], part.runs(pitch));
                 mem::swap(&mut plane, &mut next);
             }
             let first = outer * wanted.count * wanted.pitch + middle * wanted.len;
-            pass.run(plane, sheets.framed(), &mut output[first..], wanted);
+            run(plane, lead + sheets.framed(), &mut output[first..], wanted);
         }
     }
 }
@@ -206,12 +229,22 @@ fn gather<T: Pod, F>(
     (plane, pitch): (&mut [F], usize),
     convert: impl Fn(T) -> F,
 ) {
-    let rows = cells.chunks(runs.pitch).zip(plane.chunks_mut(pitch)).take(runs.count);
-    if runs.len == 1 {
-        // The sides of a one-cell halo, for which setting up a loop costs more than the copy.
-        return rows.for_each(|(cells, row)| row[0] = convert(cells[0]));
+    let (Runs { count, len, pitch: from_pitch }, convert) = (runs, &convert);
+    if len < VECTOR {
+        // The sides of a halo, for which setting up a loop along each row costs more than the copy.
+        for column in 0..len {
+            for row in 0..count {
+                plane[row * pitch + column] = convert(cells[row * from_pitch + column]);
+            }
+        }
+        return;
     }
-    vectorised!(|_| for (cells, row) in rows {
-        row[..runs.len].iter_mut().zip(cells).for_each(|(float, &cell)| *float = convert(cell));
+    vectorised!(|_| for row in 0..count {
+        let (cells, row) = (&cells[row * from_pitch..][..len], &mut plane[row * pitch..][..len]);
+        let ((vectors, rest), (places, end)) = (cells.as_chunks(), row.as_chunks_mut::<VECTOR>());
+        for (place, cells) in places.iter_mut().zip(vectors) {
+            *place = <[T; VECTOR]>::map(*cells, convert);
+        }
+        end.iter_mut().zip(rest).for_each(|(float, &cell)| *float = convert(cell));
     });
 }

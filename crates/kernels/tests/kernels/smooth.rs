@@ -72,3 +72,37 @@ fn any_part_matches_the_model_of_the_whole() {
         });
     }
 }
+
+/// Such planes take a path of their own, whose proof is tightest at the limit of their spread, across
+/// a power of two, and where means fall on ties.
+#[test]
+fn cells_that_are_close_together_match_the_model() {
+    let scratch = &mut Scratch::default();
+    for seed in 0..3000 {
+        let rng = &mut Rng::with_seed(seed);
+        let passes = pick(rng, &[1, 1, 3]);
+        let op = Smooth { axes: [1, 2], periodic: [false; 2], passes, center_weight: 1.0 };
+        let domain = Region::of_shape(&[2, rng.u64(1..20), rng.u64(1..70)]);
+        let spread = pick(rng, &[0, 3, 1000, (1 << 22) - 3, 1 << 22, 1 << 23]);
+        let exponent = pick(rng, &[0, 1, 43, 44, 45, 127, 135, 135, 135, 242, 243, 253]);
+        let (fraction, below_two) = (rng.u32(..1 << 23), (1 << 23) - spread / 2);
+        let least = (exponent << 23) + pick(rng, &[0, fraction, below_two]);
+        let (sign, gaps) = (pick(rng, &[0, 1 << 31]), pick(rng, &[0.0, 0.05, 0.4, 1.0]));
+        let jitter = spread >> pick(rng, &[0, 10]);
+        let mut input = Cells::blank(DType::Float32, &domain);
+        for place in 0..input.len() {
+            // Whole rows lie near one end or the other, which gives the largest sums.
+            let is_high = place / domain.len(2) as usize % 8 < 4;
+            let step = if is_high { spread - rng.u32(..=jitter) } else { rng.u32(..=jitter) };
+            let bits = if rng.f64() < gaps { 0x7fc0_0001 } else { least + step };
+            input.set_bits(place, (sign | bits).into());
+        }
+        let expected = (0..passes).fold(input.clone(), |cells, _| pass(op, &cells));
+        Width::each(|width| {
+            let (mut output, boxes) =
+                (Cells::blank(DType::Float32, &domain), [(domain.clone(), input.bytes())]);
+            smooth(&op, DType::Float32, &domain, &boxes, &domain, output.bytes_mut(), scratch);
+            assert!(output == expected, "seed {seed}, {width:?}");
+        });
+    }
+}
