@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Digest, Peer, Region, Result, ShardId, TILE_CELLS, Tiling, ensure};
-use halocline_store::{Account, Buffer, Contents, Draft, Entry, Page};
+use halocline_store::{Account, Buffer, Contents, Draft, Entry, Inheritance, Page};
 
 use crate::{
     Engine,
@@ -28,6 +28,12 @@ pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u6
     let run = (BATCH_TILES * TILE_CELLS / stored.largest_tile()).min(64 * BATCH_TILES);
     let count = stored.touching(cells).cells();
     (0..count).step_by(run as usize).map(move |first| first..count.min(first + run))
+}
+
+/// The unbroken runs of wanted tiles in a batch.
+fn runs_of(batch: Range<u64>, is_wanted: &[bool]) -> Vec<Range<u64>> {
+    let tiles: Vec<u64> = batch.filter(|&tile| is_wanted[tile as usize]).collect();
+    tiles.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len() as u64).collect()
 }
 
 impl Engine {
@@ -109,23 +115,60 @@ impl Engine {
         if self.store.has(shard, entry) {
             return Ok(());
         }
-        // Start with a keeper that depends on the brick, to spread the sending.
-        let mut from = from.to_vec();
-        from.retain(|peer| peer != self.me());
-        let first = usize::from(entry.hash.0[0]) % from.len().max(1);
-        from.rotate_left(first);
-        let contents =
-            self.peers.any(from.clone(), &GetContents { shard, entry }, PATIENCE, account).await?;
+        let contents = self.fetch_contents(shard, entry, from, account).await?;
+        self.copy_brick(shard, entry, contents, None, from, account).await
+    }
+
+    /// The other keepers of a brick, from one that depends on the brick, to spread the sending.
+    fn senders(&self, entry: Entry, keepers: &[Peer]) -> Vec<Peer> {
+        let mut others = keepers.to_vec();
+        others.retain(|peer| peer != self.me());
+        let first = usize::from(entry.hash.0[0]) % others.len().max(1);
+        others.rotate_left(first);
+        others
+    }
+
+    pub(crate) async fn fetch_contents(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<Contents> {
+        let call = GetContents { shard, entry };
+        let contents = self.peers.any(self.senders(entry, from), &call, PATIENCE, account).await?;
         ensure!(
             contents.hash() == entry.hash,
             Corrupt,
             "a brick from another node failed its checksum"
         );
+        Ok(contents)
+    }
+
+    /// Writes a brick, fetching the tiles that it does not inherit.
+    pub(crate) async fn copy_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        contents: Contents,
+        inheritance: Option<Inheritance>,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<()> {
+        let from = self.senders(entry, from);
         // A copy waits on the network, so it takes its memory from the part that is allowed to.
         let _memory = self.memory.inputs.reserve(Draft::memory_bytes() + 2 * BATCH_BYTES).await;
         let (tiling, witness) = (contents.tiling.clone(), contents.witness);
         let mut draft =
             Draft::new(&self.store, shard, contents.dtype, tiling.clone(), account).await?;
+        draft.set_slabs(contents.slabs.clone());
+        let mut is_wanted = vec![true; contents.tiles.len()];
+        if let Some(inheritance) = inheritance {
+            inheritance.tiles.iter().for_each(|tile| is_wanted[contents.number(tile)] = false);
+            draft.inherit(inheritance).await?;
+        }
+        let runs = batches(&tiling, &tiling.region).flat_map(|batch| runs_of(batch, &is_wanted));
+        let runs: Vec<_> = runs.collect();
         let fetch = |tiles: Range<u64>| {
             let (cells, from) = (tiling.region.clone(), from.clone());
             let call = GetTiles {
@@ -141,7 +184,7 @@ impl Engine {
                 )
             }
         };
-        let mut arriving = stream::iter(batches(&tiling, &tiling.region)).map(fetch).buffered(2);
+        let mut arriving = stream::iter(runs).map(fetch).buffered(2);
         let mut checker = (contents, Buffer::default());
         while let Some(mut parcels) = arriving.try_next().await? {
             while parcels.size_hint().0 > 0 {

@@ -32,6 +32,11 @@ impl Known {
         self.by_recipe.contains(&(entry, shard))
     }
 
+    pub fn holder(&self, entry: Entry) -> Option<ShardId> {
+        let found = self.by_recipe.range((entry, FIRST_SHARD)..).next();
+        found.filter(|(other, _)| *other == entry).map(|&(_, shard)| shard)
+    }
+
     pub fn with_recipe(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
         let first = Entry { key: Key { recipe, line: 0 }, ..Entry::default() };
         let found = self.by_recipe.range((first, FIRST_SHARD)..);

@@ -93,7 +93,17 @@ impl Store {
     pub fn link(&self, brick: &Brick, to: ShardId, entry: Entry) -> Result<Brick> {
         if !self.has(to, entry) {
             self.link_layers(brick, to, 1..brick.layers().count())?;
-            self.platform.disk.link(brick.path(0), &path(to, entry))?;
+            let (disk, name) = (&self.platform.disk, path(to, entry));
+            match disk.link(brick.path(0), &name) {
+                // A damaged copy has the name.
+                Err(error)
+                    if error.kind() == io::ErrorKind::AlreadyExists && brick.path(0) != name =>
+                {
+                    disk.remove_file(&name)?;
+                    disk.link(brick.path(0), &name)?;
+                }
+                linked => linked?,
+            }
             self.remember(to, entry);
         }
         // Repair may have replaced the file since it was opened, so see what was linked.

@@ -75,6 +75,11 @@ impl Store {
         self.bricks.lock().contains(shard, entry)
     }
 
+    /// The oldest shard that has this brick, with no known damage. It does not block.
+    pub fn holder(&self, entry: Entry) -> Option<ShardId> {
+        self.bricks.lock().holder(entry)
+    }
+
     /// The newest brick with this [`Key::recipe`](crate::Key), in any shard. It does not block.
     pub fn find(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
         self.bricks.lock().with_recipe(recipe)

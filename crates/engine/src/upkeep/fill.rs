@@ -1,13 +1,19 @@
 //! Copying the shards that this node lacks, for repair and for moves.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use halocline_catalog::{HeldGroup, Standing};
 use halocline_core::{Digest, Result, ShardId};
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::REPAIR_USER;
+use super::{
+    REPAIR_USER,
+    kin::{Restorer, Sound},
+};
 use crate::{Engine, node::errand};
 
 /// Filling stops for a new snapshot after this long, so that deletions never wait for a long repair.
@@ -23,6 +29,7 @@ pub struct Ledger {
     pub whole: BTreeSet<ShardId>,
     /// Found damaged. Where there is some there may be more, so every brick is to be read.
     pub suspect: BTreeSet<ShardId>,
+    sound: Sound,
 }
 
 impl Engine {
@@ -45,6 +52,9 @@ impl Engine {
             }
         }
         let is_done = filled.len() == filling.len();
+        if is_done {
+            ledger.sound = Sound::default();
+        }
         if !filled.is_empty() {
             self.platform.host.reached("repair.before_filled");
             self.catalog.filled(filled).await?;
@@ -59,20 +69,39 @@ impl Engine {
         ledger: &mut Ledger,
         deadline: Instant,
     ) -> Result<bool> {
-        let mut wanted = group.shards.clone();
-        wanted.retain(|(shard, _)| !ledger.whole.contains(shard));
-        let (mut left, mut failure) = (wanted.len(), None);
-        let (turns, suspect) = (&Semaphore::new(COPIERS), &mut ledger.suspect);
-        let mut results = stream::iter(wanted)
-            .take_while(|_| std::future::ready(Instant::now() < deadline))
-            .map(|(shard, page)| {
-                let filling = self.fill_shard(group, shard, page, suspect.remove(&shard), turns);
-                filling.map(move |result| result.map(|()| shard))
-            })
-            .buffer_unordered(SHARDS_AT_ONCE);
-        while let Some(result) = results.next().await {
+        // Only shards of the same number can share bricks. They are filled in turn, oldest first.
+        let mut lanes = BTreeMap::<u32, Vec<_>>::new();
+        for &(shard, page) in group.shards.iter().filter(|(shard, _)| !ledger.whole.contains(shard))
+        {
+            lanes.entry(shard.index).or_default().push((shard, page));
+        }
+        let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*ledger);
+        let fill_lane = |lane: Vec<(ShardId, Digest)>| async move {
+            let mut results = Vec::new();
+            for (shard, page) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
+                let (is_suspect, sound) = (known.suspect.contains(&shard), &known.sound);
+                let restorer = Restorer {
+                    engine: self,
+                    shard,
+                    is_suspect,
+                    from: &group.others,
+                    sound,
+                    account,
+                };
+                results.push((shard, self.fill_shard(restorer, page, turns).await));
+            }
+            results
+        };
+        let mut left: usize = lanes.values().map(Vec::len).sum();
+        let lanes: Vec<_> = lanes.into_values().collect();
+        let results = stream::iter(lanes).map(fill_lane).buffer_unordered(SHARDS_AT_ONCE);
+        let mut failure = None;
+        for (shard, result) in results.concat().await {
             match result {
-                Ok(shard) => left -= usize::from(ledger.whole.insert(shard)),
+                Ok(()) => {
+                    ledger.suspect.remove(&shard);
+                    left -= usize::from(ledger.whole.insert(shard));
+                }
                 Err(error) => failure = Some(error),
             }
         }
@@ -81,21 +110,15 @@ impl Engine {
 
     async fn fill_shard(
         &self,
-        group: &HeldGroup,
-        shard: ShardId,
+        restorer: Restorer<'_>,
         hash: Digest,
-        is_suspect: bool,
         turns: &Semaphore,
     ) -> Result<()> {
-        let account = &errand(REPAIR_USER);
-        let page = self.fetch_page(shard, hash, &group.others, account).await?;
+        let Restorer { shard, from, account, .. } = restorer;
+        let (page, restorer) = (self.fetch_page(shard, hash, from, account).await?, &restorer);
         let mend = |entry| async move {
             let _turn = turns.acquire().await;
-            if is_suspect && self.store.has(shard, entry) {
-                // The store forgets a brick that fails, so it is then copied.
-                drop(self.check_brick(shard, entry, account).await);
-            }
-            self.fetch_brick(shard, entry, &group.others, account).await
+            restorer.restore(entry).await
         };
         // One brick that nobody has must not keep the rest from being copied.
         let bricks = stream::iter(page.0.values().copied()).map(mend).buffer_unordered(COPIERS);

@@ -5,6 +5,7 @@
 
 mod check;
 mod fill;
+mod kin;
 mod sweep;
 
 use std::{collections::BTreeSet, time::Duration};
