@@ -1,6 +1,6 @@
 //! What must come true once the faults have ended.
 
-use halocline_catalog::Status;
+use halocline_catalog::{NodeStatus, Phase, Status};
 use halocline_core::{ErrorKind, Result, ensure};
 
 use crate::{Client, workload::NAMES};
@@ -13,7 +13,24 @@ pub async fn repaired(client: &Client<'_>) {
         check_nodes(client).await
     };
     client.cluster.eventually("repair", attempt).await;
+    client.ledger.borrow_mut().harmed.clear();
     tracing::info!("repaired");
+}
+
+/// Waits until nothing is left to move: new nodes have their share, draining ones have nothing, and
+/// no stand-in remains.
+pub async fn settled(client: &Client<'_>) {
+    let attempt = async || {
+        let status = client.ask(async |engine| engine.catalog().status().await).await?;
+        let is_done = |node: &NodeStatus| matches!(node.phase, Phase::Serving | Phase::Drained);
+        ensure!(
+            status.backlog.is_clear && status.nodes.iter().all(is_done),
+            Unavailable,
+            "{status:?}"
+        );
+        Ok(())
+    };
+    client.cluster.eventually("the end of all moves", attempt).await;
 }
 
 async fn check_nodes(client: &Client<'_>) -> Result<()> {
@@ -61,6 +78,8 @@ pub async fn audit(client: &Client<'_>) {
     for job in jobs.await.expect("jobs can be listed") {
         client.wait(&job).await;
     }
+    settled(client).await;
+    repaired(client).await;
     client.ledger.borrow().check_numbers();
     for name in NAMES {
         client.open(name).await;

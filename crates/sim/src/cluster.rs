@@ -202,6 +202,11 @@ impl Cluster {
         Some(self.processes.borrow()[node].as_ref()?.engine.get()?.clone().map(drop))
     }
 
+    /// The node that was last started on a machine, unless that is down.
+    pub(crate) fn engine(&self, node: usize) -> Option<Engine> {
+        self.processes.borrow()[node].as_ref()?.engine.get()?.clone().ok()
+    }
+
     /// Does what a client's request would do on one node. No answer in time is `Unavailable`.
     pub async fn ask<T, F>(&self, node: usize, request: impl FnOnce(Engine) -> F) -> Result<T>
     where

@@ -45,6 +45,9 @@ impl Fault {
         info!(node, fault = ?self, "begin");
         let Cluster { net, machines, .. } = client.cluster;
         let (machine, drive) = (&machines[node], machines[node].drive());
+        if matches!(self, Self::Erase | Self::RollBack | Self::Falter | Self::Rot) {
+            client.ledger.borrow_mut().harmed.insert(node);
+        }
         match self {
             Self::Crash => machine.crash(),
             Self::Pause => client.cluster.pause(node, true),

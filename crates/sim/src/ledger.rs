@@ -3,7 +3,10 @@
 //! A version's description is the id of the request that made it, so any version that turns up can
 //! be traced to the cells that it must have.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use halocline_catalog::{Input, Job, JobState, Version};
 use halocline_core::{Error, ErrorKind, JobId};
@@ -41,6 +44,8 @@ pub struct Ledger {
     removals: Vec<Removal>,
     /// Whether any disk has been full, which excuses a failure that says so.
     pub disk_was_full: bool,
+    /// The nodes that may have lost files since repair last finished.
+    pub harmed: BTreeSet<usize>,
     /// When each node's latest fault ended, or the end of time while it lasts.
     faulty_until: BTreeMap<usize, Moment>,
 }
@@ -130,6 +135,11 @@ impl Ledger {
     pub fn expected(&self, version: &Version) -> Rc<Array> {
         let expected = self.requests[&version.description].expected.clone();
         expected.unwrap_or_else(|| panic!("a sum that overflows was committed: {version:?}"))
+    }
+
+    /// Every version that has been seen.
+    pub fn versions(&self) -> impl Iterator<Item = &Version> {
+        self.versions.values().map(|(version, _)| version)
     }
 
     pub fn saw_version(&mut self, version: &Version) {

@@ -1,7 +1,7 @@
 //! Whole clusters under faults, in one thread and in virtual time.
 //!
 //! The real catalog, store and engine run on simulated machines. A seed decides everything: the
-//! [`Cluster`], what its users do, the faults, and the timing of each message and write. So a
+//! [`Cluster`], what its users and its operator do, the faults, and the timing of each message and write. So a
 //! failure is replayed exactly from its seed and commit.
 //!
 //! Every answer that a [`Client`] gets is checked at once, against the reference and against all
@@ -12,19 +12,25 @@ mod arrays;
 mod audit;
 mod client;
 mod cluster;
+mod copies;
 mod faults;
 mod ledger;
 mod nemesis;
 mod node;
+mod operator;
 mod workload;
 
 use std::cell::Cell;
 
-pub use audit::{audit, repaired};
+pub use audit::{audit, repaired, settled};
 pub use client::Client;
 pub use cluster::{Cluster, Setup};
+pub use copies::watch_copies;
 use fastrand::Rng;
-use futures::{FutureExt, future::join};
+use futures::{
+    FutureExt,
+    future::{join, join3, select},
+};
 use nemesis::Nemesis;
 
 /// What a run came to. Two runs of one seed give the same.
@@ -45,12 +51,15 @@ pub fn run(seed: u64) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let cluster = Cluster::new(Setup::draw(&mut rng));
     let client = Client::new(&cluster, rng.fork());
-    cluster.run(async {
+    let story = async {
         let done = Cell::new(false);
         let work = workload::run(&client, rng.fork()).map(|()| done.set(true));
-        join(work, Nemesis { client: &client, done: &done }.run(rng.fork())).await;
+        let nemesis = Nemesis { client: &client, done: &done };
+        join3(work, nemesis.run(rng.fork()), operator::run(&client, rng.fork())).await;
         audit(&client).await;
-    });
+    };
+    let watchers = join(watch_copies(&client), operator::replace_removed(&client));
+    cluster.run(select(story.boxed_local(), watchers.boxed_local()).map(drop));
     Summary {
         trace: cluster.net.trace(),
         messages: cluster.net.messages(),

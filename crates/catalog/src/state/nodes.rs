@@ -53,7 +53,7 @@ impl State {
         }
         // Until its groups have been repaired, a removed node may be needed as a source.
         let is_gone =
-            |node: &Node| node.course == Course::Remove && node.retired && node.groups.is_empty();
+            |node: &Node| node.course == Course::Remove && node.retired && !self.is_needed(peer.id);
         ensure!(
             !self.nodes.get(&peer.id).is_some_and(is_gone),
             Invalid,
