@@ -16,8 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Config, Course, Duties, GroupId, Holdings, Job, LabelsRef, Located, Member, Outcome, Stats,
-    Status, Submission, User, Verdict, Version,
+    Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Located, Member, Outcome,
+    Stats, Status, Submission, User, Verdict, Version,
     cache::Cache,
     link::{
         PATIENCE,
@@ -275,9 +275,9 @@ impl Catalog {
         self.write(Change::Steer { node, course, stamp, silent }).await.map(|()| node)
     }
 
-    /// All that this node must keep.
-    pub async fn holdings(&self) -> Result<Holdings> {
-        self.read(Query::Holdings).await
+    /// What this node must keep. The default inquiry lists every shard.
+    pub async fn holdings(&self, inquiry: Inquiry) -> Result<Holdings> {
+        self.read(Query::Holdings(inquiry)).await
     }
 
     /// Makes this node `Settled` in each of these groups whose epoch is still the one given.

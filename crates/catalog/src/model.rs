@@ -262,21 +262,36 @@ pub struct Duties {
     pub incarnation: u64,
     /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
     pub jobs: BTreeMap<JobId, u64>,
-    /// Changes when it may have something to delete.
+    /// Changes when some job's uncommitted work may be ready to delete, on any node.
     pub holdings_clock: u64,
+    /// How many versions that it kept shards of have been discarded.
+    pub discards: u64,
     /// Changes when it has a group to fill, or has been let go from one.
     pub groups_clock: u64,
 }
 
-/// All that one node must keep, from one snapshot of the catalog.
+/// What a node wants to know of its [`Holdings`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The jobs that left work on it which it does not know to be in a version.
+    pub jobs: BTreeSet<JobId>,
+    /// The last [`Holdings::discards`], if it wants to hear only of these jobs and later discards.
+    pub since: Option<u64>,
+}
+
+/// What one node must keep, from one snapshot of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
-    /// The groups in which it has any standing.
+    /// The jobs whose shards are listed, unless all are.
+    pub only: Option<BTreeSet<JobId>>,
+    /// See [`Duties::discards`].
+    pub discards: u64,
+    /// The groups in which it has any standing, or else those that have the listed shards.
     pub groups: Vec<HeldGroup>,
-    /// Jobs that may still commit. All that they wrote must stay.
+    /// Of the jobs asked about, those that may still commit. All that they wrote must stay.
     pub running: BTreeSet<JobId>,
-    /// Ended jobs with uncommitted work worth reusing: all stages of a failed job, and the stages
-    /// before the last of a committed one. Each has the number of such stages.
+    /// And those that ended with uncommitted work worth reusing: all stages of a failed job, and the
+    /// stages before the last of a committed one. Each has the number of such stages.
     pub reusable: BTreeMap<JobId, u32>,
     /// Jobs from this one on are newer than the snapshot, and so count as running.
     pub next_job: JobId,

@@ -6,7 +6,10 @@
 //!
 //! Totals can be recomputed, so these files are never synced, and any fault in one is just a miss.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halocline_core::{Digest, JobId, Result};
 use halocline_kernels::tile;
@@ -83,6 +86,11 @@ impl Totals {
         index.ends.entry(job).or_insert(offset + u64::from(len));
         index.records.insert((key, job), Record { offset, len, check });
         Ok(())
+    }
+
+    /// The jobs that have totals.
+    pub fn jobs(&self) -> BTreeSet<JobId> {
+        self.index.lock().ends.keys().copied().collect()
     }
 
     /// Deletes the totals of the jobs that are not wanted.

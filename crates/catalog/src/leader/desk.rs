@@ -131,7 +131,9 @@ impl Desk {
             Query::Job(id) => encode(state.job(id)?),
             Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),
             Query::Node { name } => encode(&state.find_node(&name)?),
-            Query::Holdings => encode(&state.holdings(node, self.liveness.lock().silent())),
+            Query::Holdings(inquiry) => {
+                encode(&state.holdings(node, &inquiry, self.liveness.lock().silent()))
+            }
         })
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Cluster;
 use crate::{
-    Duties,
+    Duties, Inquiry,
     consensus::{Message, Position},
     state::{Change, RosterUpdate},
 };
@@ -80,7 +80,7 @@ pub(crate) enum Query {
     LabelPiece(Digest),
     Job(JobId),
     Jobs { limit: usize },
-    Holdings,
+    Holdings(Inquiry),
     Node { name: String },
     Clock,
 }

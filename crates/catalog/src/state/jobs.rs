@@ -207,7 +207,8 @@ impl State {
         let incarnation = self.incarnation(node)?;
         let held = self.running.iter().filter(|(_, job)| job.holder == Some((node, incarnation)));
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
-        let groups_clock = self.nodes[&node].groups_clock;
-        Some(Duties { incarnation, jobs, holdings_clock: self.holdings_clock, groups_clock })
+        let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);
+        let (groups_clock, discards) = (node.groups_clock, node.discards.count);
+        Some(Duties { incarnation, jobs, holdings_clock, discards, groups_clock })
     }
 }

@@ -62,9 +62,9 @@ impl State {
         self.versions.remove(&cells);
         self.labels.release(&stored.version.labels, self.clock_ms);
         for (&index, &group) in &stored.shards {
+            self.announce_discard(cells.job, group);
             self.detach(cells.shard(index), group);
         }
-        self.holdings_clock += 1;
     }
 
     /// Refusals are remembered too, or a late repeat could remove an array made since.
@@ -99,8 +99,9 @@ impl State {
         }
         if purge {
             readable.into_iter().for_each(|cells| self.expire(cells));
-            self.reusable.retain(|job, _| self.jobs[job].submission.output != name);
-            self.holdings_clock += 1;
+            let work =
+                self.reusable.extract_if(.., |job, _| self.jobs[job].submission.output == name);
+            self.holdings_clock += work.count() as u64;
         }
         Ok(())
     }

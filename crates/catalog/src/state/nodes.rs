@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{State, holdings::Discards};
 use crate::{Course, GroupId, Standing};
 
 /// How many retired nodes that keep nothing are remembered, so that the leader can call them back.
@@ -28,6 +28,7 @@ pub(crate) struct Node {
     pub(super) bytes: u64,
     /// See [`Duties::groups_clock`](crate::Duties::groups_clock).
     pub(super) groups_clock: u64,
+    pub(super) discards: Discards,
 }
 
 /// What has happened to the list of nodes since an earlier stamp.

@@ -94,7 +94,10 @@ async fn a_long_silent_keeper_is_replaced_and_registers_again_on_return() {
 
     rig.net.heal();
     until("a new incarnation", async || (rig.receipts(&[2]) != before).then_some(())).await;
-    assert_eq!(rig.node(2).holdings().await.unwrap().groups[0].standing, Standing::Former);
+    assert_eq!(
+        rig.node(2).holdings(<_>::default()).await.unwrap().groups[0].standing,
+        Standing::Former
+    );
 }
 
 #[tokio::test(start_paused = true)]

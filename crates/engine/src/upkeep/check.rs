@@ -104,7 +104,7 @@ impl Engine {
             // The list is made afresh each round, and the pause spreads the nodes' requests for it.
             sleep(interval.mul_f64((1 + self.platform.host.random() % 1000) as f64 / 20_000.0))
                 .await;
-            let groups = self.catalog.holdings().await.unwrap_or_default().groups;
+            let groups = self.catalog.holdings(<_>::default()).await.unwrap_or_default().groups;
             let mut shards: Vec<_> = groups.into_iter().flat_map(|group| group.shards).collect();
             // Starting anywhere covers everything, even if the node restarts often.
             let count = shards.len().max(1);

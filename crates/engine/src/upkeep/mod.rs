@@ -2,6 +2,8 @@
 //!
 //! Deleting and filling run in one loop, on one snapshot of the catalog at a time. A node therefore
 //! never deletes on a view older than the one on which it has vouched for a group.
+//!
+//! A node with nothing to delete or to fill does not call the catalog at all.
 
 mod check;
 mod fill;
@@ -12,12 +14,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 pub use check::Verification;
 use fill::Ledger;
-use halocline_catalog::{Duties, Standing};
+use halocline_catalog::{Duties, Holdings, Inquiry, Standing};
 use halocline_core::{Result, ShardId};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use crate::Engine;
@@ -27,7 +29,10 @@ const REPAIR_USER: u64 = 0;
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const IDLE_PASS: Duration = Duration::from_secs(120);
-const SHRINK_AFTER: Duration = Duration::from_secs(10);
+/// Most passes hear only of what has changed. One this often checks everything.
+const THOROUGH_EVERY: Duration = Duration::from_secs(600);
+/// Every pass lists the disk, so a node with more shards rests for longer.
+const REST_A_SHARD: Duration = Duration::from_micros(50);
 
 /// What other parts of the node have noticed.
 #[derive(Default)]
@@ -50,57 +55,86 @@ impl Alarms {
     }
 }
 
+/// What one pass leaves for the next.
+#[derive(Default)]
+struct Known {
+    /// The shards on the disk that versions hold.
+    held: BTreeSet<ShardId>,
+    /// The discards that it has dealt with. None calls for a thorough pass.
+    discards: Option<u64>,
+}
+
 impl Engine {
     pub(crate) async fn keep_up(self) {
         let mut duties = self.catalog.duties();
-        let mut ledger = Ledger::default();
-        while duties.wait_for(Option::is_some).await.is_ok() {
-            let own = |duties: &Option<Duties>| {
-                duties.as_ref().map(|it| (it.incarnation, it.groups_clock))
-            };
-            let shared = |duties: &Option<Duties>| duties.as_ref().map(|it| it.holdings_clock);
-            let seen = duties.borrow().clone();
+        let (mut ledger, mut known) = (Ledger::default(), Known::default());
+        let mut thorough_at = Instant::now();
+        while let Ok(Some(seen)) = duties.wait_for(Option::is_some).await.map(|it| it.clone()) {
+            if known.discards.is_none() {
+                thorough_at = Instant::now();
+            }
             let is_done = self
-                .tidy(&mut ledger)
+                .tidy(&mut ledger, &mut known, seen.discards)
                 .await
                 .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
             sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
-            if is_done != Ok(true) {
-                continue;
-            }
-            let (mut news, nodes) = (duties.clone(), self.catalog.members().len() as u64);
-            let leftovers = async {
-                // Every node asks the one leader, so in a larger cluster each asks less often.
-                sleep(Duration::from_millis(150 + 10 * nodes)).await;
-                tokio::select! {
-                    biased;
-                    () = self.alarms.bell.notified() => {}
-                    _ = news.wait_for(|now| shared(now) != shared(&seen)) => {}
-                }
-            };
-            let mut change = std::pin::pin!(async {
-                tokio::select! {
-                    biased;
-                    _ = duties.wait_for(|now| own(now) != own(&seen)) => {}
-                    () = leftovers => {}
-                }
-            });
-            if timeout(SHRINK_AFTER, &mut change).await.is_err() {
-                if self.runs.is_idle() {
-                    self.store.shrink();
-                }
-                drop(timeout(IDLE_PASS, change).await);
+            let groups_need_work =
+                is_done != Ok(true) || self.await_news(&seen, known.held.len()).await;
+            if groups_need_work || thorough_at.elapsed() > THOROUGH_EVERY {
+                known.discards = None;
             }
         }
     }
 
+    /// Waits for a reason to make another pass, and says whether this node's groups have changed.
+    async fn await_news(&self, seen: &Duties, shards: usize) -> bool {
+        let differs = async |part: fn(&Duties) -> (u64, u64)| {
+            let is_new = |now: &Option<Duties>| now.as_ref().map(part) != Some(part(seen));
+            self.catalog.duties().wait_for(is_new).await.is_ok()
+        };
+        let leftovers = async {
+            // Every node may ask the one leader, so in a larger cluster each asks less often.
+            let turn = Duration::from_millis(150 + 10 * self.catalog.members().len() as u64);
+            sleep(turn + REST_A_SHARD * shards as u32).await;
+            tokio::select! {
+                biased;
+                () = self.alarms.bell.notified() => {}
+                _ = differs(|it| (it.holdings_clock, it.discards)) => {}
+                () = sleep(IDLE_PASS) => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = differs(|it| (it.incarnation, it.groups_clock)) => true,
+            () = leftovers => false,
+        }
+    }
+
     /// One pass. False if there is more to do at once.
-    async fn tidy(&self, ledger: &mut Ledger) -> Result<bool> {
+    async fn tidy(&self, ledger: &mut Ledger, known: &mut Known, discards: u64) -> Result<bool> {
         let damaged = self.alarms.damaged.lock().clone();
-        let holdings = self.catalog.holdings().await?;
-        let present = self.sweep(&holdings).await?;
+        let stock = self.take_stock(known.held.clone()).await?;
+        let since = known.discards.filter(|_| damaged.is_empty() && !stock.has_shrunk);
+        let jobs = stock.loose_jobs();
+        if jobs.is_empty() && since >= Some(discards) {
+            return Ok(true);
+        }
+        let holdings = self.catalog.holdings(Inquiry { jobs, since }).await?;
+        *known =
+            Known { held: self.sweep(stock, &holdings).await?, discards: Some(holdings.discards) };
+        Ok(holdings.only.is_some() || self.mend(&holdings, &damaged, ledger).await?)
+    }
+
+    /// Reports what is missing or damaged, and fills. False if there is more to do at once.
+    async fn mend(
+        &self,
+        holdings: &Holdings,
+        damaged: &BTreeSet<ShardId>,
+        ledger: &mut Ledger,
+    ) -> Result<bool> {
+        let present = self.store.blocking(|store| store.shards()).await?;
         ledger.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
-        ledger.suspect.extend(&damaged);
+        ledger.suspect.extend(damaged);
         ledger.suspect.retain(|shard| present.contains(shard));
 
         // Tell the catalog first, so that the group counts as endangered until it is mended.

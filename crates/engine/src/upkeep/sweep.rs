@@ -1,4 +1,7 @@
 //! Deleting the shards that nobody needs.
+//!
+//! The disk is listed before the catalog is asked, and nothing that came later is touched. A shard
+//! that a version was once seen to hold is not asked about again until the catalog names it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,37 +15,73 @@ use crate::{Engine, node::errand};
 /// Shards deleted at once. Each deletion may wait its turn at a busy disk.
 const DELETERS: usize = 8;
 
+/// What is on the disk.
+pub struct Stock {
+    /// The shards that an earlier pass found in a version.
+    held: BTreeSet<ShardId>,
+    loose: BTreeSet<ShardId>,
+    /// The jobs that have totals.
+    totals: BTreeSet<JobId>,
+    /// Whether a shard that was held has gone.
+    pub has_shrunk: bool,
+}
+
+impl Stock {
+    /// The jobs with work here that is in no version, as far as this node knows.
+    pub fn loose_jobs(&self) -> BTreeSet<JobId> {
+        let held = jobs_of(&self.held);
+        &jobs_of(&self.loose) | &(&self.totals - &held)
+    }
+}
+
+fn jobs_of(shards: &BTreeSet<ShardId>) -> BTreeSet<JobId> {
+    shards.iter().map(|shard| shard.stage.job).collect()
+}
+
 impl Engine {
-    /// Deletes what the snapshot proves that nobody needs, and gives the shards that remain.
-    pub(super) async fn sweep(&self, holdings: &Holdings) -> Result<BTreeSet<ShardId>> {
-        let held: BTreeSet<ShardId> = holdings
-            .groups
-            .iter()
-            .flat_map(|group| &group.shards)
-            .map(|(shard, _)| *shard)
-            .collect();
-        let (running, next_job, reusable) =
-            (holdings.running.clone(), holdings.next_job, holdings.reusable.clone());
+    pub(super) async fn take_stock(&self, was_held: BTreeSet<ShardId>) -> Result<Stock> {
         let engine = self.clone();
-        let sweeping = self.store.blocking(move |store| {
+        let listing = self.store.blocking(move |store| {
+            let present = store.shards()?;
+            let (held, loose) = (&present & &was_held, &present - &was_held);
+            let has_shrunk = held.len() < was_held.len();
+            Ok(Stock { held, loose, totals: engine.totals.jobs(), has_shrunk })
+        });
+        listing.await
+    }
+
+    /// Deletes what the snapshot proves that nobody needs, and gives the shards that versions hold.
+    pub(super) async fn sweep(
+        &self,
+        stock: Stock,
+        holdings: &Holdings,
+    ) -> Result<BTreeSet<ShardId>> {
+        let (engine, holdings) = (self.clone(), holdings.clone());
+        let sorting = self.store.blocking(move |_| {
+            let Holdings { groups, only, running, reusable, next_job, .. } = holdings;
+            let listed = groups.into_iter().flat_map(|group| group.shards);
+            let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
             let space = engine.platform.disk.space()?;
             // Work that is kept only for reuse is the first to go when space is short.
             let reusable = if space.free < space.total / 16 { BTreeMap::new() } else { reusable };
-            let is_live = |job: JobId| job >= next_job || running.contains(&job);
+            let is_told = |job: &JobId| only.as_ref().is_none_or(|only| only.contains(job));
+            let is_live = |job: &JobId| *job >= next_job || running.contains(job);
             let is_reusable = |shard: &ShardId| {
                 reusable.get(&shard.stage.job).is_some_and(|&stages| shard.stage.index < stages)
             };
-            let (kept, unwanted): (BTreeSet<_>, _) =
-                store.shards()?.into_iter().partition(|shard| {
-                    held.contains(shard) || is_live(shard.stage.job) || is_reusable(shard)
-                });
-            let jobs: BTreeSet<JobId> = kept.iter().map(|shard| shard.stage.job).collect();
-            engine
-                .totals
-                .retain(|job| is_live(job) || jobs.contains(&job) || reusable.contains_key(&job));
-            Ok((kept, unwanted))
+
+            let Stock { mut held, mut loose, totals, .. } = stock;
+            loose.extend(held.extract_if(.., |shard| is_told(&shard.stage.job)));
+            held.extend(loose.extract_if(.., |shard| listed.contains(shard)));
+            loose.retain(|shard| !is_live(&shard.stage.job) && !is_reusable(shard));
+            let in_versions = jobs_of(&held);
+            engine.totals.retain(|job| {
+                let is_needed = is_live(&job) || reusable.contains_key(&job);
+                is_needed || in_versions.contains(&job) || !totals.contains(&job)
+            });
+            Ok((held, loose))
         });
-        let (kept, unwanted) = sweeping.await?;
+        let (held, unwanted) = sorting.await?;
         let remove = |shard| self.store.remove(shard, errand(REPAIR_USER).share);
         if !unwanted.is_empty() {
             self.platform.host.reached("sweep.before_delete");
@@ -50,6 +89,6 @@ impl Engine {
         // All deletions end before the next snapshot is taken, even if one fails.
         let removed: Vec<_> =
             stream::iter(unwanted).map(remove).buffer_unordered(DELETERS).collect().await;
-        removed.into_iter().collect::<Result<()>>().map(|()| kept)
+        removed.into_iter().collect::<Result<()>>().map(|()| held)
     }
 }

@@ -8,7 +8,7 @@ use crate::{HeldGroup, Standing, Standing::*, link::wire::Roster, members::Membe
 
 impl State {
     pub(super) fn held(&self, node: u64) -> Vec<HeldGroup> {
-        self.holdings(NodeId(node), &BTreeSet::new()).groups
+        self.holdings(NodeId(node), &<_>::default(), &BTreeSet::new()).groups
     }
 
     pub(super) fn standings(&self, node: u64) -> Vec<Standing> {

@@ -99,7 +99,8 @@ fn work_stays_reusable_for_its_period_or_until_a_purge() {
     state.commit_on(&done, &[[1, 2, 3]]);
     state.run(Change::Cancel { job: kept.id }).unwrap();
     state.run(Change::Cancel { job: purged.id }).unwrap();
-    let reusable = |state: &State| state.holdings(NodeId(1), &BTreeSet::new()).reusable;
+    let all = crate::Inquiry { jobs: [done.id, kept.id, purged.id].into(), since: None };
+    let reusable = |state: &State| state.holdings(NodeId(1), &all, &BTreeSet::new()).reusable;
     assert_eq!(reusable(&state), [(done.id, 1), (kept.id, 2), (purged.id, 2)].into());
     state.rm("r", "d", true).unwrap();
     state.pass_hours(1);

@@ -1,4 +1,5 @@
 mod groups;
+mod holdings;
 mod jobs;
 mod moves;
 mod names;

@@ -1,4 +1,4 @@
-use halocline_core::{Digest, ErrorKind::*};
+use halocline_core::{Digest, ErrorKind::*, NodeId};
 
 use super::{Change, State, kind};
 use crate::tests::fixtures::{committed, creation, derivation};
@@ -13,9 +13,8 @@ fn a_superseded_version_is_readable_for_a_day_and_its_number_is_never_reused() {
     assert_eq!(kind(state.open("a", None)), Some(NotFound));
     assert_eq!(state.open("a", Some(1)).unwrap(), &first);
 
-    let clock = state.holdings_clock;
     state.pass_hours(1);
-    assert_ne!(state.holdings_clock, clock);
+    assert_eq!(state.duties(NodeId(1)).unwrap().discards, 1);
     assert_eq!(
         [1, 2, 3].map(|number| kind(state.open("a", Some(number)))),
         [Some(Gone), None, Some(NotFound)]
