@@ -122,7 +122,8 @@ fn provider() -> CryptoProvider {
     let mut provider = rustls::crypto::ring::default_provider();
     // It is the cheapest cipher where the processor has AES, and as strong as the keys.
     provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    // A server that knows a stronger group asks for it, at the price of a round trip as well.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     provider
 }
 
@@ -213,6 +214,17 @@ mod tests {
         Arc::make_mut(&mut outsider.caller).client_auth_cert_resolver =
             theirs.caller.client_auth_cert_resolver.clone();
         assert!(!shake(&outsider, &ours).await.1);
+    }
+
+    #[tokio::test]
+    async fn peers_agree_on_cheap_keys_at_the_first_try() {
+        let (tls, listener) = (cluster(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let accepted = tls.accept(listener.accept().await.unwrap().0);
+        let called = tokio::join!(tls.connect(socket), accepted).0.unwrap();
+        let session = called.get_ref().1;
+        assert_eq!(session.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
     }
 
     #[test]

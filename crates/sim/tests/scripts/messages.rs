@@ -83,7 +83,8 @@ struct StaleHoldings(Engine, Arc<Mutex<u32>>);
 
 impl Handler for StaleHoldings {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
-        let (is_held, in_flight) = (request.ends_with(b"Holdings"), self.1.clone());
+        let is_held = request.windows(8).any(|word| word == b"Holdings");
+        let in_flight = self.1.clone();
         let reply = self.0.handle(channel, request);
         Box::pin(async move {
             let reply = reply.await;
