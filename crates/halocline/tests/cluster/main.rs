@@ -9,6 +9,7 @@ mod cases;
 mod damage;
 mod faults;
 mod full;
+mod growth;
 mod jobs;
 mod lab;
 mod losses;
