@@ -7,7 +7,7 @@
 use std::{hint::black_box, time::Instant};
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use halocline_core::{DType, Missing, Region, Scan, ScanKind, Smooth};
+use halocline_core::{DType, Missing, Packing, Region, Scan, ScanKind, Smooth};
 use halocline_kernels::{Generator, Scanner, Scratch, Width, smooth, tile};
 
 const TILE: [u64; 4] = [16, 1, 32, 128];
@@ -16,7 +16,7 @@ const SUM: ScanKind = ScanKind::Sum { missing: Missing::Skip, output: DType::Flo
 const FILL: ScanKind = ScanKind::Fill { limit: None };
 
 fn main() {
-    print!("{:40}", "GB/s");
+    print!("{:44}", "GB/s");
     Width::each(|width| print!("{:>10}", format!("{width:?}")));
     println!();
 
@@ -39,7 +39,7 @@ fn report(name: &str, bytes: usize, mut work: impl FnMut()) {
     if std::env::args().nth(1).is_some_and(|filter| !name.contains(&filter)) {
         return;
     }
-    print!("{name:40}");
+    print!("{name:44}");
     Width::each(|_| {
         let time = |_| {
             let start = Instant::now();
@@ -138,12 +138,19 @@ fn codec() {
     round_trip("smooth", DType::Float32, &region, cast_slice(&smoothed));
     round_trip("float64", DType::Float64, &region, cast_slice(&wide));
     round_trip("int16", DType::Int16, &region, cast_slice(&short));
+    let integers = source.iter().map(|cell| ((cell - 273.15) * 100.0).round());
+    let single: Vec<f32> = integers.clone().map(|k| k * 0.01 + 273.15).collect();
+    let double: Vec<f64> = integers.map(|k| f64::from(k) * 0.01 + 273.15).collect();
+    round_trip("unpacked to float32", DType::Float32, &region, cast_slice(&single));
+    round_trip("unpacked to float64", DType::Float64, &region, cast_slice(&double));
 }
 
 /// Times tiles with different coasts.
 fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
     /// Together the tiles are larger than the cache, so each is encoded several times in a row.
     const REPEATS: usize = 16;
+    let packing = [Packing::new(0.01, 273.15)];
+    let hints = &packing[..usize::from(name.starts_with("unpacked"))];
     let crop = |nth: u64| {
         let tile = Region::of_shape(&TILE).plus(&[nth * 128 + 48, 0, 96, nth * 128]);
         let mut part = Aligned::new(tile.cells() as usize * dtype.size());
@@ -154,7 +161,7 @@ fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
     let bytes = tiles[0].bytes().len();
     let (mut room, mut decoded) = (vec![0; tile::bound(bytes)], Aligned::new(bytes));
     let encode = |cells: &mut Aligned| {
-        let len = tile::encode(dtype, &TILE, cells.bytes(), true, &mut room);
+        let len = tile::encode_with(dtype, &TILE, cells.bytes(), true, hints, &mut room);
         room[..len].to_vec()
     };
     let encoded: Vec<Vec<u8>> = tiles.iter_mut().map(encode).collect();
@@ -162,7 +169,14 @@ fn round_trip(name: &str, dtype: DType, region: &Region, cells: &[u8]) {
     let ratio = encoded.iter().map(Vec::len).sum::<usize>() as f64 / all as f64;
     report(&format!("encode {name}, to {ratio:.3}"), REPEATS * all, || {
         for nth in 0..REPEATS * tiles.len() {
-            black_box(tile::encode(dtype, &TILE, tiles[nth / REPEATS].bytes(), true, &mut room));
+            black_box(tile::encode_with(
+                dtype,
+                &TILE,
+                tiles[nth / REPEATS].bytes(),
+                true,
+                hints,
+                &mut room,
+            ));
         }
     });
     report(&format!("decode {name}"), all, || {

@@ -9,7 +9,9 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use halocline_core::{DType, Digest, Region, Result, ShardId, Tiling, copy_cells, ensure, error};
+use halocline_core::{
+    DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure, error,
+};
 use halocline_kernels::tile;
 use halocline_platform::File;
 use serde::{Deserialize, Serialize};
@@ -249,6 +251,11 @@ impl Brick {
         let read = self.parts[file].file.read_at(encoded, bytes.start).map_err(Into::into);
         let region = read.and_then(|()| self.index.contents.decode(position, encoded, cells));
         Ok((region.inspect_err(|_| (self.on_damage)())?, encoded))
+    }
+
+    /// The packings in which the tile that was last read is stored.
+    pub fn packings(&self) -> Vec<Packing> {
+        tile::packings(&self.encoded)
     }
 
     /// Reads `part`, which lies in the tile at this position.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::Pod;
-use halocline_core::{Attrs, DType, Result, ensure, error};
+use halocline_core::{Attrs, DType, Packing, Result, ensure, error};
 use num_traits::AsPrimitive;
 use serde_json::Value;
 
@@ -100,6 +100,13 @@ impl Decoder {
     pub fn changes(&self, stored: &[u8]) -> bool {
         self.scale.or(self.offset).is_some()
             || with_type!(self.stored, T => cells::<T>(stored).any(|x| self.masks(x.as_())))
+    }
+
+    /// How it turns integers into floats, if it does.
+    pub fn packing(&self) -> Option<Packing> {
+        let Packing { scale, offset, .. } = Packing::PLAIN;
+        let packing = Packing::new(self.scale.unwrap_or(scale), self.offset.unwrap_or(offset));
+        (self.dtype.is_float() && !self.stored.is_float()).then_some(packing)
     }
 
     /// Decodes little-endian cells.

@@ -19,7 +19,7 @@ use std::{
 };
 
 pub use coords::LEFT_OUT;
-use halocline_core::{DType, Digest, Error, Labels, Region, Result, Schema, error};
+use halocline_core::{DType, Digest, Error, Labels, Packing, Region, Result, Schema, error};
 use serde::{Deserialize, Serialize};
 pub use stored::Stored;
 
@@ -39,6 +39,7 @@ pub struct Description {
     /// Its decoded type, and its stored chunks if it has any.
     pub schema: Schema,
     pub stored_chunks: Option<Vec<u64>>,
+    pub packing: Option<Packing>,
     pub labels: Labels,
 }
 
@@ -74,7 +75,14 @@ impl Description {
             let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
             let address = Address { root, variable: variable.path.clone(), pins };
             let (schema, stored_chunks) = schema(&dataset, variable).map_err(about(variable))?;
-            Ok(Self { address, schema, stored_chunks, labels: coords::labels(&dataset, variable)? })
+            let packing = variable.decoder()?.packing();
+            Ok(Self {
+                address,
+                schema,
+                stored_chunks,
+                packing,
+                labels: coords::labels(&dataset, variable)?,
+            })
         };
         watched.vouch(read())
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use halocline_core::{
-    Coord, CoordValues, DType, Digest, Labels, Result, Schema, ensure, error, limits,
+    Coord, CoordValues, DType, Digest, Labels, Packing, Result, Schema, ensure, error, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,7 @@ pub struct Header {
     pub(super) address: Address,
     pub(super) schema: Schema,
     pub(super) stored_chunks: Option<Vec<u64>>,
+    pub(super) packing: Option<Packing>,
     /// Whether the dimension is only a scalar coordinate here, and was added to the schema.
     pub(super) is_stacked: bool,
     pub(super) units: Option<String>,
@@ -114,7 +115,7 @@ impl Question {
     }
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
-        let Description { address, mut schema, mut stored_chunks, labels } = file;
+        let Description { address, mut schema, mut stored_chunks, packing, labels } = file;
         let units = cf::text(&labels.attrs, "units").map(str::to_owned);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
         if let Some(dim) = &self.dim {
@@ -141,6 +142,7 @@ impl Question {
             address,
             schema,
             stored_chunks,
+            packing,
             is_stacked,
             units,
             own,

@@ -14,7 +14,7 @@ mod source;
 use std::{ops::Range, path::PathBuf};
 
 pub use edit::Labelled;
-use halocline_core::{Digest, Region, Schema};
+use halocline_core::{Digest, Packing, Region, Schema};
 pub use header::{Header, Question, Survey};
 pub use reader::{Pass, Reader};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,7 @@ struct Member {
     address: Address,
     /// Its cells on the series' axis.
     span: Range<u64>,
+    packing: Option<Packing>,
 }
 
 impl Series {
@@ -59,6 +60,14 @@ impl Series {
         let members = self.members[self.holders(region)].iter();
         let states: Vec<_> = members.map(|it| (it.address.fingerprint(), &it.span)).collect();
         Digest::of_value(&(region, self.schema.dtype, self.axis, self.is_stacked, states))
+    }
+
+    /// The packings of the files that hold some of a region, in order.
+    pub fn packings(&self, region: &Region) -> Vec<Packing> {
+        let members = self.members[self.holders(region)].iter();
+        let mut packings: Vec<_> = members.filter_map(|member| member.packing).collect();
+        packings.dedup();
+        packings
     }
 
     /// The members that hold some of a region.

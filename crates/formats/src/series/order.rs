@@ -141,10 +141,10 @@ pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
     let stored_chunks = if is_alone { stored_chunks.clone() } else { Some(grain.clone()) };
 
     let (is_stacked, mut end) = (*is_stacked, 0);
-    let member = |Header { path, address, schema, .. }| {
+    let member = |Header { path, address, schema, packing, .. }| {
         let start = end;
         end += schema.region.len(axis);
-        Member { path, address, span: start..end }
+        Member { path, address, span: start..end, packing }
     };
     let members = headers.into_iter().map(member).collect();
     Ok(Series { schema, grain, stored_chunks, axis, is_stacked, members })

@@ -20,9 +20,15 @@ const BATCH: usize = 4 * BLOCK;
 #[repr(align(64))]
 struct Batch<W>([W; BATCH + 2 * SPAN]);
 
+/// Room for the low and the high halves of a block of 64-bit words.
+#[derive(Zeroable)]
+#[repr(align(64))]
+struct Halves([u32; BLOCK], [u32; BLOCK]);
+
 /// Takes differences a span at a time, and packs them.
 pub(super) struct Packer<'a, W> {
     batch: Batch<W>,
+    halves: Halves,
     held: usize,
     into: &'a mut [u8],
     written: usize,
@@ -31,7 +37,13 @@ pub(super) struct Packer<'a, W> {
 impl<'a, W: Word> Packer<'a, W> {
     #[inline(always)]
     pub fn new(into: &'a mut [u8]) -> Self {
-        Self { batch: Batch(Zeroable::zeroed()), held: 0, into, written: 0 }
+        Self {
+            batch: Batch(Zeroable::zeroed()),
+            halves: Halves::zeroed(),
+            held: 0,
+            into,
+            written: 0,
+        }
     }
 
     /// Where the next differences go.
@@ -71,7 +83,7 @@ impl<'a, W: Word> Packer<'a, W> {
             store([frame.width as u8, frame.shift as u8], header);
             store(frame.base, &mut header[2..]);
             let body = body.get_mut(..frame.block_bytes(count))?;
-            frame.pack_block(block, count, body);
+            frame.pack_block(block, &mut self.halves, count, body);
             self.written += header.len() + body.len();
         }
         Some(())
@@ -81,6 +93,7 @@ impl<'a, W: Word> Packer<'a, W> {
 /// Gives back differences a span at a time.
 pub(super) struct Unpacker<'a, W> {
     batch: Batch<W>,
+    halves: Halves,
     next: usize,
     end: usize,
     from: &'a [u8],
@@ -91,7 +104,14 @@ pub(super) struct Unpacker<'a, W> {
 impl<'a, W: Word> Unpacker<'a, W> {
     #[inline(always)]
     pub fn new(from: &'a [u8], count: usize) -> Self {
-        Self { batch: Batch(Zeroable::zeroed()), next: SPAN, end: SPAN, from, left: count }
+        Self {
+            batch: Batch(Zeroable::zeroed()),
+            halves: Halves::zeroed(),
+            next: SPAN,
+            end: SPAN,
+            from,
+            left: count,
+        }
     }
 
     /// A span that starts with the next `count` differences. `None` if the stream is malformed.
@@ -123,7 +143,7 @@ impl<'a, W: Word> Unpacker<'a, W> {
             }
             let (frame, count) = (Frame { base: load(&header[2..]), width, shift }, count - start);
             let (body, rest) = rest.split_at_checked(frame.block_bytes(count.min(BLOCK)))?;
-            frame.unpack_block(body, count.min(BLOCK), block);
+            frame.unpack_block(body, count.min(BLOCK), &mut self.halves, block);
             self.from = rest;
         }
         Some(())
@@ -163,11 +183,11 @@ impl<W: Word> Frame<W> {
     }
 
     #[inline(always)]
-    fn pack_block(self, block: &[W; BLOCK], count: usize, into: &mut [u8]) {
+    fn pack_block(self, block: &[W; BLOCK], halves: &mut Halves, count: usize, into: &mut [u8]) {
         if W::BITS == 32 {
             return self.narrow().pack(cast_ref(block), into);
         }
-        let ([low, high], mut halves) = (self.halves(), Halves([0; BLOCK], [0; BLOCK]));
+        let [low, high] = self.halves();
         for ((low, high), difference) in halves.0.iter_mut().zip(&mut halves.1).zip(block) {
             let number = difference.minus(self.base).into() >> self.shift;
             (*low, *high) = (number as u32, (number >> 32) as u32);
@@ -178,11 +198,11 @@ impl<W: Word> Frame<W> {
     }
 
     #[inline(always)]
-    fn unpack_block(self, from: &[u8], count: usize, block: &mut [W; BLOCK]) {
+    fn unpack_block(self, from: &[u8], count: usize, halves: &mut Halves, block: &mut [W; BLOCK]) {
         if W::BITS == 32 {
             return self.narrow().unpack(from, cast_mut(block));
         }
-        let ([low, high], mut halves) = (self.halves(), Halves([0; BLOCK], [0; BLOCK]));
+        let [low, high] = self.halves();
         let (first, second) = from.split_at(low.bytes(count));
         low.unpack(first, &mut halves.0);
         high.unpack(second, &mut halves.1);
@@ -192,6 +212,3 @@ impl<W: Word> Frame<W> {
         }
     }
 }
-
-#[repr(align(64))]
-struct Halves([u32; BLOCK], [u32; BLOCK]);

@@ -8,6 +8,7 @@
 //! | 1, constant | One cell, which all the others equal. |
 //! | 2, packed | Masks of the cells that are blank or unchanged since the row above, and the bit-packed differences of the rest. |
 //! | 3 + `axis`, turned | The packed form of the cells with that axis moved to the front. |
+//! | 255, scaled | The integers that floats were unpacked from, packed or turned, and how to unpack them again. |
 //!
 //! Encodings keep every bit pattern, and are the same at every vector width. Nothing here needs
 //! aligned bytes.
@@ -18,13 +19,14 @@ mod blocks;
 mod hash;
 mod masks;
 mod packed;
+mod scaled;
 mod turn;
 mod vectors;
 mod word;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use halocline_core::{DType, Result, error};
+use halocline_core::{DType, Packing, Result, error};
 
 pub use self::hash::hash;
 use self::turn::Turn;
@@ -33,6 +35,7 @@ const RAW: u8 = 0;
 const CONSTANT: u8 = 1;
 const PACKED: u8 = 2;
 const TURNED: u8 = 3;
+const SCALED: u8 = u8::MAX;
 
 /// The room that [`encode`] needs for this many bytes of cells.
 pub fn bound(bytes: usize) -> usize {
@@ -43,54 +46,98 @@ pub fn bound(bytes: usize) -> usize {
 ///
 /// They stay raw unless `compress` is set and that saves a sixteenth or more.
 pub fn encode(dtype: DType, shape: &[u64], cells: &[u8], compress: bool, into: &mut [u8]) -> usize {
-    let (tag, body) = into[..bound(cells.len())].split_at_mut(1);
-    let size = dtype.size();
+    encode_with(dtype, shape, cells, compress, &[], into)
+}
+
+/// As [`encode`], for floats that may have been unpacked by some of these packings.
+pub fn encode_with(
+    dtype: DType,
+    shape: &[u64],
+    cells: &[u8],
+    compress: bool,
+    packings: &[Packing],
+    into: &mut [u8],
+) -> usize {
+    let (into, size) = (&mut into[..bound(cells.len())], dtype.size());
     if compress && cells.len() > size && cells.len().is_multiple_of(size) {
         if cells[size..] == cells[..cells.len() - size] {
-            tag[0] = CONSTANT;
-            body[..size].copy_from_slice(&cells[..size]);
+            into[0] = CONSTANT;
+            into[1..][..size].copy_from_slice(&cells[..size]);
             return 1 + size;
         }
-        let room = &mut body[..cells.len() - cells.len().div_ceil(16)];
-        let turn = Turn::choose(dtype, shape, cells);
-        let packed = match turn {
-            None => packed::encode(dtype, shape, cells, room),
-            Some(turn) => {
-                let mut turned = vec![0; cells.len()];
-                turn.forward(cells, &mut turned);
-                packed::encode(dtype, &turn.shape(), &turned, room)
-            }
-        };
-        if let Some(len) = packed {
-            tag[0] = turn.map_or(PACKED, |turn| TURNED + turn.axis as u8);
-            return 1 + len;
+        let room = &mut into[..bound(cells.len() - cells.len().div_ceil(16))];
+        let scaled = scale(dtype, shape, cells, packings, room);
+        if let Some(len) = scaled.or_else(|| pack(dtype, shape, cells, room)) {
+            return len;
         }
     }
-    tag[0] = RAW;
-    body.copy_from_slice(cells);
-    bound(cells.len())
+    into[0] = RAW;
+    into[1..].copy_from_slice(cells);
+    into.len()
+}
+
+fn scale(
+    dtype: DType,
+    shape: &[u64],
+    cells: &[u8],
+    packings: &[Packing],
+    into: &mut [u8],
+) -> Option<usize> {
+    let (tag, body) = into.split_first_mut()?;
+    let (len, codes) = scaled::encode(dtype, cells, packings, body)?;
+    *tag = SCALED;
+    Some(1 + len + pack(DType::Float32, shape, bytemuck::cast_slice(&codes), &mut body[len..])?)
+}
+
+/// Writes the packed or the turned form, if it fits.
+fn pack(dtype: DType, shape: &[u64], cells: &[u8], into: &mut [u8]) -> Option<usize> {
+    let (tag, body) = into.split_first_mut()?;
+    let Some(turn) = Turn::choose(dtype, shape, cells) else {
+        *tag = PACKED;
+        return Some(1 + packed::encode(dtype, shape, cells, body)?);
+    };
+    let mut turned = vec![0; cells.len()];
+    turn.forward(cells, &mut turned);
+    *tag = TURNED + turn.axis as u8;
+    Some(1 + packed::encode(dtype, &turn.shape(), &turned, body)?)
 }
 
 /// Decodes exactly the bytes that [`encode`] wrote for this type and shape.
 ///
 /// Malformed bytes give `Corrupt`. Damage that leaves them well formed is for [`hash`] to find.
 pub fn decode(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Result<()> {
-    let whole = !cells.is_empty() && cells.len().is_multiple_of(dtype.size());
     let decoded = match encoded {
         [RAW, body @ ..] => (body.len() == cells.len()).then(|| cells.copy_from_slice(body)),
-        [CONSTANT, cell @ ..] if whole => (cell.len() == dtype.size()).then(|| repeat(cell, cells)),
-        [PACKED, body @ ..] if whole => packed::decode(dtype, shape, body, cells),
-        [tag @ TURNED..=u8::MAX, body @ ..] if whole => {
-            Turn::new(dtype, shape, cells.len(), (tag - TURNED).into()).and_then(|turn| {
-                let mut turned = vec![0; cells.len()];
-                packed::decode(dtype, &turn.shape(), body, &mut turned)?;
-                turn.back(&turned, cells);
-                Some(())
-            })
-        }
-        _ => None,
+        _ if cells.is_empty() || !cells.len().is_multiple_of(dtype.size()) => None,
+        [CONSTANT, cell @ ..] => (cell.len() == dtype.size()).then(|| repeat(cell, cells)),
+        [SCALED, body @ ..] => unscale(dtype, shape, body, cells),
+        _ => unpack(dtype, shape, encoded, cells),
     };
     decoded.ok_or_else(|| error!(Corrupt, "a {dtype} tile of shape {shape:?} is malformed"))
+}
+
+fn unscale(dtype: DType, shape: &[u64], body: &[u8], cells: &mut [u8]) -> Option<()> {
+    let (runs, codes) = scaled::split(body)?;
+    unpack(DType::Float32, shape, codes, scaled::room_for_codes(dtype, cells)?)?;
+    scaled::decode(dtype, runs, cells)
+}
+
+fn unpack(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Option<()> {
+    let (&tag, body) = encoded.split_first()?;
+    if tag == PACKED {
+        return packed::decode(dtype, shape, body, cells);
+    }
+    let turn = Turn::new(dtype, shape, cells.len(), tag.checked_sub(TURNED)?.into())?;
+    let mut turned = vec![0; cells.len()];
+    packed::decode(dtype, &turn.shape(), body, &mut turned)?;
+    turn.back(&turned, cells);
+    Some(())
+}
+
+/// The packings that an encoding uses, which may also suit cells that are made from it.
+pub fn packings(encoded: &[u8]) -> Vec<Packing> {
+    let runs = encoded.strip_prefix(&[SCALED]).and_then(scaled::split);
+    runs.map_or_else(Vec::new, |(runs, _)| scaled::packings(runs).collect())
 }
 
 /// The place of the `nth` cell of a sample. The golden ratio spreads it over rows and columns.

@@ -43,13 +43,15 @@ pub(super) trait Vectors<W: Word>: Copy {
         }
     }
 
-    /// Sets a vector's part of a mask that started as zero.
+    /// Writes a vector's part of a mask to memory, given the mask so far. Parts come in order.
     #[inline(always)]
-    fn set_lanes(mask: &mut u64, at: usize, lanes: u64) {
+    fn set_lanes(mask: &mut u64, so_far: &mut u64, at: usize, lanes: u64) {
+        *so_far |= lanes << at;
         match Self::LANES {
             16 => store(lanes as u16, &mut bytes_of_mut(mask)[at / 8..]),
             8 => bytes_of_mut(mask)[at / 8] = lanes as u8,
-            _ => *mask |= lanes << at,
+            _ if at + Self::LANES == GROUP => *mask = *so_far,
+            _ => {}
         }
     }
 }
@@ -72,6 +74,7 @@ pub(super) fn split<W: Word, V: Vectors<W>>(
             continue;
         }
         let (differences, mut count) = (&mut differences[total..][..GROUP], 0);
+        let mut so_far = [0; 2];
         for at in V::starts(GROUP) {
             let (cell, above) = (load(&cells[at * size_of::<W>()..]), load(&last[at..]));
             let is_present = vectors.differ(cell, blank);
@@ -80,8 +83,8 @@ pub(super) fn split<W: Word, V: Vectors<W>>(
             let difference = vectors.compress(is_changed, vectors.minus(cell, above));
             store(difference, &mut differences[count..]);
             count += is_changed.count_ones() as usize;
-            V::set_lanes(present, at, is_present);
-            V::set_lanes(changed, at, is_changed);
+            V::set_lanes(present, &mut so_far[0], at, is_present);
+            V::set_lanes(changed, &mut so_far[1], at, is_changed);
         }
         total += count;
     }

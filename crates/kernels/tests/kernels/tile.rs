@@ -1,8 +1,8 @@
 //! The tile codec: lossless, frozen, and safe on any bytes.
 
 use fastrand::Rng;
-use halocline_core::{DType, ErrorKind, Region, Result};
-use halocline_kernels::{Generator, Width, tile};
+use halocline_core::{DType, ErrorKind, Packing, Region, Result, Smooth};
+use halocline_kernels::{Generator, Scratch, Width, smooth, tile};
 
 use crate::{
     cells::{Cells, pick, random_dtype, random_region},
@@ -11,13 +11,18 @@ use crate::{
 
 const PACKED: u8 = 2;
 const TURNED: u8 = 3;
+const SCALED: u8 = 255;
 
 fn encode(cells: &Cells, compress: bool) -> Vec<u8> {
+    encode_with(cells, compress, &[])
+}
+
+fn encode_with(cells: &Cells, compress: bool, packings: &[Packing]) -> Vec<u8> {
     // Both sides start at an odd address.
-    let unaligned = [&[0], cells.bytes()].concat();
+    let (unaligned, shape) = ([&[0], cells.bytes()].concat(), cells.region.shape());
     let mut into = vec![0xee; 1 + tile::bound(cells.bytes().len())];
     let len =
-        tile::encode(cells.dtype, &cells.region.shape(), &unaligned[1..], compress, &mut into[1..]);
+        tile::encode_with(cells.dtype, &shape, &unaligned[1..], compress, packings, &mut into[1..]);
     into[1..][..len].to_vec()
 }
 
@@ -49,6 +54,82 @@ fn random_tile(rng: &mut Rng) -> Cells {
     cells
 }
 
+/// What a series of packed files decodes to, with each file's packing.
+fn unpacked_tile(rng: &mut Rng) -> (Cells, Vec<Packing>) {
+    let region = Region::of_shape(&[rng.u64(8..20), rng.u64(8..20), rng.u64(16..70)]);
+    let mut cells = Cells::blank(pick(rng, &[DType::Float32, DType::Float64]), &region);
+    let is_single = cells.dtype == DType::Float32;
+    let round = |x: f64| if is_single { f64::from(x as f32) } else { x };
+    let file_cells = region.cells_over(1..3) as usize * pick(rng, &[1, 3, 20]);
+    let (scale, offset) = (pick(rng, &[0.01, -0.003, 1.0]), pick(rng, &[-0.0, 21.0, 298.15]));
+    let vary = |_| {
+        Packing::new(round(scale * (1.0 + rng.f64() / 1000.0)), round(offset * (1.0 + rng.f64())))
+    };
+    let packings: Vec<_> = (0..cells.len().div_ceil(file_cells)).map(vary).collect();
+    let (least, gaps) = (pick(rng, &[-32_768, -100, 65_335]), pick(rng, &[0.0, 0.05, 0.6]));
+    for place in 0..cells.len() {
+        let Packing { scale, offset, .. } = packings[place / file_cells];
+        let value = round(f64::from(least + rng.i32(0..=200)) * scale) + offset;
+        cells.set_float(place, if rng.f64() < gaps { f64::NAN } else { value });
+    }
+    (cells, packings)
+}
+
+#[test]
+fn unpacked_floats_are_stored_as_their_integers() {
+    let (mut stored, mut count) = (0, 0);
+    for seed in 0..500 {
+        let rng = &mut Rng::with_seed(seed);
+        let (cells, own) = unpacked_tile(rng);
+        // A brick has other files too.
+        let hints = [unpacked_tile(rng).1, own, unpacked_tile(rng).1].concat();
+        let encoded = encode_with(&cells, true, &hints);
+        assert_eq!(encoded[0], SCALED, "seed {seed}");
+        Width::each(|width| {
+            assert!(encode_with(&cells, true, &hints) == encoded, "seed {seed}, {width:?}");
+            assert!(decode(&cells, &encoded).unwrap() == cells.bytes(), "seed {seed}, {width:?}");
+        });
+        assert_eq!(encode_with(&cells, true, &tile::packings(&encoded))[0], SCALED, "seed {seed}");
+        (stored, count) = (stored + encoded.len(), count + cells.len());
+    }
+    assert!(2 * stored < 3 * count, "{stored} bytes for {count} cells");
+}
+
+#[test]
+fn the_means_of_integers_are_stored_as_their_sums() {
+    let (rng, region) = (&mut Rng::with_seed(1), Region::of_shape(&[16, 32, 128]));
+    let mut input = Cells::blank(DType::UInt16, &region);
+    (0..input.len()).for_each(|place| input.set_bits(place, 65_535 - rng.u64(..50)));
+    let op = Smooth { axes: [1, 2], periodic: [false; 2], passes: 1, center_weight: 1.0 };
+    let (mut means, boxes) =
+        (Cells::blank(DType::Float64, &region), [(region.clone(), input.bytes())]);
+    smooth(&op, input.dtype, &region, &boxes, &region, means.bytes_mut(), &mut Scratch::default());
+    let encoded = encode_with(&means, true, &op.packings(input.dtype));
+    assert!(encoded.len() < 2 * means.len(), "{} bytes", encoded.len());
+    assert!(decode(&means, &encoded).unwrap() == means.bytes());
+}
+
+#[test]
+fn wrong_hints_and_stray_cells_lose_no_bits() {
+    for seed in 0..1000 {
+        let rng = &mut Rng::with_seed(seed);
+        let (mut cells, mut hints) = unpacked_tile(rng);
+        let odd = [0.0, -0.0, 1e-320, 1.0, 1e300, f64::INFINITY, f64::NAN];
+        let stray =
+            Packing { scale: pick(rng, &odd), divisor: pick(rng, &odd), offset: pick(rng, &odd) };
+        hints.insert(rng.usize(..=hints.len()), stray);
+        let place = rng.usize(..cells.len());
+        match rng.u8(..4) {
+            0 => cells.set_bits(place, cells.bits(place) ^ 1 << rng.u32(..32)),
+            1 => cells.set_float(place, pick(rng, &odd)),
+            2 => cells = random_tile(rng),
+            _ => rng.shuffle(&mut hints),
+        }
+        let encoded = encode_with(&cells, true, &hints);
+        assert!(decode(&cells, &encoded).unwrap() == cells.bytes(), "seed {seed}");
+    }
+}
+
 #[test]
 fn every_width_writes_the_same_bytes_and_reads_them_back() {
     let mut tags = [0; 4];
@@ -67,10 +148,11 @@ fn every_width_writes_the_same_bytes_and_reads_them_back() {
 
 #[test]
 fn damaged_bytes_are_refused_or_decode_alike_at_every_width() {
-    for seed in 0..600 {
+    for seed in 0..700 {
         let rng = &mut Rng::with_seed(seed);
-        let cells = random_tile(rng);
-        let encoded = encode(&cells, true);
+        let (cells, hints) =
+            if seed < 600 { (random_tile(rng), vec![]) } else { unpacked_tile(rng) };
+        let encoded = encode_with(&cells, true, &hints);
         for wrong_length in [&encoded[..rng.usize(..encoded.len())], &[&encoded[..], &[0]].concat()]
         {
             assert_eq!(decode(&cells, wrong_length).unwrap_err().kind, ErrorKind::Corrupt);
