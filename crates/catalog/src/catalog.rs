@@ -19,6 +19,7 @@ use crate::{
     Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Located, Member, Outcome,
     Stats, Status, Submission, User, Verdict, Version,
     cache::Cache,
+    codec::decode,
     link::{
         PATIENCE,
         wire::{Errand, Query},
@@ -31,6 +32,7 @@ use crate::{
 const PIECES_AT_ONCE: usize = 4;
 const CACHED_USERS: usize = 10_000;
 const CACHE_TIME: Duration = Duration::from_secs(60);
+const CACHED_VERSIONS: usize = 256;
 const CACHED_SHARDS: usize = 20_000;
 const PLACES_CACHE_TIME: Duration = Duration::from_secs(2);
 
@@ -47,6 +49,7 @@ struct Inner {
     users: Cache<User>,
     labels: Cache<Arc<Labels>>,
     places: Cache<Located>,
+    versions: Cache<Version>,
     opening: Rounds<(String, Option<u64>), Version>,
     locating: Rounds<Digest, Located>,
     timing: Rounds<(), u64>,
@@ -62,6 +65,7 @@ impl Catalog {
             users: Cache::new(CACHED_USERS, CACHE_TIME),
             labels: Cache::new(limits::LABEL_BYTES, Duration::MAX),
             places: Cache::new(CACHED_SHARDS, PLACES_CACHE_TIME),
+            versions: Cache::new(CACHED_VERSIONS, Duration::MAX),
             opening: Rounds::default(),
             locating: Rounds::default(),
             timing: Rounds::default(),
@@ -148,7 +152,15 @@ impl Catalog {
     /// A name's current version, or the one with this number. `Gone` if that has expired.
     pub async fn open(&self, name: &str, number: Option<u64>) -> Result<Version> {
         let open = self.read(Query::Open { name: name.into(), number });
-        self.0.opening.share((name.into(), number), open).await
+        let version = self.0.opening.share((name.into(), number), open).await?;
+        self.0.versions.insert(Digest::of_value(&(name, version.number)), version.clone(), 1);
+        Ok(version)
+    }
+
+    /// A version that this node has opened before, and that may have gone since. That is enough to
+    /// plan a job on: a version never changes, and [`submit`](Self::submit) refuses one that has gone.
+    pub fn recall(&self, name: &str, number: u64) -> Option<Version> {
+        self.0.versions.get(Digest::of_value(&(name, number)))
     }
 
     /// Where a version's shards are: all, or those of `shards` that exist. `Gone` once the version
@@ -219,8 +231,25 @@ impl Catalog {
 
     /// Records a job. This node coordinates it, unless it is an upload or was submitted before.
     pub async fn submit(&self, submission: Submission) -> Result<Job> {
+        self.write(self.submission(submission).await?).await
+    }
+
+    /// As [`submit`](Self::submit) and then [`locate`](Self::locate), in one call to the leader.
+    pub async fn submit_and_locate(
+        &self,
+        submission: Submission,
+        cells: StageId,
+        shards: Vec<u32>,
+    ) -> Result<(Job, Option<Located>)> {
+        let query = Query::Locate { cells, shards: Some(shards) };
+        let errand = Errand::WriteAndRead(self.submission(submission).await?, query);
+        let (job, located): (Job, Option<Bytes>) = self.0.node.link.ask(errand, PATIENCE).await?;
+        Ok((job, located.map(|bytes| decode(&bytes)).transpose()?))
+    }
+
+    async fn submission(&self, submission: Submission) -> Result<Change> {
         let (node, incarnation) = (self.me().id, self.incarnation().await?);
-        self.write(Change::Submit { submission: Box::new(submission), node, incarnation }).await
+        Ok(Change::Submit { submission: Box::new(submission), node, incarnation })
     }
 
     /// Makes this node a job's coordinator, with a higher fence. A job that has ended, or that

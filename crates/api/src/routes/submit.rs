@@ -93,9 +93,21 @@ async fn program(api: &Api, source: &Version, steps: &[Step]) -> Result<Program>
     .await
 }
 
-async fn derived(api: &Api, plan: Plan) -> Result<(Origin, Work)> {
+/// Plans on a version that this node has seen before if it can, which saves two round trips.
+async fn planned(api: &Api, plan: &Plan) -> Result<(Version, Program)> {
+    // A plan that fails is made afresh, since the real cause may be that the version has gone.
+    if let Some(source) = plan.version.and_then(|number| api.catalog().recall(&plan.source, number))
+        && let Ok(program) = program(api, &source, &plan.steps).await
+    {
+        return Ok((source, program));
+    }
     let source = api.catalog().open(&plan.source, plan.version).await?;
     let program = program(api, &source, &plan.steps).await?;
+    Ok((source, program))
+}
+
+async fn derived(api: &Api, plan: Plan) -> Result<(Origin, Work)> {
+    let (source, program) = planned(api, &plan).await?;
     let origin = Origin::Derive { source: plan.source, version: source.number, steps: plan.steps };
     Ok((origin, Work::Derive { source, program }))
 }

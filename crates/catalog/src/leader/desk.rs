@@ -54,6 +54,11 @@ impl Desk {
                 self.confirm(ReadPolicy::ReadIndex).await?;
                 Ok(self.read(from.id, query)?)
             }
+            // The write has just proved that this node leads, so the read need not ask the voters.
+            Errand::WriteAndRead(change, query) => self
+                .accept(change)
+                .await
+                .map(|applied| encode(&(applied, self.read(from.id, query).ok()))),
         };
         self.link.witness(self.voter.replica().applied);
         answer

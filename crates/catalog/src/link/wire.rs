@@ -65,6 +65,8 @@ pub(crate) enum Errand {
     Barrier,
     Write(Change),
     Read(Query),
+    /// Answered with the write's result, and then the read's.
+    WriteAndRead(Change, Query),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,7 @@ use halocline_platform::sim::DiskFaults;
 use tokio::time::sleep;
 
 use super::{
-    fixtures::{commit, committed, creation, upload},
+    fixtures::{commit, committed, creation, derivation, upload},
     rig::{Rig, seconds, until},
 };
 use crate::Stats;
@@ -26,6 +26,24 @@ async fn a_commit_is_seen_at_once_from_every_node() {
         version.cells.shard(0)
     );
     assert_eq!(node.status().await.unwrap().data_losses_tolerable, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recalled_version_serves_jobs_only_until_it_has_gone() {
+    let rig = Rig::founded(8, 7).await;
+    let (version, node) = (rig.create("sst", &[4, 5, 6]).await, rig.node(3));
+    assert_eq!(node.recall("sst", 1), None);
+    node.open("sst", None).await.unwrap();
+    let submit = async |request_id| {
+        let source = node.recall("sst", 1).unwrap();
+        node.submit_and_locate(derivation(request_id, &source, "out"), source.cells, vec![0]).await
+    };
+    let (_, located) = submit("first").await.unwrap();
+    assert_eq!(located, Some(node.locate(version.cells, None).await.unwrap()));
+
+    rig.node(0).remove("r", "sst", true).await.unwrap();
+    rig.create("sst", &[0, 1, 2]).await;
+    assert_eq!(submit("second").await.unwrap_err().kind, ErrorKind::Gone);
 }
 
 #[tokio::test(start_paused = true)]
