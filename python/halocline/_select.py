@@ -2,15 +2,39 @@
 
 import datetime
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
+from ._session import Json
 from .errors import Invalid
 
 #: JSON's numbers are exact up to here.
 EXACT_INTEGERS = 1 << 53
+
+#: What a selection takes on each dimension of its source. One index drops the dimension.
+Key = dict[str, range | int]
+
+
+def by_index(source: Json, steps: Sequence[Json]) -> Key | None:
+    """What `isel` steps take, which saves a small read a round trip.
+
+    None if the cluster must be asked, to find labels or to say what is wrong.
+    """
+    key: Key = dict(zip(source["dims"], map(range, source["shape"]), strict=True))
+    for step in steps:
+        for dim, at in step["ranges"].items():
+            axis = key[dim]
+            if step["op"] != "isel" or not isinstance(axis, range):
+                return None
+            if isinstance(at, dict) and (kept := axis[at.get("start") : at.get("stop")]):
+                key[dim] = kept
+            elif isinstance(at, int) and -len(axis) <= at < len(axis):
+                key[dim] = axis[at]
+            else:
+                return None
+    return key
 
 
 def pick(dim: str, selection: Any, end: Callable[[Any], object]) -> object:

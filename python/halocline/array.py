@@ -161,14 +161,19 @@ class Plan:
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""
-        return _read.read(self._session, self._source, self._box()).reshape(self.shape)
+        key = self._key()
+        box = tuple(at if isinstance(at, range) else range(at, at + 1) for at in key.values())
+        shape = [len(at) for at in key.values() if isinstance(at, range)]
+        return _read.read(self._session, self._source, box).reshape(shape)
 
     def to_xarray(self) -> xr.DataArray:
         """A lazy DataArray with coordinates and attributes. It reads only what is indexed."""
         from ._lazy import data_array  # noqa: PLC0415 - xarray is slow to import.
 
-        axes = zip(self._source["dims"], self._box(), strict=True)
-        key = {dim: slice(r.start, r.stop) if dim in self.dims else r.start for dim, r in axes}
+        key = {
+            dim: slice(at.start, at.stop) if isinstance(at, range) else at
+            for dim, at in self._key().items()
+        }
         return data_array(self._session, self._source).isel(key)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
@@ -189,12 +194,14 @@ class Plan:
             return self._source
         return dict(self._session.call("POST", route("plan"), self._request))
 
-    def _box(self) -> _read.Box:
+    def _key(self) -> _select.Key:
         for step in self._steps:
             if step["op"] not in ("isel", "sel"):
                 raise Invalid(f"{step['op']} has not run; read plan.submit(NAME).result() instead")
-        whole = [(0, length) for length in self._source["shape"]]
-        return tuple(range(*axis) for axis in self._schema.get("source_box", whole))
+        if (key := _select.by_index(self._source, self._steps)) is not None:
+            return key
+        axes = zip(self._source["dims"], self._schema["source_box"], strict=True)
+        return {dim: range(*ends) if dim in self.dims else ends[0] for dim, ends in axes}
 
     def _select(
         self, op: str, indexers: Mapping[str, Any], end: Callable[[Any], object], **more: object
