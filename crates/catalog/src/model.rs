@@ -159,6 +159,23 @@ pub struct Submission {
     pub reuse: bool,
 }
 
+impl Submission {
+    /// A number that a stage shares with the same stage of the same steps on any version of the
+    /// same name, whatever span of time they select.
+    pub fn lineage(&self, stage: u32) -> u64 {
+        let hash = match &self.input {
+            Input::Version { name, .. } => {
+                let across = |region: &Region| region.with(self.layout.time_axis, 0..0);
+                let stages = self.program.stages[..=stage as usize].iter();
+                let steps = stages.map(|it| (&it.op, across(&it.domain), across(&it.output)));
+                Digest::of_value(&(name, steps.collect::<Vec<_>>()))
+            }
+            Input::Fresh(_) | Input::Edit { .. } => Digest::of_value(&self.output),
+        };
+        hash.number() as u64
+    }
+}
+
 /// A job's record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job {

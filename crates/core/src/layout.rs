@@ -279,13 +279,15 @@ impl Tiling {
         self.grid.iter().zip(self.region.shape()).map(|(&(_, len), cells)| len.min(cells)).product()
     }
 
+    /// The cells on one axis of the tiles at this position on it.
+    pub fn span(&self, axis: usize, position: u64) -> Range<u64> {
+        let ((origin, len), cells) = (self.grid[axis], &self.region.0[axis]);
+        (origin + position * len).max(cells.start)..(origin + (position + 1) * len).min(cells.end)
+    }
+
     /// The cells of the tile at this position.
     pub fn tile(&self, position: &[u64]) -> Region {
-        let axes = self.grid.iter().zip(&self.region.0).zip(position);
-        axes.map(|((&(origin, len), cells), i)| {
-            (origin + i * len).max(cells.start)..(origin + (i + 1) * len).min(cells.end)
-        })
-        .collect()
+        position.iter().enumerate().map(|(axis, &i)| self.span(axis, i)).collect()
     }
 }
 

@@ -78,7 +78,7 @@ impl Engine {
         let (entry, _, _) = self
             .write_brick(
                 shard,
-                Key::default(),
+                Key::in_line(job.submission.lineage(0), part),
                 (schema.dtype, tiling),
                 Box::new(tiles),
                 &account,
@@ -124,13 +124,13 @@ impl Engine {
             Invalid,
             "the upload has {parts} parts, and {given} hashes were given"
         );
-        let mut pages = BTreeMap::<u32, Page>::new();
+        let (mut pages, lineage) = (BTreeMap::<u32, Page>::new(), record.submission.lineage(0));
         for (brick, hash) in layout.bricks(whole).zip(hashes) {
             pages
                 .entry(layout.shard_of(brick))
                 .or_default()
                 .0
-                .insert(brick, Entry { key: Key::default(), hash });
+                .insert(brick, Entry { key: Key::in_line(lineage, brick), hash });
         }
         // A retry must not start the work again while an earlier try is still at it.
         if let Some(peer) = &record.coordinator {

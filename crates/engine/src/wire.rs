@@ -13,7 +13,7 @@ use halocline_platform::Channel;
 use halocline_store::{Buffer, Contents, Counts, Entry, Page};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Progress;
+use crate::{Progress, keeper::Marks};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -78,8 +78,9 @@ calls! {
     /// Asks for one of a scan's totals or carries.
     Bulk GetFace { run: RunId, column: BrickId, term: Term } -> (PackedFace, Counts), "carry_bytes_sent";
 
-    /// Asks for cells at the edge of a brick of a stencil's source.
-    Bulk GetHalo { run: RunId, brick: BrickId, cells: Region } -> (Parcel, Counts), "halo_bytes_sent";
+    /// Asks for cells at the edge of a brick of a stencil's source: the marks of all of them, and
+    /// the values of any that lie in a `span` of time.
+    Bulk GetHalo { run: RunId, brick: BrickId, cells: Region, span: Range<u64> } -> (Marks, Option<Parcel>, Counts), "halo_bytes_sent";
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
@@ -113,6 +114,8 @@ pub struct RunId {
 pub struct Spec {
     pub user: u64,
     pub reuse: bool,
+    /// See [`halocline_catalog::Submission::lineage`].
+    pub lineage: u64,
     pub stage: Stage,
     pub layout: Layout,
     /// The stage whose output this one reads.

@@ -24,7 +24,11 @@ fn array(rng: &mut Rng, dtype: &str, cells: impl FnOnce(&mut Rng, &[u64]) -> Vec
 /// Cells whose sums depend on their order, or may overflow.
 pub fn noise(rng: &mut Rng) -> Array {
     let dtype = ["float32", "float64", "float64", "int16", "int64"][rng.usize(..5)];
-    let cell = |rng: &mut Rng| {
+    array(rng, dtype, |rng, shape| noisy_cells(rng, dtype, shape))
+}
+
+fn noisy_cells(rng: &mut Rng, dtype: &str, shape: &[u64]) -> Vec<u8> {
+    let cell = |_: u64| {
         let float = if rng.u8(..6) == 0 {
             f64::NAN
         } else {
@@ -37,9 +41,34 @@ pub fn noise(rng: &mut Rng) -> Array {
             _ => (rng.i64(..) / 8).to_le_bytes().to_vec(),
         }
     };
-    array(rng, dtype, |rng, shape| {
-        (0..shape.iter().product()).flat_map(|_: u64| cell(rng)).collect()
-    })
+    (0..shape.iter().product()).flat_map(cell).collect()
+}
+
+/// A box to write: a few steps after the end of an array, mostly in time, or some of its own cells.
+pub fn written(rng: &mut Rng, whole: &Region) -> Region {
+    let axis = if rng.u8(..6) == 0 { rng.usize(..whole.rank()) } else { 0 };
+    let (end, step) = (whole.0[axis].end, rng.u64(whole.0[axis].clone()));
+    match rng.u8(..6) {
+        0 => part(rng, whole),
+        1 => whole.with(axis, step..step + 1),
+        2 => whole.with(axis, end..end + rng.u64(1..20)),
+        _ => whole.with(axis, end..end + 1),
+    }
+}
+
+/// New cells for a box in grid coordinates, and the array once they are written.
+pub fn edit(rng: &mut Rng, before: &Array, written: &Region) -> (Array, Array) {
+    let (old, dtype, size) = (schema(before).region, &before.dtype.name(), before.dtype.size());
+    let ends = old.0.iter().zip(&written.0).map(|(old, new)| old.start..old.end.max(new.end));
+    let (whole, new): (Region, _) = (ends.collect(), noisy_cells(rng, dtype, &written.shape()));
+    let mut cells = vec![0; whole.cells() as usize * size];
+    copy_cells((&old, &before.bytes), (&whole, &mut cells), size);
+    copy_cells((written, &new), (&whole, &mut cells), size);
+    let array = |region: &Region, bytes| {
+        Array::from_bytes(&DIMS[..region.rank()], dtype, &region.shape(), &before.chunks, bytes)
+            .expect("it is consistent")
+    };
+    (array(written, new), array(&whole, cells).at_origin(&before.grid_origin))
 }
 
 /// What the generator makes from this seed, in one piece.

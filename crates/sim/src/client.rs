@@ -8,7 +8,7 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use halocline_catalog::{Job, JobState, Version};
 use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Region, Result, Step, ensure, plan};
-use halocline_engine::{Engine, Part, Request, Work};
+use halocline_engine::{Edit, Engine, Part, Request, Work};
 use halocline_reference::Array;
 use serde_json::Value;
 use tracing::info;
@@ -117,9 +117,27 @@ impl<'a> Client<'a> {
     /// Sends an array, and finishes the upload unless something else ends it first.
     pub async fn upload(&self, name: &str, array: Array) -> Job {
         let job = self.create(name, Op::Upload, array.clone()).await;
+        self.send(job, &array).await
+    }
+
+    /// Sends new cells for a box of a version or beside it, unless the version has gone.
+    pub async fn edit(&self, base: &Version, written: Region) -> Option<Job> {
+        info!(base.name, base.number, ?written, "edit");
+        let before = self.ledger.borrow().expected(base);
+        let (new, after) = arrays::edit(&mut self.rng.borrow_mut(), &before, &written);
+        let (schema, attrs) = (arrays::schema(&after), [("note".into(), "".into())]);
+        let labels = Labels { attrs: attrs.into_iter().collect(), coords: Vec::new() };
+        let labels = (schema != base.schema).then_some(labels);
+        let edit = Edit { op: Op::Upload, base: base.clone(), written, schema, labels };
+        let job = self.submit(&base.name, Work::Edit(Box::new(edit)), Some(after)).await;
+        let job = job.inspect_err(|cause| self.ledger.borrow().saw_gone(base, cause)).ok()?;
+        Some(self.send(job, &new).await)
+    }
+
+    async fn send(&self, job: Job, array: &Array) -> Job {
         let id = job.id;
         let send = async |Part { brick, region, keepers }| {
-            let cells = Bytes::from(arrays::cells(&array, &region));
+            let cells = Bytes::from(arrays::cells(array, &region));
             let hash =
                 self.insist("a hash", async move |engine| engine.upload(id, brick, cells).await);
             let hash = hash.await;

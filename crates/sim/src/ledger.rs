@@ -8,7 +8,7 @@ use std::{
     rc::Rc,
 };
 
-use halocline_catalog::{Input, Job, JobState, Version};
+use halocline_catalog::{Job, JobState, Version};
 use halocline_core::{Error, ErrorKind, JobId};
 use halocline_reference::Array;
 
@@ -162,16 +162,13 @@ impl Ledger {
             job.id,
             "{request} made two jobs"
         );
-        let rewrites = match &job.submission.input {
-            Input::Version { name, number, .. } if name == output => Some(number),
-            _ => None,
-        };
+        let rewrites = job.submission.input.version().filter(|(name, ..)| name == output);
         match &job.state {
             JobState::Running => return,
             JobState::Committed(version) => {
                 assert_eq!((&version.description, &version.name), (request, output));
                 assert!(
-                    rewrites.is_none_or(|read| version.number == read + 1),
+                    rewrites.is_none_or(|(_, read, _)| version.number == read + 1),
                     "an update was lost"
                 );
                 self.saw_version(version);

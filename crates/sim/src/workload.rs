@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use halocline_catalog::{Job, JobState};
+use halocline_catalog::{Job, JobState, Version};
 
 use crate::{Client, arrays};
 
@@ -26,12 +26,13 @@ async fn user(client: &Client<'_>, mut rng: Rng) {
 
 async fn act(client: &Client<'_>, rng: &mut Rng) {
     let [name, output] = [(); 2].map(|()| NAMES[rng.usize(..NAMES.len())]);
-    match (rng.u8(..16), client.open(name).await) {
+    match (rng.u8(..20), client.open(name).await) {
         (0, _) => client.remove(name, rng.bool()).await,
         (1 | 2, Some(version)) => {
             client.cluster.sleep(Duration::from_millis(rng.u64(..3000))).await;
             client.read(&version, &arrays::part(rng, &version.schema.region)).await;
         }
+        (16.., Some(source)) => nights(client, rng, source, output).await,
         (6.., Some(source)) => {
             let steps = arrays::steps(rng, &client.ledger.borrow().expected(&source));
             // The same steps again find whatever the first job left to reuse.
@@ -52,12 +53,28 @@ async fn act(client: &Client<'_>, rng: &mut Rng) {
     }
 }
 
-async fn follow(client: &Client<'_>, rng: &mut Rng, job: Job) {
+/// Edits an array a few times, and runs the same steps on each version that results.
+async fn nights(client: &Client<'_>, rng: &mut Rng, mut source: Version, output: &str) {
+    let steps = arrays::steps(rng, &client.ledger.borrow().expected(&source));
+    for _ in 0..3 {
+        let written = arrays::written(rng, &source.schema.region);
+        let Some(job) = client.edit(&source, written).await else { return };
+        let Some(next) = follow(client, rng, job).await else { return };
+        source = next;
+        if output != source.name
+            && let Some(job) = client.derive(&source, &steps, output).await
+        {
+            follow(client, rng, job).await;
+        }
+    }
+}
+
+async fn follow(client: &Client<'_>, rng: &mut Rng, job: Job) -> Option<Version> {
     if rng.u8(..8) == 0 {
         client.cluster.sleep(Duration::from_millis(rng.u64(..100))).await;
         client.cancel(&job).await;
     }
-    if let JobState::Committed(version) = client.wait(&job).await.state {
-        client.read(&version, &version.schema.region).await;
-    }
+    let JobState::Committed(version) = client.wait(&job).await.state else { return None };
+    client.read(&version, &version.schema.region).await;
+    Some(*version)
 }

@@ -11,16 +11,13 @@ const FIRST_SHARD: ShardId = ShardId { stage: StageId { job: JobId(0), index: 0 
 #[derive(Default)]
 pub(crate) struct Known {
     by_recipe: BTreeSet<(Entry, ShardId)>,
-    /// Those that have a line.
     by_line: BTreeSet<(u64, ShardId, Entry)>,
 }
 
 impl Known {
     pub fn insert(&mut self, shard: ShardId, entry: Entry) {
         self.by_recipe.insert((entry, shard));
-        if entry.key.line != 0 {
-            self.by_line.insert((entry.key.line, shard, entry));
-        }
+        self.by_line.insert((entry.key.line, shard, entry));
     }
 
     pub fn remove(&mut self, shard: ShardId, entry: Entry) {

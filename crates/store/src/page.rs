@@ -9,7 +9,7 @@ use crate::{after_stamp, stamp};
 
 const KIND: &[u8; 4] = b"HLpg";
 
-/// Where a brick came from. The default is for one that no job could make again, such as an upload's.
+/// Where a brick came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
     /// The hash of all that it was made from.
@@ -17,6 +17,16 @@ pub struct Key {
     /// The same for this brick in each run of the same steps on an array of the same name. It is
     /// only a hint at where to find slabs to reuse.
     pub line: u64,
+}
+
+impl Key {
+    /// The key of a brick that has no recipe, in an array of this lineage.
+    pub fn in_line(lineage: u64, brick: BrickId) -> Self {
+        Self {
+            recipe: Digest::default(),
+            line: Digest::of_value(&(lineage, brick)).number() as u64,
+        }
+    }
 }
 
 /// What names a stored brick.

@@ -56,6 +56,11 @@ impl Totals {
         Ok(Self { disk, index: Mutex::new(index) })
     }
 
+    /// Whether there may be a total with this key. It does not block.
+    pub fn has(&self, key: Digest) -> bool {
+        self.index.lock().records.range((key, JobId(0))..=(key, JobId(u64::MAX))).next().is_some()
+    }
+
     /// The newest total with this key.
     pub fn get(&self, key: Digest) -> Option<Vec<u8>> {
         let jobs = (key, JobId(0))..=(key, JobId(u64::MAX));

@@ -97,7 +97,8 @@ impl Conductor {
             input.placement.nodes(),
         );
         let (base, placement) = (self.base.clone(), input.placement.clone());
-        let spec = Spec { user, reuse, stage, layout, source, base, placement };
+        let lineage = submission.lineage(run.stage.index);
+        let spec = Spec { user, reuse, lineage, stage, layout, source, base, placement };
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),

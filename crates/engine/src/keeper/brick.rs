@@ -21,6 +21,11 @@ pub trait Producer: Send + 'static {
         None
     }
 
+    /// See [`halocline_store::Contents::slabs`]. Asked once, at the start.
+    fn slab_keys(&mut self) -> Vec<Digest> {
+        Vec::new()
+    }
+
     /// About the most memory that it will hold.
     fn memory_bytes(&self) -> u64 {
         PRODUCER_BYTES
@@ -103,6 +108,7 @@ impl Engine {
         let memory =
             self.memory.buffers(Draft::memory_bytes() + producer.memory_bytes(), account).await;
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
+        draft.set_slabs(producer.slab_keys());
         if let Some(inheritance) = producer.inheritance() {
             draft.inherit(inheritance).await?;
         }

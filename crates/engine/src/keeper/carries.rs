@@ -21,10 +21,11 @@ use tokio::time::Instant;
 
 use super::{
     claims::Claim,
-    run::Run,
+    resume::Scanning,
+    run::{Run, Source},
     runs::{Answer, Question},
     scan::{ScanPass, hash},
-    shard::Recipe,
+    shard::{Recipe, Start},
 };
 use crate::{
     Engine,
@@ -112,7 +113,7 @@ impl Run {
         scan: Scan,
         brick: BrickId,
         cells: &Region,
-        source: Option<Digest>,
+        source: Source,
     ) -> Result<Recipe> {
         let column = self.column(scan, brick);
         let carry = column.has_carry(column.leaf()).then(|| Term::Carry(column.leaf()));
@@ -126,20 +127,16 @@ impl Run {
         let hashes = [&carry, &seed].map(|face| face.as_ref().map(|face| hash(&face.lanes)));
         let incoming =
             carry.iter().chain(&seed).fold(0u128, |sum, face| sum.wrapping_add(face.proof));
-        let run = self.clone();
+        let dependants = column.dependants();
+        let is_first = carry.is_none() && seed.is_none();
+        let is_apart = scan.axis != self.layout.time_axis && is_first && dependants == 0;
+        let key = self.key("scan", cells, &(source.entry.hash, &scanned, hashes, is_apart));
+        let (run, cells) = (self.clone(), cells.clone());
+        let method = Scanning { run, scan, cells, scanned, carry, seed, is_apart };
         Ok(Recipe {
-            key: self.key("scan", cells, &(source, &scanned, hashes)),
-            proofs: (incoming, column.dependants()),
-            start: Box::new(move |source| {
-                Box::new(ScanPass::new(
-                    &run,
-                    scan,
-                    source.expect("a scan has a source"),
-                    &scanned,
-                    carry,
-                    seed,
-                ))
-            }),
+            key,
+            proofs: (incoming, dependants),
+            start: Start::From(source, Box::new(method)),
         })
     }
 
@@ -249,18 +246,17 @@ impl Run {
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
         let claim = self.claim(key).await;
         let lanes = match self.stored_total(key).await {
-            Some(lanes) => lanes,
+            Some(lanes) => {
+                self.exchange.add("totals_reused", 1);
+                lanes
+            }
             None => {
                 let _turn = self.summary_turns.acquire().await;
                 let start = Instant::now();
-                let pass = ScanPass::new(
-                    self,
-                    scan,
-                    self.open(source, &self.exchange).await?,
-                    &cells,
-                    None,
-                    seed,
-                );
+                let source = self.open(source, &self.exchange).await?;
+                let checkpoints =
+                    self.checkpoints(scan, source.contents(), &cells, seed.as_ref(), None).await;
+                let pass = ScanPass::new(self, scan, source, &cells, [None, seed], checkpoints);
                 let lanes = self
                     .engine
                     .in_steps(&self.exchange, pass, |pass| pass.step(None))
@@ -277,19 +273,13 @@ impl Run {
         Ok(Face { proof: if is_output { proof(brick, hash(&lanes)) } else { 0 }, lanes, rounds })
     }
 
-    async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {
+    pub async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {
         let engine = self.reuse.then(|| self.engine.clone())?;
-        let lanes = self
-            .engine
-            .workers()
-            .io(move || postcard::from_bytes(&engine.totals.get(key)?).ok())
-            .await?;
-        self.exchange.add("totals_reused", 1);
-        Some(lanes)
+        self.engine.workers().io(move || postcard::from_bytes(&engine.totals.get(key)?).ok()).await
     }
 
     /// Stores a total in the background. One that was reused is stored again, to outlive its first job.
-    fn store_total(&self, key: Digest, lanes: Vec<Bytes>, claim: Option<Claim>) {
+    pub fn store_total(&self, key: Digest, lanes: Vec<Bytes>, claim: Option<Claim>) {
         if lanes.iter().map(Bytes::len).sum::<usize>() <= STORED_TOTAL_BYTES {
             let (engine, job, account) =
                 (self.engine.clone(), self.id.stage.job, self.exchange.clone());

@@ -13,11 +13,14 @@ mod carries;
 mod claims;
 mod halos;
 mod patch;
+mod resume;
 mod run;
 mod runs;
 mod scan;
 mod shard;
+mod slabs;
 mod stencil;
 
 pub use brick::TileByTile;
 pub use runs::Runs;
+pub use slabs::Marks;

@@ -73,7 +73,7 @@ impl Run {
             .engine
             .write_brick(
                 shard,
-                Key::default(),
+                Key::in_line(self.lineage, brick),
                 (dtype, tiling),
                 Box::new(splice),
                 &self.account,

@@ -34,6 +34,7 @@ pub struct Run {
     pub reads: Region,
     pub layout: Layout,
     pub reuse: bool,
+    pub lineage: u64,
     source: Option<StageId>,
     pub patched: Option<Patched>,
     /// About how many of the source's bricks each node reads.
@@ -74,7 +75,7 @@ pub struct Source {
 
 impl Run {
     pub fn new(engine: Engine, id: RunId, setup: Setup) -> Result<Self> {
-        let Spec { user, reuse, stage, layout, source, base, placement } =
+        let Spec { user, reuse, lineage, stage, layout, source, base, placement } =
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
@@ -106,6 +107,7 @@ impl Run {
             stage,
             layout,
             reuse,
+            lineage,
             source,
             patched: base.map(Patched::from),
         })
@@ -198,12 +200,14 @@ impl Run {
         Ok(Source { shard, entry: page.entry(brick)? })
     }
 
-    pub async fn open(&self, Source { shard, entry }: Source, account: &Account) -> Result<Brick> {
-        let (account, count) = (account.clone(), self.bricks_a_node);
-        self.engine
-            .store
-            .blocking(move |store| store.brick_of_many(shard, entry, count, &account))
-            .await
+    pub async fn open(self: &Arc<Self>, source: Source, account: &Account) -> Result<Brick> {
+        let (run, account) = (self.clone(), account.clone());
+        self.engine.store.blocking(move |store| run.open_now(store, source, &account)).await
+    }
+
+    /// As [`Run::open`], but it blocks.
+    pub fn open_now(&self, store: &Store, source: Source, account: &Account) -> Result<Brick> {
+        store.brick_of_many(source.shard, source.entry, self.bricks_a_node, account)
     }
 
     /// Gives a shard a brick that this node has, under a name with the same hash.
@@ -237,7 +241,7 @@ impl Run {
             what,
             op,
             input,
-            &self.layout.cuts,
+            (&self.layout.cuts, self.layout.time_axis),
             cells,
             inputs,
         ))

@@ -20,8 +20,12 @@ const LEASE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Question {
-    Face { column: BrickId, term: Term },
-    Rim(BrickId),
+    Face {
+        column: BrickId,
+        term: Term,
+    },
+    /// A rim, from one time until another.
+    Rim(BrickId, u64, u64),
 }
 
 #[derive(Clone)]
@@ -34,7 +38,7 @@ impl Weigh for Answer {
     fn bytes(&self) -> u64 {
         let cells: usize = match self {
             Self::Face(face) => face.lanes.iter().map(|lane| lane.len()).sum(),
-            Self::Rim(rim) => rim.iter().map(|(_, cells)| cells.len()).sum(),
+            Self::Rim(rim) => rim.bytes(),
         };
         cells as u64 + 1024
     }

@@ -5,7 +5,7 @@ use halocline_core::{Digest, Region, Result, Scan, Tiling, copy_cells, error};
 use halocline_kernels::{Lane, Scanner, tile};
 use halocline_store::{Brick, Buffer, Packer};
 
-use super::{brick::Producer, run::Run};
+use super::{brick::Producer, resume::Checkpoints, run::Run};
 use crate::wire::Face;
 
 /// A pass over a brick, lane by lane. A lane is a line of tiles along the scan's axis.
@@ -15,8 +15,13 @@ pub struct ScanPass {
     source: Brick,
     /// The cells to scan.
     tiling: Tiling,
+    /// The tiles that it reads: all, unless it takes up its lanes from a checkpoint.
+    positions: Region,
+    checkpoints: Checkpoints,
     /// The cells whose results are wanted, and the size of each.
-    wanted: (Region, usize),
+    pub wanted: (Region, usize),
+    /// False if it scans only some lanes, whose total nobody needs.
+    pub has_witness: bool,
     /// The array's origin, for naming a cell.
     origin: Vec<u64>,
     carry: Option<Face>,
@@ -35,12 +40,13 @@ impl ScanPass {
         scan: Scan,
         mut source: Brick,
         cells: &Region,
-        carry: Option<Face>,
-        seed: Option<Face>,
+        [carry, seed]: [Option<Face>; 2],
+        checkpoints: Checkpoints,
     ) -> Self {
         let tiling = run.layout.tiling(cells);
-        let positions = tiling.positions();
-        source.read_ahead((0..positions.cells()).map(move |step| position(scan, &positions, step)));
+        let mut positions = tiling.positions();
+        positions.0[scan.axis].start += checkpoints.skipped;
+        source.read_ahead((0..positions.cells()).map(|step| position(scan, &positions, step)));
         Self {
             scanner: run.scanner(scan),
             wanted: (run.stage.output.clone(), run.stage.output_dtype().size()),
@@ -53,6 +59,9 @@ impl ScanPass {
             scan,
             source,
             tiling,
+            positions,
+            checkpoints,
+            has_witness: true,
             carry,
             seed,
         }
@@ -69,7 +78,7 @@ impl ScanPass {
 
     /// Scans one tile, and gives its wanted results to the packer if there is one.
     pub fn step(&mut self, packer: Option<&mut Packer>) -> Result<bool> {
-        let (positions, axis) = (self.tiling.positions(), self.scan.axis);
+        let (positions, axis) = (self.positions.clone(), self.scan.axis);
         let position = position(self.scan, &positions, self.done);
         let tile = self.tiling.tile(&position);
         self.source.read_part(&position, &tile, &mut self.input)?;
@@ -77,6 +86,8 @@ impl ScanPass {
             self.start_lane(&tile.with(axis, self.tiling.region.0[axis].clone()));
         }
         let lane = self.lane.as_mut().expect("the first step starts a lane");
+        let number = self.checkpoints.skipped + self.done % positions.len(axis);
+        self.checkpoints.visit(lane, self.totals.len(), number);
         let (wanted, size) = (tile.intersect(&self.wanted.0), self.wanted.1);
         let output = packer.zip(wanted);
         let results = output.is_some().then(|| self.output.reset(tile.cells() as usize * size));
@@ -101,6 +112,9 @@ impl ScanPass {
         if self.done.is_multiple_of(positions.len(axis)) {
             self.totals.push(lane.finish().into());
         }
+        if self.done == positions.cells() {
+            self.checkpoints.store();
+        }
         Ok(self.done < positions.cells())
     }
 }
@@ -111,7 +125,7 @@ impl Producer for ScanPass {
     }
 
     fn witness(&self) -> Digest {
-        hash(&self.totals)
+        if self.has_witness { hash(&self.totals) } else { Digest::default() }
     }
 }
 

@@ -7,13 +7,14 @@ use halocline_core::{
     BrickId, Digest, Error, ErrorKind, Op, Peer, Region, Result, Scan, ShardId, error,
 };
 use halocline_kernels::Generator;
-use halocline_store::{Brick, Entry, Key, Page};
+use halocline_store::{Entry, Key, Page};
 use tokio::time::Instant;
 
 use super::{
     brick::{Producer, TileByTile},
     carries::proof,
     run::{Run, Source},
+    slabs::{Copying, Method, Remainder},
 };
 use crate::wire::{Duty, DutyState, Sealed};
 
@@ -33,8 +34,13 @@ pub struct Recipe {
     pub key: Digest,
     /// The sum of the proofs that came with the carry, and how many bricks this one's total reaches.
     pub proofs: (u128, u64),
-    /// Makes the producer, given the source's brick if the operation has a source.
-    pub start: Box<dyn FnOnce(Option<Brick>) -> Box<dyn Producer> + Send>,
+    pub start: Start,
+}
+
+/// How a brick is made if no earlier one has its key.
+pub enum Start {
+    Afresh(Box<dyn Producer>),
+    From(Source, Box<dyn Method>),
 }
 
 /// The bricks that could not be had, and the most telling reason.
@@ -163,46 +169,38 @@ impl Run {
 
     async fn compute_brick(self: &Arc<Self>, shard: ShardId, brick: BrickId) -> Result<Made> {
         let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
-        let source = match self.stage.op {
-            Op::Upload | Op::Generate { .. } | Op::Patch { .. } => None,
-            Op::Copy | Op::Scan(_) | Op::Smooth(_) => Some(self.source(brick).await?),
-        };
+        let line = Key::in_line(self.lineage, brick).line;
         let bytes = self.input_bytes(&cells);
         let _memory =
             (self.inputs.reserve(bytes).await, self.engine.memory.inputs.reserve(bytes).await);
         let asked = Instant::now();
         let Recipe { key, proofs: (incoming, dependants), start } =
-            self.recipe(brick, &cells, source).await?;
+            self.recipe(brick, &cells, line).await?;
         self.news.send_if_modified(|news| {
             news.longest_wait = news.longest_wait.max(asked.elapsed());
             false
         });
 
         let _claim = self.claim(key).await;
-        let found = self.reuse_brick(shard, key).await;
-        let (entry, stored_bytes, witness) = match found {
-            Some(found) => found,
+        let key = Key { recipe: key, line };
+        let ((entry, stored_bytes, witness), redone) = match self.reuse_brick(shard, key).await {
+            Some(found) => (found, Some(Vec::new())),
             None => {
+                let Remainder { producer, cells: redone } = match start {
+                    Start::Afresh(producer) => Remainder { producer, cells: None },
+                    Start::From(source, method) => {
+                        self.remainder((source, method), &cells, line).await?
+                    }
+                };
                 let turn = self.apply_turns.acquire().await.expect("turns are never closed");
-                let opened = futures::future::OptionFuture::from(
-                    source.map(|source| self.open(source, &self.account)),
-                );
-                let producer = start(opened.await.transpose()?);
                 let form = (self.stage.output_dtype(), self.layout.tiling(&cells));
-                self.engine
-                    .write_brick(
-                        shard,
-                        Key { recipe: key, line: 0 },
-                        form,
-                        producer,
-                        &self.account,
-                        Some(turn),
-                    )
-                    .await?
+                let writing =
+                    self.engine.write_brick(shard, key, form, producer, &self.account, Some(turn));
+                (writing.await?, redone.map(|cells| vec![cells]))
             }
         };
         let balance = incoming.wrapping_sub(proof(brick, witness).wrapping_mul(dependants.into()));
-        Ok(Made { entry, stored_bytes, balance, redone: found.map(|_| Vec::new()) })
+        Ok(Made { entry, stored_bytes, balance, redone })
     }
 
     /// About how much memory a brick's carry or halo takes.
@@ -222,27 +220,22 @@ impl Run {
     }
 
     /// Waits for whatever the brick needs from other nodes.
-    async fn recipe(
-        self: &Arc<Self>,
-        brick: BrickId,
-        cells: &Region,
-        source: Option<Source>,
-    ) -> Result<Recipe> {
-        let (hash, size) = (source.map(|source| source.entry.hash), self.stage.input.size());
-        let (run, part) = (self.clone(), cells.clone());
-        let start: Box<dyn FnOnce(Option<Brick>) -> Box<dyn Producer> + Send> = match self.stage.op
-        {
-            Op::Scan(scan) => return self.scan_recipe(scan, brick, cells, hash).await,
-            Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, hash).await,
+    async fn recipe(self: &Arc<Self>, brick: BrickId, cells: &Region, line: u64) -> Result<Recipe> {
+        let (key, start) = match self.stage.op {
+            Op::Scan(scan) => {
+                return self.scan_recipe(scan, brick, cells, self.source(brick).await?).await;
+            }
+            Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, line).await,
             Op::Upload | Op::Patch { .. } => {
                 return Err(error!(Invalid, "an upload's cells must be sent"));
             }
-            Op::Copy => Box::new(move |source| {
-                Box::new(TileByTile::copy(&run.layout, &part, source.expect("a copy has a source")))
-            }),
+            Op::Copy => {
+                let (source, method) =
+                    (self.source(brick).await?, Copying(self.clone(), cells.clone()));
+                (self.key("copy", cells, &source.entry.hash), Start::From(source, Box::new(method)))
+            }
             Op::Generate { seed, time_axis } => {
-                let shape = self.stage.domain.shape();
-                let key = self.key("generate", cells, &shape);
+                let (shape, size) = (self.stage.domain.shape(), self.stage.input.size());
                 let generator = self
                     .generator
                     .get_or_init(|| Arc::new(Generator::new(seed, &shape, time_axis)))
@@ -250,21 +243,20 @@ impl Run {
                 let tiles = TileByTile::new(&self.layout, cells, size, move |tile, into| {
                     generator.fill(tile, into)
                 });
-                return Ok(Recipe { key, proofs: (0, 0), start: Box::new(|_| Box::new(tiles)) });
+                (self.key("generate", cells, &shape), Start::Afresh(Box::new(tiles)))
             }
         };
-        Ok(Recipe { key: self.key("copy", cells, &hash), proofs: (0, 0), start })
+        Ok(Recipe { key, proofs: (0, 0), start })
     }
 
-    /// Links in an earlier brick with this key, if it is still sound. Gives its entry, size and witness.
-    async fn reuse_brick(&self, shard: ShardId, key: Digest) -> Option<(Entry, u64, Digest)> {
-        let (entry, from) = self.engine.store.find(key).filter(|_| self.reuse)?;
-        let brick = {
-            let _turn = self.apply_turns.acquire().await;
-            self.engine.check_brick(from, entry, &self.account).await.ok()?
-        };
-        let linking = self.engine.store.blocking(move |store| store.link(&brick, shard, entry));
-        let brick = linking.await.ok()?;
+    /// Links in an earlier brick with this recipe. Gives its entry, size and witness.
+    ///
+    /// Only its index is checked. Its tiles are the very bytes that were synced when it was made,
+    /// and like all stored bytes are checked by whatever reads them, and by the scrub.
+    async fn reuse_brick(&self, shard: ShardId, key: Key) -> Option<(Entry, u64, Digest)> {
+        let (found, from) = self.engine.store.find(key.recipe).filter(|_| self.reuse)?;
+        let entry = Entry { key, ..found };
+        let brick = self.link(Source { shard: from, entry: found }, shard, entry).await.ok()?;
         Some((entry, brick.stored_bytes(), brick.contents().witness))
     }
 }

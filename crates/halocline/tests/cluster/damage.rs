@@ -19,15 +19,20 @@ fn flip_a_bit(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
+fn cut_short(path: &Path) {
+    let bytes = fs::read(path).unwrap();
+    fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+}
+
 /// Damages every file of two nodes, in three ways. Returns what the files held.
 fn damage(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
     let files = [1, 4].into_iter().flat_map(|node| lab.files(node));
     let originals: Vec<_> = files.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
     assert!(originals.len() >= 3);
-    for (turn, (path, bytes)) in originals.iter().enumerate() {
+    for (turn, (path, _)) in originals.iter().enumerate() {
         match turn % 3 {
             0 => flip_a_bit(path),
-            1 => fs::write(path, &bytes[..bytes.len() / 2]).unwrap(),
+            1 => cut_short(path),
             _ => fs::remove_file(path).unwrap(),
         }
     }
@@ -72,7 +77,7 @@ async fn reads_and_jobs_go_round_damaged_copies() {
 }
 
 #[tokio::test]
-async fn reuse_never_commits_a_damaged_copy() {
+async fn reuse_passes_over_a_broken_copy_and_rot_in_a_linked_one_is_repaired() {
     let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
     let sea = lab.put("sea", sea(1)).await;
     let source_files = lab.files(1);
@@ -80,8 +85,17 @@ async fn reuse_never_commits_a_damaged_copy() {
     let mut files = lab.files(1);
     files.retain(|file| !source_files.contains(file));
     assert!(!files.is_empty());
-    files.iter().for_each(|file| flip_a_bit(file));
+    files.iter().for_each(|file| cut_short(file));
     lab.check_copies(&lab.compute(&sea, &cumsum(), "second").await).await;
+
+    // Reuse reads no tile, so rot in one is shared by both versions until something reads it.
+    let mut files = lab.files(1);
+    files.retain(|file| !source_files.contains(file));
+    files.iter().for_each(|file| flip_a_bit(file));
+    let third = lab.compute(&sea, &cumsum(), "third").await;
+    third.check_via(&lab.via(1)).await;
+    eventually("it is repaired", async || lab.verify(&third).await.copies_damaged == 0).await;
+    lab.check_copies(&third).await;
 }
 
 #[tokio::test]

@@ -103,6 +103,18 @@ impl Lab {
         array: Array,
         sent: impl Fn(&Region),
     ) -> Result<Stored> {
+        let job = self.send_cells(upload, &array, sent).await?;
+        committed(&job)?;
+        Ok(Stored::new(job, array))
+    }
+
+    /// As [`Lab::send`], but gives the job however it ends.
+    pub async fn send_cells(
+        &self,
+        upload: Upload,
+        array: &Array,
+        sent: impl Fn(&Region),
+    ) -> Result<Job> {
         let (whole, bytes) = (Region::of_shape(&array.shape), array.bytes.clone());
         let size = array.dtype.size();
         let cut = move |part: &Region| {
@@ -110,9 +122,7 @@ impl Lab {
             copy_cells((&whole, &bytes), (part, &mut cells), size);
             Ok(cells)
         };
-        let job = self.client.upload(upload, cut, sent).await?;
-        committed(&job)?;
-        Ok(Stored::new(job, array))
+        self.client.upload(upload, cut, sent).await
     }
 
     /// Starts a job, and returns it once it has ended in any way.

@@ -3,6 +3,7 @@
 //! They are written from the docs, and take their answers from `halocline-reference`.
 //! `HALOCLINE_TEST_SEEDS=0..5000` runs the random cases on other seeds.
 
+mod appends;
 mod beyond;
 mod bits;
 mod cases;

@@ -46,6 +46,10 @@ pub(super) trait AnyLane: Send {
         output: Option<&mut [u8]>,
     ) -> Result<(), Overflow>;
 
+    fn save(&mut self) -> Vec<u8>;
+
+    fn resume(&mut self, saved: &[u8]);
+
     fn finish(&mut self) -> Vec<u8>;
 }
 
@@ -220,6 +224,30 @@ impl<R: Rule> AnyLane for TypedLane<R> {
             scanned.map_err(|at| self.shape.overflow(columns.start + at.column, at.step))?;
         }
         Ok(())
+    }
+
+    fn save(&mut self) -> Vec<u8> {
+        let mut saved = bytes_of(&self.cursor.place()).to_vec();
+        for columns in self.shape.strips() {
+            let (start, cells) = (saved.len(), (self.cursor.top() + 1) * columns.len());
+            saved.resize(start + cells * R::FACE_BYTES, 0);
+            write_face::<R>(
+                self.stacks.strip::<R>(&columns).totals.iter().copied(),
+                &mut saved[start..],
+            );
+        }
+        saved
+    }
+
+    fn resume(&mut self, saved: &[u8]) {
+        let (place, faces) = saved.split_at(size_of::<[u64; 2]>());
+        self.cursor.skip_to(bytemuck::pod_read_unaligned(place));
+        let mut totals = read_face::<R>(faces);
+        for columns in self.shape.strips() {
+            let cells = (self.cursor.top() + 1) * columns.len();
+            let slots = &mut self.stacks.strip::<R>(&columns).totals[..cells];
+            slots.fill_with(|| totals.next().expect("the state is this lane's"));
+        }
     }
 
     fn finish(&mut self) -> Vec<u8> {

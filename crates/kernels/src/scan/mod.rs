@@ -85,6 +85,16 @@ impl Lane {
         self.0.feed(tile, input, output)
     }
 
+    /// Its state between two tiles, which does not depend on its carry or on where it ends.
+    pub fn save(&mut self) -> Vec<u8> {
+        self.0.save()
+    }
+
+    /// Skips to where a lane with the same start, seed and cells was saved, before any is fed.
+    pub fn resume(&mut self, saved: &[u8]) {
+        self.0.resume(saved);
+    }
+
     /// Ends the lane. Gives the total of the seed and all that was fed, without the carry, in
     /// canonical bytes.
     pub fn finish(&mut self) -> Vec<u8> {

@@ -42,9 +42,18 @@ impl Cursor {
         }
     }
 
+    /// All that [`Cursor::skip_to`] needs.
+    pub fn place(&self) -> [u64; 2] {
+        [self.step, self.levels]
+    }
+
+    pub fn skip_to(&mut self, [step, levels]: [u64; 2]) {
+        *self = Self { levels, ..Self::new(step, self.chunk_len) };
+    }
+
     /// The open chunk's slot.
     #[inline(always)]
-    fn top(&self) -> usize {
+    pub fn top(&self) -> usize {
         self.levels.count_ones() as usize
     }
 }
