@@ -120,8 +120,9 @@ impl Engine {
             return Ok(true);
         }
         let holdings = self.catalog.holdings(Inquiry { jobs, since }).await?;
-        *known =
-            Known { held: self.sweep(stock, &holdings).await?, discards: Some(holdings.discards) };
+        // A shard that is half deleted may be moved back here.
+        let held = self.sweep(stock, &holdings).await.inspect_err(|_| ledger.whole.clear())?;
+        *known = Known { held, discards: Some(holdings.discards) };
         Ok(holdings.only.is_some() || self.mend(&holdings, &damaged, ledger).await?)
     }
 

@@ -105,16 +105,18 @@ impl Loads {
         (gain > least && self.fullness(to)(0, parts[0].1 / 2.0) < 1.0).then_some(gain)
     }
 
-    /// The nodes that are fullest by some measure. One may come more than once.
-    pub fn donors(&self) -> impl Iterator<Item = NodeId> {
-        (0..self.totals.len()).flat_map(|measure| {
-            let loads = self.nodes.iter().map(|(&id, (share, loads))| (loads[measure] / share, id));
-            let mut loads: Vec<_> = loads.collect();
-            if loads.len() > DONORS {
-                loads.select_nth_unstable_by(DONORS, |a, b| b.0.total_cmp(&a.0));
-            }
-            loads.into_iter().take(DONORS).map(|(_, id)| id)
-        })
+    pub fn measures(&self) -> usize {
+        self.totals.len()
+    }
+
+    /// The nodes that are fullest by one measure.
+    pub fn donors(&self, measure: usize) -> Vec<NodeId> {
+        let loads = self.nodes.iter().map(|(&id, (share, loads))| (loads[measure] / share, id));
+        let mut loads: Vec<_> = loads.collect();
+        if loads.len() > DONORS {
+            loads.select_nth_unstable_by(DONORS, |a, b| b.0.total_cmp(&a.0));
+        }
+        loads.into_iter().take(DONORS).map(|(_, id)| id).collect()
     }
 }
 

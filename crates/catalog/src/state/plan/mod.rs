@@ -4,6 +4,7 @@
 //! moves nothing, so no job can set a cluster churning. Each round is planned afresh from the state,
 //! does a bounded amount, and costs nothing when there is nothing to do.
 
+mod grow;
 mod loads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +17,11 @@ pub(super) use loads::share;
 use super::{State, Step, groups::Group};
 use crate::{GroupId, Standing};
 
-/// The most places that one round weighs against every node, for each kind of work.
+/// How often one round may look over every node, for each kind of work.
 const CHOICES: usize = 256;
 /// A node copies one group at a time. It is given the next early, and more only if they are small.
 const QUEUE_GROUPS: std::ops::Range<usize> = 2..16;
 const QUEUE_BYTES: u64 = 256 << 20;
-/// Nodes tend to be added together, and the first must not take the others' shares.
-const GROW_AFTER_MS: u64 = 3000;
 
 /// What a live node has to copy, and the room that it has.
 struct Queue {
@@ -74,9 +73,7 @@ impl State {
         planner.repair();
         planner.drain();
         planner.fold();
-        if self.growing.values().all(|since_ms| since_ms + GROW_AFTER_MS <= clock_ms) {
-            planner.grow();
-        }
+        planner.grow(clock_ms);
         planner.steps
     }
 }
@@ -173,48 +170,6 @@ impl<'a> Planner<'a> {
         };
         let from = group.members().find(|&node| !home.has_member(node));
         from.zip(home.with(Standing::Settled).find(is_ready))
-    }
-
-    /// Has new nodes take places in turn, each until no move is worth making.
-    fn grow(&mut self) {
-        let mut waiting: Vec<_> = self.state.growing.keys().copied().collect();
-        waiting.sort_by_key(|node| self.state.nodes[node].bytes);
-        let mut waiting = std::collections::VecDeque::from(waiting);
-        let mut choices = 0;
-        while let Some(to) = waiting.pop_front().filter(|_| choices < CHOICES) {
-            if self.queues.get(&to).is_none_or(Queue::is_full) {
-                continue;
-            }
-            choices += 1;
-            let moves = self.worthwhile_moves(to);
-            let mut healthy = moves.iter().copied();
-            if moves.is_empty() && self.queues[&to].groups == 0 {
-                self.steps.push(Step::Grown(to));
-            } else if healthy.any(|(id, from)| {
-                self.is_healthy(&self.state.groups[&id]) && self.try_move(id, from, to)
-            }) {
-                waiting.push_back(to);
-            }
-        }
-    }
-
-    /// The places that a new node should take from the fullest nodes, best first.
-    fn worthwhile_moves(&mut self, to: NodeId) -> Vec<(GroupId, NodeId)> {
-        let donors: BTreeSet<_> = self.loads().donors().collect();
-        let (state, mut moves) = (self.state, Vec::new());
-        for (from, id) in donors
-            .into_iter()
-            .flat_map(|from| state.nodes[&from].groups.iter().map(move |&id| (from, id)))
-        {
-            let group = &state.groups[&id];
-            let is_open =
-                group.home.is_none() && group.leaving != Some(from) && group.has_member(from);
-            if is_open && self.queues[&to].fits(group) && !self.members(id).any(|it| it == to) {
-                moves.extend(self.loads().gain(id, from, to).map(|gain| (gain, id, from)));
-            }
-        }
-        moves.sort_by(|a, b| b.0.total_cmp(&a.0));
-        moves.into_iter().map(|(_, id, from)| (id, from)).collect()
     }
 
     /// A group's members, and those that are about to be.
