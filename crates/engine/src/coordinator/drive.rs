@@ -110,6 +110,8 @@ impl Conductor {
             lines,
         };
         let result = driver.run(nodes).await;
+        let ordered = driver.conductor.nodes.iter().map(|peer| peer.id);
+        driver.conductor.absent = ordered.filter(|&id| driver.tally.is_down(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {

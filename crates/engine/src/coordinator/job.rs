@@ -54,6 +54,8 @@ pub struct Conductor {
     pub tickets: u64,
     /// Every node that was given an order.
     pub nodes: BTreeSet<Peer>,
+    /// Those that were not answering when the last run ended. Some may have come back since.
+    pub absent: BTreeSet<NodeId>,
     /// Incarnations that have ended. A node that cannot reach the catalog may not know.
     pub void: BTreeSet<(NodeId, u64)>,
 }
@@ -71,6 +73,7 @@ impl Conductor {
             costs,
             tickets: 0,
             nodes: BTreeSet::new(),
+            absent: BTreeSet::new(),
             void: BTreeSet::new(),
         }
     }
@@ -167,11 +170,12 @@ impl Conductor {
 
     /// Whether some node is silent to this one, and no other vouches that it is down.
     fn may_be_cut_off(&self) -> bool {
-        let Self { engine, nodes, .. } = self;
+        let Self { engine, nodes, absent, .. } = self;
         let is_unconfirmed = |member: &Member| {
             (member.alive || engine.catalog.leads())
                 && nodes.contains(&member.peer)
-                && engine.peers.is_silent(&member.peer, RECHECK)
+                && (absent.contains(&member.peer.id)
+                    || engine.peers.is_silent(&member.peer, RECHECK))
         };
         engine.catalog.members().iter().any(is_unconfirmed)
     }
