@@ -33,4 +33,4 @@ mod tests;
 pub use catalog::Catalog;
 pub use config::Config;
 pub use model::*;
-pub use status::{Backlog, NodeStatus, Phase, Status};
+pub use status::{Backlog, NodeStatus, Phase, Status, USUAL_PACE};

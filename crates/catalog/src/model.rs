@@ -251,6 +251,8 @@ pub enum Outcome {
     Commit {
         /// Every shard of the output.
         shards: BTreeMap<u32, FinishedShard>,
+        /// What the job showed of some nodes' [`pace`](crate::NodeStatus::pace).
+        paces: Vec<(NodeId, u16)>,
     },
     /// See [`JobState::Failed`].
     Fail {

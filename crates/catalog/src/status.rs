@@ -3,6 +3,9 @@
 use halocline_core::Peer;
 use serde::{Deserialize, Serialize};
 
+/// The [`NodeStatus::pace`] of the median node, and of one that has not been measured.
+pub const USUAL_PACE: u16 = 100;
+
 /// The cluster's health.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -73,6 +76,8 @@ pub struct NodeStatus {
     pub leader: bool,
     /// Where it is in its life.
     pub phase: Phase,
+    /// Its speed in recent large jobs, in percent of the median node's.
+    pub pace: u16,
     /// The size of the groups that it keeps, or is copying.
     pub stored_bytes: u64,
     /// The free space that it last reported, or 0.

@@ -44,6 +44,11 @@ impl Account {
         counts.iter().for_each(|(name, &amount)| self.add(name, amount));
     }
 
+    /// One count so far.
+    pub fn count(&self, name: &str) -> u64 {
+        self.counts.lock().get(name).copied().unwrap_or(0)
+    }
+
     /// The counts so far.
     pub fn counts(&self) -> Counts {
         self.counts.lock().clone()

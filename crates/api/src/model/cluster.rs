@@ -64,6 +64,8 @@ pub struct Node {
     pub phase: Phase,
     /// The data that it keeps, or is copying. A brick counts once for each version that has it.
     pub stored_bytes: u64,
+    /// Its speed in recent large jobs, in percent of the median node's. New arrays favour fast nodes.
+    pub pace: u16,
     /// Free space on its disk.
     pub free_bytes: u64,
     /// The size of its disk.

@@ -58,6 +58,7 @@ pub async fn status(State(api): State<Api>) -> Reply<Json<Status>> {
         voter: node.voter,
         leader: node.leader,
         phase: node.phase.into(),
+        pace: node.pace,
         stored_bytes: node.stored_bytes,
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,

@@ -29,7 +29,7 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards } => match self.check_unmoved(id) {
+            Outcome::Commit { shards, paces } => match self.check_unmoved(id) {
                 Err(conflict) => self.fail(id, conflict, wall_ms),
                 Ok(()) => {
                     let stale = self.stale_receipts(&shards)?;
@@ -37,6 +37,7 @@ impl State {
                         return Ok(Verdict::Stale(stale));
                     }
                     self.commit(id, &shards, wall_ms);
+                    self.note_paces(&paces);
                 }
             },
         }

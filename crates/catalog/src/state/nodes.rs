@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{State, holdings::Discards};
-use crate::{Course, GroupId, Standing};
+use crate::{Course, GroupId, Standing, USUAL_PACE};
 
 /// How many retired nodes that keep nothing are remembered, so that the leader can call them back.
 const RETIRED_KEPT: usize = 1000;
@@ -19,6 +19,8 @@ pub(crate) struct Node {
     pub retired: bool,
     attempt: u64,
     pub course: Course,
+    /// Its pace over the usual one, as a moving average.
+    lead: i16,
     /// The roster's stamp when its course was last set.
     pub(super) steered_at: u64,
     /// The newest job whose keepers were chosen without it.
@@ -112,6 +114,19 @@ impl State {
             self.roster_horizon = self.roster_horizon.max(node.incarnation);
             self.nodes.remove(&oldest);
         }
+    }
+
+    /// Gives each new measure a fifth of the weight, so that one unlucky job counts for little.
+    pub(super) fn note_paces(&mut self, paces: &[(NodeId, u16)]) {
+        for &(id, pace) in paces {
+            let lead = pace as i16 - USUAL_PACE as i16;
+            self.nodes.entry(id).and_modify(|node| node.lead += (lead - node.lead) / 5);
+        }
+    }
+
+    /// See [`NodeStatus::pace`](crate::NodeStatus::pace).
+    pub fn pace(&self, id: NodeId) -> u16 {
+        USUAL_PACE.saturating_add_signed(self.nodes[&id].lead)
     }
 
     /// Every node on record, retired or not.

@@ -47,7 +47,7 @@ pub fn commit(shards: impl IntoIterator<Item = Vec<Receipt>>) -> Outcome {
     let shard = |(index, receipts): (u32, _)| {
         (index, FinishedShard { page: Digest::of_value(&index), stored_bytes: 400, receipts })
     };
-    Outcome::Commit { shards: (0..).zip(shards).map(shard).collect() }
+    Outcome::Commit { shards: (0..).zip(shards).map(shard).collect(), paces: Vec::new() }
 }
 
 pub fn ended(verdict: Verdict) -> Job {

@@ -76,13 +76,23 @@ impl Costs {
         self.stats(job, [job.program.output.chunk_count() - unfinished, 0, 0])
     }
 
+    fn latest_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        let latest = self.reports.last_key_value().map(|((run, _), _)| *run);
+        let reports = self.reports.iter().filter(move |((run, _), _)| Some(*run) == latest);
+        reports.map(|((_, node), report)| (*node, report))
+    }
+
     /// How long each node that had work took over the latest run, quickest first.
     fn node_times(&self) -> Vec<Duration> {
-        let latest = self.reports.last_key_value().map(|((run, _), _)| *run);
-        let reports = self.reports.iter().filter(|((run, _), _)| Some(*run) == latest);
-        let mut times: Vec<_> = reports.filter_map(|(_, report)| report.finished_after).collect();
+        let times = self.latest_reports().filter_map(|(_, report)| report.finished_after);
+        let mut times: Vec<_> = times.collect();
         times.sort();
         times
+    }
+
+    /// What the latest run showed of its nodes' speeds.
+    pub fn paces(&self) -> Vec<(NodeId, u16)> {
+        super::pace::measure(self.latest_reports())
     }
 
     fn stats(&self, job: &Submission, [computed, reused, bricks_reused]: [u64; 3]) -> Stats {

@@ -142,8 +142,12 @@ impl Conductor {
             stored_bytes: shard.sealed.stored_bytes,
             receipts: shard.holders.iter().map(|&(_, receipt)| receipt).collect(),
         };
+        // Reused bricks and stand-ins' copies would hide how fast each node computes.
+        let is_fair_race = self.costs.account.count("stand_ins") == 0
+            && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, finished(shard))).collect(),
+            paces: if is_fair_race { self.costs.paces() } else { Vec::new() },
         };
         let sealed = shards.values().map(|shard| &shard.sealed);
         self.engine.platform.host.reached("job.before_commit");
@@ -226,8 +230,7 @@ impl Conductor {
     /// Stops the keepers, and lets them drop what they hold in memory. Any that is not told does so
     /// when its lease ends, which is soon enough after a quick commit.
     pub fn release(self, state: &JobState) {
-        let has_leftovers =
-            self.costs.account.counts().get("stand_ins").is_some_and(|&count| count > 0);
+        let has_leftovers = self.costs.account.count("stand_ins") > 0;
         let is_quick = self.costs.located.elapsed() < RECHECK;
         if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
             return;

@@ -7,6 +7,7 @@ mod costs;
 mod drive;
 mod edit;
 mod job;
+mod pace;
 mod squads;
 mod submit;
 mod tally;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_catalog::{Input, Job, LabelsRef, Located, Submission, Version};
+use halocline_catalog::{Input, Job, LabelsRef, Located, Submission, USUAL_PACE, Version};
 use halocline_core::{
     Digest, Labels, Layout, Op, Peer, Placement, Program, Result, Schema, StageId, check_name,
     ensure, limits,
@@ -132,9 +132,14 @@ impl Engine {
             Op::Upload => self.platform.host.random(),
             _ => Digest::of_value(&(op, &schema)).number() as u64,
         } as usize;
+        let known = self.catalog.status().await?.nodes;
+        let known: BTreeMap<_, _> = known.iter().map(|node| (node.peer.id, node.pace)).collect();
+        let pace = |node: &Peer| known.get(&node.id).copied().unwrap_or(USUAL_PACE);
+        let paces: Vec<_> = nodes.iter().map(pace).collect();
         let dealing = self.workers().compute(errand(user_number(user)).share, move || {
             let cells = layout.cells_by_shard(&schema.region);
-            let groups = deal(cells, vec![0; nodes.len()], copies, first);
+            let mut groups = deal(cells.clone(), vec![0; nodes.len()], copies, first);
+            super::pace::relieve(&mut groups, &cells, &paces);
             let placement = groups
                 .into_iter()
                 .map(|(shard, group)| (shard, group.into_iter().map(|node| nodes[node].clone())));

@@ -89,10 +89,13 @@ pub async fn status(client: &Client, wait: bool, out: Output) -> Result<()> {
         } else {
             ""
         };
-        [node.id.clone(), node.url.clone(), state.into(), stored, free, role.into()]
+        let pace = format!("{}%", node.pace);
+        [node.id.clone(), node.url.clone(), state.into(), stored, free, pace, role.into()]
     };
-    let nodes =
-        headed(["NODE", "URL", "STATE", "KEEPS", "FREE", "CATALOG"], status.nodes.iter().map(row));
+    let nodes = headed(
+        ["NODE", "URL", "STATE", "KEEPS", "FREE", "PACE", "CATALOG"],
+        status.nodes.iter().map(row),
+    );
     out.show(&status, format_args!("{nodes}\n\n{}", summary(&status)));
     Ok(())
 }
