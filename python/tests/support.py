@@ -55,7 +55,7 @@ def write_series(folder: Path, data: xr.DataArray, steps: int = 1) -> list[Path]
         paths.append(folder / f"{index % 3}" / f"{999 - index}.nc")
         paths[-1].parent.mkdir(parents=True, exist_ok=True)
         packing = {"scale_factor": np.float32(0.01 + index / 4096), "add_offset": np.float32(index)}
-        encoding = {
+        encoding: dict[str, dict[str, Any]] = {
             "sst": {"dtype": "i2", "_FillValue": -9999, "zlib": True, **packing},
             "time": {"units": f"{['days', 'hours'][index % 2]} since {1970 + index}-01-01"},
         }

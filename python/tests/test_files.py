@@ -237,6 +237,10 @@ def test_h5netcdf_library(copy: Copy, tmp_path: Path, libver: str) -> None:
         {"zarr_format": 2, "dtype": "bool", "fill_value": None},
         {"zarr_format": 2, "dtype": "u8", "chunk_key_encoding": {"name": "v2", "separator": "/"}},
         {"zarr_format": 2, "dtype": "f8", "fill_value": -np.inf},
+        {"zarr_format": 2, "dtype": "i2", "filters": [numcodecs.Delta("i2")]},
+        {"zarr_format": 2, "dtype": "f4", "filters": [numcodecs.Delta("f4")], "order": "F"},
+        {"zarr_format": 2, "dtype": "f4", "filters": [numcodecs.BitRound(3)]},
+        {"zarr_format": 2, "dtype": "f8", "filters": [numcodecs.Quantize(1, "f8")]},
         {"dtype": "i1", "fill_value": 5, "compressors": [GzipCodec(), Crc32cCodec()]},
         {"dtype": "f8", "serializer": BytesCodec(endian="big")},
         {"dtype": "u2", "filters": [TransposeCodec(order=(1, 0))], "shards": (8, 6)},
@@ -246,6 +250,12 @@ def test_zarr_python(copy: Copy, tmp_path: Path, options: Options) -> None:
     array = zarr.create_array(tmp_path / "in.zarr", shape=(21, 10), chunks=(4, 3), **options)
     array[:9] = np.arange(90).reshape(9, 10)
     assert_alike(copy(tmp_path / "in.zarr"), xr.DataArray(array[:]))
+
+
+def test_a_data_array_with_no_name(copy: Copy, tmp_path: Path) -> None:
+    data = xr.DataArray(np.arange(6.0), {"x": np.arange(6)})
+    data.to_zarr(tmp_path / "in.zarr")
+    assert_alike(copy(tmp_path / "in.zarr"), data)
 
 
 @pytest.mark.parametrize(

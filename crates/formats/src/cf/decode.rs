@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::Pod;
+use bytes::Bytes;
 use halocline_core::{Attrs, DType, Packing, Result, ensure, error};
 use num_traits::AsPrimitive;
 use serde_json::Value;
@@ -110,13 +111,13 @@ impl Decoder {
     }
 
     /// Decodes little-endian cells.
-    pub fn decode(&self, stored: Vec<u8>) -> Vec<u8> {
+    pub fn decode(&self, stored: Bytes) -> Vec<u8> {
         match self.dtype {
             DType::Bool => {
                 let cells = stored.chunks_exact(self.stored.size());
                 cells.map(|cell| u8::from(cell.iter().any(|&byte| byte != 0))).collect()
             }
-            _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored,
+            _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored.into(),
             DType::Float32 => {
                 with_type!(self.stored, T => self.unpack::<T, f32>(&stored, |x| x as f32))
             }
@@ -135,13 +136,18 @@ impl Decoder {
         round: impl Fn(f64) -> U,
     ) -> Vec<u8> {
         let mut values = vec![0; stored.len() / size_of::<T>() * size_of::<U>()];
-        let (scale, offset) = (self.scale, self.offset);
+        // These change no value, and leave the loop no branch, so it is vectorised.
+        let (scale, offset) = (self.scale.unwrap_or(1.0), self.offset.unwrap_or(-0.0));
+        let (fill, missing) = (self.fills.first().copied().unwrap_or(f64::NAN), round(f64::NAN));
         for (to, x) in values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(T::as_)) {
-            let value = round(x);
-            let value = scale.map_or(value, |scale| round(value.into() * scale));
-            let value = offset.map_or(value, |offset| round(value.into() + offset));
-            let value = if self.masks(x) { round(f64::NAN) } else { value };
-            to.copy_from_slice(bytemuck::bytes_of(&value));
+            let value = round(round(round(x).into() * scale).into() + offset);
+            to.copy_from_slice(bytemuck::bytes_of(&if x == fill { missing } else { value }));
+        }
+        for &fill in self.fills.iter().skip(1) {
+            let pairs = values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(T::as_));
+            for (to, _) in pairs.filter(|&(_, x)| x == fill) {
+                to.copy_from_slice(bytemuck::bytes_of(&missing));
+            }
         }
         values
     }

@@ -4,9 +4,13 @@ use std::{
     any::Any,
     borrow::Cow,
     io::{self, Read},
+    num::Wrapping,
+    ops::Add,
     sync::{Arc, Once},
 };
 
+use bytemuck::Pod;
+use serde_json::Value;
 use zarrs::{
     array::{
         ArrayBytesRaw, BytesRepresentation, BytesToBytesCodecTraits, Codec, CodecError,
@@ -24,6 +28,7 @@ use zarrs::{
 };
 
 use super::stored::CHUNK_BYTES;
+use crate::numbers::cells;
 
 /// The largest chunk, with room for its checksum.
 pub const DECODED_BYTES: usize = 2 * CHUNK_BYTES as usize;
@@ -54,6 +59,40 @@ fn lz4(bytes: &[u8]) -> io::Result<Vec<u8>> {
     lz4_flex::block::decompress(block, size).map_err(io::Error::other)
 }
 
+/// Undoes numcodecs' Delta, which stores each cell less the one before it.
+fn running_sum<T: Pod + Default + Add<Output = T>>(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let mut sums: Vec<T> = cells(bytes).collect();
+    (1..sums.len()).for_each(|i| sums[i] = sums[i - 1] + sums[i]);
+    Ok(bytemuck::cast_slice(&sums).to_vec())
+}
+
+/// The Delta of little-endian cells that keep their type.
+fn delta(settings: &Configuration) -> Option<Decompress> {
+    let dtype = settings.get("dtype")?.as_str()?;
+    let stored = settings.get("astype").and_then(Value::as_str).unwrap_or(dtype);
+    Some(match dtype {
+        _ if stored != dtype => return None,
+        "|i1" | "|u1" => running_sum::<Wrapping<u8>>,
+        "<i2" | "<u2" => running_sum::<Wrapping<u16>>,
+        "<i4" | "<u4" => running_sum::<Wrapping<u32>>,
+        "<i8" | "<u8" => running_sum::<Wrapping<u64>>,
+        "<f4" => running_sum::<f32>,
+        "<f8" => running_sum::<f64>,
+        _ => return None,
+    })
+}
+
+/// Leaves out the v2 filters that only round cells as they are written, and so have nothing to undo.
+pub fn drop_roundings(metadata: &mut Value) {
+    let only_rounds = |filter: &Value| {
+        filter["id"] == "bitround"
+            || filter["id"] == "quantize" && filter["astype"] == filter["dtype"]
+    };
+    if let Some(Value::Array(filters)) = metadata.get_mut("filters") {
+        filters.retain(|filter| !only_rounds(filter));
+    }
+}
+
 fn claimed(size: usize) -> io::Result<usize> {
     let refuse = || io::Error::other(format!("a chunk claims to hold {size} bytes"));
     Some(size).filter(|&size| size <= DECODED_BYTES).ok_or_else(refuse)
@@ -65,8 +104,8 @@ fn drain(decoder: impl Read) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Gives `zarrs` LZ4, which it lacks, and replaces its Zstandard, which allocates whatever size a
-/// damaged chunk claims and so aborts the process. Neither can then be written, in this process.
+/// Gives `zarrs` LZ4 and v2's Delta, which it lacks, and replaces its Zstandard, which allocates whatever size a
+/// damaged chunk claims and so aborts the process. None can then be written, in this process.
 pub fn register_with_zarrs() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
@@ -76,6 +115,13 @@ pub fn register_with_zarrs() {
             register_codec_v2(CodecRuntimePluginV2::new(is_named, move |_| create()));
             register_codec_v3(CodecRuntimePluginV3::new(is_named, move |_| create()));
         }
+        register_codec_v2(CodecRuntimePluginV2::new(
+            |name| name == "delta",
+            |filter| match delta(filter.configuration()) {
+                Some(undo) => Ok(Codec::BytesToBytes(Arc::new(ReadOnly("delta", undo)))),
+                None => Err("a delta filter must keep its little-endian type".into()),
+            },
+        ));
     });
 }
 

@@ -46,7 +46,7 @@ fn read(dataset: &Dataset, coord: &Variable) -> Result<Coord> {
         if cf::is_time(&coord.attrs) && !decoder.changes(&cells) {
             CoordValues::Numbers(decoder.stored, cells.into())
         } else {
-            CoordValues::Numbers(decoder.dtype, decoder.decode(cells).into())
+            CoordValues::Numbers(decoder.dtype, decoder.decode(cells.into()).into())
         }
     };
     let (name, attrs) = (coord.name().to_owned(), cf::strip_encoding(&coord.attrs));

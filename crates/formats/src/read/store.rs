@@ -18,7 +18,7 @@ use zarrs::storage::{
 };
 use zip::{CompressionMethod, ZipArchive, result::ZipError};
 
-use super::{damaged, stored::CHUNK_BYTES};
+use super::{damaged, dataset::child, stored::CHUNK_BYTES};
 use crate::files::{Blob, Files};
 
 /// The most that is read in one piece.
@@ -167,9 +167,22 @@ impl Value {
     }
 }
 
-impl ReadableStorageTraits for Store {
+/// One array's keys, as a store of its own. `zarrs` would refuse some paths that Python writes, such
+/// as that of a DataArray with no name.
+pub struct Keys {
+    pub store: Arc<Store>,
+    pub folder: String,
+}
+
+impl Keys {
+    fn value(&self, key: &StoreKey) -> Result<Option<Value>, StorageError> {
+        self.store.value(&child(&self.folder, key.as_str()), false).map_err(failed(key))
+    }
+}
+
+impl ReadableStorageTraits for Keys {
     fn get(&self, key: &StoreKey) -> Result<Option<Bytes>, StorageError> {
-        self.read(key.as_str()).map_err(failed(key))
+        self.store.read(&child(&self.folder, key.as_str())).map_err(failed(key))
     }
 
     fn get_partial_many<'a>(
@@ -177,7 +190,7 @@ impl ReadableStorageTraits for Store {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
-        let Some(value) = self.value(key.as_str(), false).map_err(failed(key))? else {
+        let Some(value) = self.value(key)? else {
             return Ok(None);
         };
         let key = key.clone();
@@ -185,7 +198,7 @@ impl ReadableStorageTraits for Store {
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        Ok(self.value(key.as_str(), false).map_err(failed(key))?.map(|value| value.len()))
+        Ok(self.value(key)?.map(|value| value.len()))
     }
 
     fn supports_get_partial(&self) -> bool {

@@ -75,8 +75,8 @@ impl Stored {
     }
 
     /// The cells of a region, keeping nothing for later reads.
-    pub fn read_once(&self, region: &Region) -> Result<Vec<u8>> {
-        if self.chunked.is_some() { self.fetch(region).map(Vec::from) } else { self.read(region) }
+    pub fn read_once(&self, region: &Region) -> Result<Bytes> {
+        if self.chunked.is_some() { self.fetch(region) } else { self.read(region).map(Into::into) }
     }
 
     /// The cells of a region.
@@ -84,7 +84,7 @@ impl Stored {
         if let Some(Chunked { blocks, .. }) = &self.chunked
             && grid::cells(&grid::touched(region, blocks).start(), blocks, &self.whole) == *region
         {
-            return self.read_once(region);
+            return self.fetch(region).map(Into::into);
         }
         let mut cells = vec![0; grid::bytes(&region.shape(), self.size) as usize];
         match &self.chunked {

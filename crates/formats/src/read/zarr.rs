@@ -9,7 +9,7 @@ use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubse
 use super::{
     codecs, damaged,
     dataset::{Dataset, File, Variable, child},
-    store::Store,
+    store::{Keys, Store},
     stored::{Fetch, Stored},
     zarr_metadata::{Node, node},
 };
@@ -77,14 +77,14 @@ impl Zarr {
         Stored::new(&variable.shape, size, Some(chunks), fetch)
     }
 
-    fn array(&self, variable: &Variable, metadata: Value) -> Result<Array<Store>> {
+    fn array(&self, variable: &Variable, mut metadata: Value) -> Result<Array<Keys>> {
+        codecs::drop_roundings(&mut metadata);
         let metadata = match metadata["zarr_format"].as_u64() {
             Some(2) => serde_json::from_value(metadata).map(ArrayMetadata::V2),
             _ => serde_json::from_value(metadata).map(ArrayMetadata::V3),
         };
-        let path = format!("/{}", variable.path);
-        Array::new_with_metadata(self.store.clone(), &path, metadata.map_err(damaged)?)
-            .map_err(damaged)
+        let keys = Keys { store: self.store.clone(), folder: variable.path.clone() };
+        Array::new_with_metadata(Arc::new(keys), "/", metadata.map_err(damaged)?).map_err(damaged)
     }
 }
 
@@ -161,7 +161,7 @@ fn fixed_text(metadata: &Value) -> Option<(usize, Letter)> {
 }
 
 /// The least that can be decompressed alone.
-fn chunks(array: &Array<Store>) -> Result<Vec<u64>> {
+fn chunks(array: &Array<Keys>) -> Result<Vec<u64>> {
     let sides =
         |shape: Vec<std::num::NonZeroU64>| shape.into_iter().map(u64::from).collect::<Vec<_>>();
     let outer = sides(array.chunk_shape(&vec![0; array.dimensionality()]).map_err(damaged)?);
@@ -171,7 +171,7 @@ fn chunks(array: &Array<Store>) -> Result<Vec<u64>> {
     Ok(inner)
 }
 
-fn retrieve(array: &Array<Store>, region: &Region) -> Result<ArrayBytes<'static>> {
+fn retrieve(array: &Array<Keys>, region: &Region) -> Result<ArrayBytes<'static>> {
     // Callers spread their reads over the cores.
     let options = CodecOptions::default().with_concurrent_target(1);
     let cells = array.retrieve_array_subset_opt(&subset(region), &options);
