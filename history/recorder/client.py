@@ -45,7 +45,7 @@ class Client(Session):
             if not sent.ok:
                 return None
             hashes.append(sent.reply["hash"])
-        return self.follow(self._unreliably("finish", {"id": job, "hashes": hashes, "wait": 0}))
+        return self.follow(self._unreliably("finish", {"id": job, "hashes": hashes}))
 
     def generate(self) -> None:
         # Few recipes, so that each is made many times and the results can be compared.

@@ -27,7 +27,7 @@ _ROUTES = {
     "resubmit": "POST /v1/jobs/{id}/resubmit?wait={wait}",
     "upload": "POST /v1/uploads",
     "part": "PUT /v1/uploads/{id}/parts/{part}",
-    "finish": "POST /v1/uploads/{id}/finish?wait={wait}",
+    "finish": "POST /v1/uploads/{id}/finish",
     "jobs": "GET /v1/jobs",
     "job": "GET /v1/jobs/{id}?wait={wait}",
     "cancel": "POST /v1/jobs/{id}/cancel",

@@ -7,12 +7,11 @@ use halocline_engine::{Progress, Work};
 
 use super::{
     edit,
-    jobs::Wait,
     submit::{Order, new_schema},
 };
 use crate::{
     Api, blocking, body,
-    extract::{LARGE_JSON, Path, Payload, Query},
+    extract::{LARGE_JSON, Path, Payload},
     failure::Reply,
     model::{FinishUpload, Job, NewUpload, Origin, Part, PartReceipt, Upload},
     node_url, present,
@@ -61,13 +60,12 @@ pub async fn put_part(
     Ok(Json(PartReceipt { hash: hash.to_string() }))
 }
 
-/// Commits an upload whose parts are all stored.
-#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path), Wait),
+/// Commits an upload whose parts are all stored, and answers once it has ended.
+#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path)),
     request_body = FinishUpload, responses((status = OK, body = Job)))]
 pub async fn finish_upload(
     State(api): State<Api>,
     Path(id): Path<u64>,
-    Query(wait): Query<Wait>,
     Payload(finish, room): Payload<FinishUpload, LARGE_JSON>,
 ) -> Reply<Json<Job>> {
     let parse = |hash: String| {
@@ -77,5 +75,5 @@ pub async fn finish_upload(
     let hashes = hashes.await?;
     drop(room);
     api.engine.finish_upload(JobId(id), hashes).await?;
-    wait.on(&api, JobId(id)).await
+    Ok(Json(present::job(api.catalog().job(JobId(id)).await?, Progress::default())?))
 }
