@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _read, _select
+from ._files import export
 from ._session import Json, Session, request_id, route
 from .errors import Invalid
 
@@ -248,6 +249,13 @@ class Array(Plan):
         """
         path = self._call("POST", "url", body={"expires_in_seconds": expires_in})["path"]
         return f"{self._session.url}{path}"
+
+    def export(self, url: str) -> None:
+        """Has the nodes write a Zarr v3 store at a `file://` or `s3://` URL, in parallel.
+
+        Nothing there is replaced. If it is interrupted, the same call finishes it.
+        """
+        export(self._session, self.name, self.version, url)
 
     def verify(self) -> dict[str, int]:
         """Re-reads and checks every copy, and queues what is damaged for repair."""

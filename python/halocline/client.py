@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from ._append import Region, aligned, edit, placing
+from ._files import start_import
 from ._session import Session, request_id, route
 from ._upload import Chunks, Source, chunk_lengths, upload
 from .array import Array
@@ -119,6 +120,34 @@ class Client:
             raise Invalid(f"{name} keeps its chunks, {base.chunks}; leave chunks out")
         source.placing = placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
         return Job(self._session, edit(self._session, name, source)).result()
+
+    def import_files(
+        self,
+        name: str,
+        sources: str | Sequence[str],
+        variable: str | None = None,
+        concat_dim: str | None = None,
+        chunks: Mapping[str, int] | None = None,
+        *,
+        append_dim: str | None = None,
+        region: Region = None,
+    ) -> Job:
+        """Has the nodes read NetCDF files or Zarr stores. Returns once every header is checked.
+
+        Args:
+            name: The array's name.
+            sources: `file://` or `s3://` URLs, or patterns such as `"s3://sea/oisst/*.nc"`, in
+                locations that the operator has allowed.
+            variable: Needed if the files have several.
+            concat_dim: The dimension along which files are joined. Else the one that is time.
+            chunks: Lengths by dimension. Else the files'.
+            append_dim: As for `put`.
+            region: As for `put`.
+        """
+        sizes = {} if region is None else self.open(name).sizes
+        options = {"variable": variable, "concat_dim": concat_dim, "chunks": dict(chunks or {})}
+        options |= placing(append_dim, region, sizes)
+        return Job(self._session, start_import(self._session, name, sources, options))
 
     def generate(
         self, name: str, shape: Mapping[str, int], chunks: Chunks = None, seed: int = 0

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use halocline_catalog::Catalog;
 use halocline_engine::Engine;
+use halocline_outside::Gateway;
 use halocline_transport::Secrets;
 pub use present::node_url;
 pub use server::serve;
@@ -27,6 +28,7 @@ pub use server::serve;
 #[derive(Clone)]
 struct Api {
     engine: Engine,
+    gateway: Gateway,
     secrets: Arc<Secrets>,
     views: Arc<routes::zarr::Views>,
 }

@@ -4,6 +4,7 @@
 
 mod arrays;
 mod cluster;
+mod files;
 mod jobs;
 mod labels;
 
@@ -11,6 +12,7 @@ pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, Ranges, UrlRequest, Verification, ZarrUrl,
 };
 pub use cluster::{Floor, FloorRun, Health, Node, NodeId, Phase, Status, Token, TokenRequest};
+pub use files::{Export, NewExport, NewImport};
 pub use jobs::{
     FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,
     Stats, Submit, Upload, Where,

@@ -3,6 +3,7 @@
 mod arrays;
 mod cluster;
 mod edit;
+mod files;
 mod jobs;
 mod nodes;
 mod parts;
@@ -59,6 +60,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(jobs::list_jobs))
         .routes(routes!(jobs::job))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(files::import))
+        .routes(routes!(files::export))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::put_part))
         .routes(routes!(uploads::finish_upload))

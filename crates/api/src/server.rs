@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use halocline_core::Result;
 use halocline_engine::Engine;
+use halocline_outside::Gateway;
 use halocline_transport::{Clients, Secrets};
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -21,8 +22,13 @@ const CONNECTIONS: usize = 8192;
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Serves the API to `clients` for as long as the node runs.
-pub async fn serve(engine: Engine, secrets: Arc<Secrets>, mut clients: Clients) -> Result<()> {
-    let router = routes::router(Api { engine, secrets, views: Arc::default() });
+pub async fn serve(
+    engine: Engine,
+    gateway: Gateway,
+    secrets: Arc<Secrets>,
+    mut clients: Clients,
+) -> Result<()> {
+    let router = routes::router(Api { engine, gateway, secrets, views: Arc::default() });
     let slots = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let (stream, client) = clients.accept().await;

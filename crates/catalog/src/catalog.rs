@@ -217,16 +217,20 @@ impl Catalog {
         if let Some(labels) = self.0.labels.get(key) {
             return Ok(labels);
         }
+        let bytes = self.pieces(&labels.pieces).await?;
+        let labels = Arc::new(Labels::decode(&bytes)?);
+        self.0.labels.insert(key, labels.clone(), bytes.len().max(size_of::<Labels>()));
+        Ok(labels)
+    }
+
+    /// Pieces that [`put_labels`](Self::put_labels) stored, end to end.
+    pub async fn pieces(&self, pieces: &[Digest]) -> Result<Vec<u8>> {
         let get = |hash: Digest| async move {
             let piece: Bytes = self.read(Query::LabelPiece(hash)).await?;
             ensure!(Digest::of(&piece) == hash, Corrupt, "stored coordinates are damaged");
             Ok::<_, Error>(Vec::from(piece))
         };
-        let pieces = stream::iter(labels.pieces.clone()).map(get).buffered(PIECES_AT_ONCE);
-        let bytes = pieces.try_concat().await?;
-        let labels = Arc::new(Labels::decode(&bytes)?);
-        self.0.labels.insert(key, labels.clone(), bytes.len().max(size_of::<Labels>()));
-        Ok(labels)
+        stream::iter(pieces.to_vec()).map(get).buffered(PIECES_AT_ONCE).try_concat().await
     }
 
     /// Records a job. This node coordinates it, unless it is an upload or was submitted before.

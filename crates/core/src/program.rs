@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Missing, Region, Schema};
+use crate::{DType, Digest, Missing, Region, Schema};
 
 /// A job's stages. Each reads the one before it, and the last is committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,11 @@ pub struct Stage {
 pub enum Op {
     /// Cells that a client sends.
     Upload,
+    /// Cells that the nodes read from files.
+    Import {
+        /// The hashes of the pieces in which the catalog keeps the list of files.
+        plan: Vec<Digest>,
+    },
     /// Synthetic sea temperatures.
     Generate {
         /// The same seed and shape give the same cells.
@@ -109,7 +114,7 @@ impl Stage {
     /// The smallest box of input that its output depends on.
     pub fn reads(&self) -> Region {
         match self.op {
-            Op::Upload | Op::Generate { .. } | Op::Copy => self.output.clone(),
+            Op::Upload | Op::Import { .. } | Op::Generate { .. } | Op::Copy => self.output.clone(),
             Op::Patch { ref written } => written.clone(),
             Op::Scan(Scan { axis, reverse, .. }) => {
                 let (whole, wanted) = (&self.domain.0[axis], &self.output.0[axis]);

@@ -59,6 +59,15 @@ impl Schema {
         Ok(schema)
     }
 
+    /// A new array like this one, with other chunk lengths on some dimensions.
+    pub fn rechunked<'a>(&self, lengths: impl IntoIterator<Item = (&'a str, u64)>) -> Result<Self> {
+        let mut chunks = self.chunks.clone();
+        for (dim, cells) in lengths {
+            chunks[self.axis(dim)?] = cells;
+        }
+        Self::new(self.dims.clone(), self.dtype, &self.region.shape(), chunks)
+    }
+
     /// The size of the cells, uncompressed.
     pub fn bytes(&self) -> u64 {
         self.region.cells().saturating_mul(self.dtype.size() as u64)

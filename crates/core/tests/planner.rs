@@ -92,7 +92,7 @@ fn run(input: Array, stage: &Stage) -> reference::Result<Array> {
             let dims = smooth.axes.map(|axis| DIMS[axis]);
             input.smooth(dims, smooth.passes, &periodic, smooth.center_weight)?
         }
-        Op::Upload | Op::Generate { .. } | Op::Patch { .. } => {
+        Op::Upload | Op::Import { .. } | Op::Generate { .. } | Op::Patch { .. } => {
             panic!("steps never plan {:?}", stage.op)
         }
     };

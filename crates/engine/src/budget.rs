@@ -67,6 +67,11 @@ impl Memory {
         }
     }
 
+    /// The most that large jobs may hold for reading and writing bricks.
+    pub fn large_bytes(&self) -> u64 {
+        self.large_buffers.bytes()
+    }
+
     /// Waits for room to read or write a brick.
     pub async fn buffers(&self, bytes: u64, account: &Account) -> impl Send + use<> {
         let large = (!account.is_small).then(|| self.large_buffers.reserve(bytes));

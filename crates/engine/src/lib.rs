@@ -14,6 +14,7 @@ mod floor;
 mod keeper;
 mod memo;
 mod node;
+mod outside;
 mod peers;
 mod read;
 mod serve;
@@ -28,6 +29,7 @@ pub use budget::Reservation;
 pub use coordinator::{Edit, Progress, Request, Work};
 pub use floor::FloorRun;
 pub use node::Engine;
+pub use outside::{Chore, Intake, Outside, Reading};
 pub use upkeep::Verification;
 pub use upload::Part;
 

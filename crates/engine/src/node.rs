@@ -9,7 +9,7 @@ use halocline_store::{Account, Store, Totals};
 use parking_lot::Mutex;
 
 use crate::{
-    Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs, peers::Peers,
+    Outside, Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs, peers::Peers,
     upkeep::Alarms,
 };
 
@@ -19,6 +19,7 @@ pub struct Engine(Arc<Node>);
 
 pub struct Node {
     pub(crate) platform: Platform,
+    pub(crate) outside: Arc<dyn Outside>,
     pub(crate) settings: Settings,
     pub(crate) catalog: Catalog,
     pub(crate) store: Store,
@@ -42,13 +43,19 @@ impl Deref for Engine {
 
 impl Engine {
     /// Opens the node's folder. It joins the cluster in the background.
-    pub async fn start(platform: Platform, catalog: Config, settings: Settings) -> Result<Self> {
+    pub async fn start(
+        platform: Platform,
+        outside: Arc<dyn Outside>,
+        catalog: Config,
+        settings: Settings,
+    ) -> Result<Self> {
         let catalog = Catalog::start(platform.clone(), catalog).await?;
         let alarms = Arc::new(Alarms::default());
         let (machine, compress, listener) = (platform.clone(), settings.compress, alarms.clone());
         let opening = platform.workers.io(move || -> Result<_> {
             let totals = Totals::open(machine.disk.clone())?;
             crate::floor::clear(&*machine.disk);
+            crate::outside::clear(&*machine.disk);
             Ok((Store::open(machine, compress, move |shard| listener.damage(shard))?, totals))
         });
         let (store, totals) = opening.await?;
@@ -58,6 +65,7 @@ impl Engine {
             runs: Runs::new(memory.memo_bytes),
             posts: Mutex::default(),
             platform,
+            outside,
             settings,
             catalog,
             store,

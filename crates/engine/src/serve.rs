@@ -41,6 +41,8 @@ impl Engine {
             Message::GetContents(call) => reply(call, |call| self.serve_contents(call)).await,
             Message::GetPage(call) => reply(call, |call| self.serve_page(call)).await,
             Message::Take(call) => reply(call, |call| self.take_upload(call)).await,
+            Message::GetImported(call) => reply(call, |call| self.serve_imported(call)).await,
+            Message::Perform(call) => reply(call, |call| self.perform(call)).await,
             Message::Check(call) => reply(call, |call| self.check(call)).await,
             Message::Floor(call) => reply(call, |call| self.run_floor(call)).await,
             Message::ClearFloor(call) => reply(call, |_| self.clear_floor()).await,

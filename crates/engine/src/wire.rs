@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use halocline_catalog::{Job, Version};
 use halocline_core::{
-    BrickId, DType, Digest, Error, JobId, Layout, Peer, Placement, Region, Result, ShardId, Stage,
-    StageId, Subtree, ensure,
+    BrickId, DType, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region, Result, ShardId,
+    Stage, StageId, Subtree, ensure,
 };
 use halocline_kernels::tile;
 use halocline_platform::Channel;
 use halocline_store::{Buffer, Contents, Counts, Entry, Page};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Progress, keeper::Marks};
+use crate::{Chore, Progress, keeper::Marks};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -91,6 +91,12 @@ calls! {
 
     /// Has a keeper copy an uploaded brick.
     Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
+
+    /// Asks for a tile of an import, for a keeper, from a node that reads its files.
+    Bulk GetImported { run: RunId, tile: Region, taker: NodeId } -> Parcel, "copy_bytes_sent";
+
+    /// Has a node do some work on files.
+    Control Perform { user: String, chore: Chore } -> Bytes;
 
     /// Has a keeper read its whole copy of a shard. The reply lists the bricks that are sound.
     Control Check { shard: ShardId, page: Digest } -> Vec<BrickId>;

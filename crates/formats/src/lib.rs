@@ -20,4 +20,4 @@ pub use grid::default_chunks;
 pub use locate::locate;
 pub use read::LEFT_OUT;
 pub use series::{Header, Labelled, Pass, Question, Reader, Series, Source, Survey};
-pub use write::{ZarrExport, ZarrItem, ZarrView};
+pub use write::{ZarrExport, ZarrItem, ZarrStore, ZarrView};

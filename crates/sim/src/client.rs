@@ -13,7 +13,7 @@ use halocline_reference::Array;
 use serde_json::Value;
 use tracing::info;
 
-use crate::{Cluster, arrays, ledger::Ledger};
+use crate::{Cluster, arrays, files, ledger::Ledger};
 
 const USER: &str = "analyst";
 const LONG_LABEL_BYTES: usize = 3 << 19;
@@ -112,6 +112,13 @@ impl<'a> Client<'a> {
     pub async fn generate(&self, name: &str, seed: u64) -> Job {
         let array = arrays::generated(&mut Rng::with_seed(seed), seed);
         self.create(name, Op::Generate { seed, time_axis: 0 }, array).await
+    }
+
+    /// Starts to import an array from files that each hold a `grain` of it.
+    pub async fn import(&self, name: &str, array: Array, grain: &[u64]) -> Job {
+        let plan = files::plan(&array, grain);
+        let op = self.insist("a plan", async move |engine| engine.plan_import(&plan).await).await;
+        self.create(name, op.expect("a plan is accepted"), array).await
     }
 
     /// Sends an array, and finishes the upload unless something else ends it first.

@@ -23,7 +23,7 @@ use halocline_platform::{
 };
 use tracing::{info, info_span};
 
-use crate::node::Process;
+use crate::{files::Files, node::Process};
 
 /// Ticks are short while messages flow, since a message may be up to one tick late.
 const TICKS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
@@ -176,7 +176,7 @@ impl Cluster {
         let config = Config { retention, work_retention: retention, dead_after, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
-            let engine = Engine::start(platform, config, settings).await;
+            let engine = Engine::start(platform, Arc::new(Files), config, settings).await;
             match &engine {
                 Ok(engine) => machine.serve(wrap(engine.clone())),
                 Err(refusal) => info!(%refusal, "did not start"),

@@ -14,6 +14,7 @@ mod client;
 mod cluster;
 mod copies;
 mod faults;
+mod files;
 mod ledger;
 mod nemesis;
 mod node;

@@ -89,6 +89,15 @@ pub struct ArrayInfo {
 pub enum Origin {
     /// A client sent them.
     Upload,
+    /// The nodes read them from files.
+    Import {
+        /// The first few of the URLs or patterns that were given.
+        sources: Vec<String>,
+        /// The number of files.
+        files: u64,
+        /// The variable, if one was named.
+        variable: Option<String>,
+    },
     /// The nodes made synthetic sea temperatures.
     Generate {
         /// The same seed and shape give the same cells.

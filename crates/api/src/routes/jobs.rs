@@ -30,7 +30,7 @@ pub struct Wait {
 }
 
 impl Wait {
-    fn duration(self) -> Duration {
+    pub fn duration(self) -> Duration {
         Duration::try_from_secs_f64(self.wait.min(LONGEST_WAIT.as_secs_f64())).unwrap_or_default()
     }
 

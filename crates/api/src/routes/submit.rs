@@ -177,6 +177,10 @@ pub async fn resubmit(
             derived(&api, Plan { source, version: Some(version), steps }).await
         }
         Origin::Generate { seed } => Ok(generated(first.program.output, seed).await),
+        Origin::Import { .. } => Err(error!(
+            Invalid,
+            "job {id} is an import; start it again, and it will reuse what it finished"
+        )),
         Origin::Upload | Origin::Edit { .. } => {
             Err(error!(Invalid, "job {id} is an upload; import or put it again"))
         }

@@ -6,7 +6,7 @@ use halocline_core::{Digest, Error, JobId, NodeId, Op, Placement, Result, check_
 use serde::{Deserialize, Serialize};
 
 use super::{HISTORY, State};
-use crate::{Duties, Input, Job, JobState, Stats, Submission};
+use crate::{Duties, Input, Job, JobState, LabelsRef, Stats, Submission};
 
 const MOST_RUNNING: usize = 10_000;
 
@@ -28,6 +28,15 @@ pub(super) struct Work {
 impl Submission {
     pub(super) fn is_upload(&self) -> bool {
         self.program.stages.first().is_some_and(|stage| stage.op == Op::Upload)
+    }
+
+    /// The pieces that the catalog must keep while it runs: its labels, and an import's plan.
+    fn pieces(&self) -> LabelsRef {
+        let mut held = self.labels.clone();
+        if let Some(Op::Import { plan }) = self.program.stages.first().map(|stage| &stage.op) {
+            held.pieces.extend(plan);
+        }
+        held
     }
 
     fn request(&self) -> Digest {
@@ -73,7 +82,7 @@ impl State {
         self.last_job += 1;
         let id = JobId(self.last_job);
         let holder = (!submission.is_upload()).then_some((node, incarnation));
-        self.labels.hold(&submission.labels);
+        self.labels.hold(&submission.pieces());
         self.submissions.insert(submission.request(), id);
         self.running.insert(id, Running { since_ms: self.clock_ms, holder });
         let job = Arc::new(Job {
@@ -104,7 +113,7 @@ impl State {
             let source = self.open(name, Some(number))?;
             ensure!(source.cells == cells, Invalid, "those are not the cells of {name}@{number}");
         }
-        self.labels.check(&submission.labels)
+        self.labels.check(&submission.pieces())
     }
 
     fn check_active(&self, node: NodeId) -> Result<()> {
@@ -154,7 +163,7 @@ impl State {
         if stages > 0 && !job.submission.is_upload() {
             self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, committed });
         }
-        self.labels.release(&job.submission.labels, self.clock_ms);
+        self.labels.release(&job.submission.pieces(), self.clock_ms);
         if let Some((.., cells)) = job.submission.input.version() {
             self.discard_if_unused(cells);
         }

@@ -43,7 +43,7 @@ pub enum Work {
     },
     /// A new array.
     Create {
-        /// [`Op::Upload`] or [`Op::Generate`].
+        /// [`Op::Upload`], [`Op::Import`] or [`Op::Generate`].
         op: Op,
         /// What it is.
         schema: Schema,
@@ -130,6 +130,8 @@ impl Engine {
         // The same recipe goes to the same nodes, where a second try finds the first one's bricks.
         let first = match op {
             Op::Upload => self.platform.host.random(),
+            // Its plan changes with any one file.
+            Op::Import { .. } => Digest::of_value(&schema).number() as u64,
             _ => Digest::of_value(&(op, &schema)).number() as u64,
         } as usize;
         let known = self.catalog.status().await?.nodes;

@@ -12,6 +12,7 @@ mod brick;
 mod carries;
 mod claims;
 mod halos;
+mod import;
 mod patch;
 mod resume;
 mod run;

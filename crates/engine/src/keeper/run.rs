@@ -20,6 +20,7 @@ use super::{claims::Claim, patch::Patched, shard::Made};
 use crate::{
     Engine,
     budget::Budget,
+    outside::Supply,
     wire::{Duty, DutyState, Report, RunId, Setup, Spec, Ticket},
 };
 
@@ -53,6 +54,7 @@ pub struct Run {
     /// This run's part of the node's memory for carries and halos.
     pub inputs: Budget,
     pub generator: std::sync::OnceLock<Arc<halocline_kernels::Generator>>,
+    pub supply: OnceCell<Supply>,
     pub made: Mutex<BTreeMap<BrickId, Made>>,
     pub news: watch::Sender<Report>,
     pub asked: Notify,
@@ -97,6 +99,7 @@ impl Run {
             summary_turns: Semaphore::new(cores + 1),
             inputs: Budget::new(engine.memory.inputs.bytes() / 2),
             generator: Default::default(),
+            supply: OnceCell::new(),
             made: Mutex::default(),
             news: watch::Sender::default(),
             asked: Notify::new(),
@@ -173,6 +176,11 @@ impl Run {
             bricks_done: self.made.lock().len() as u64,
             ..report
         }
+    }
+
+    /// Every node that keeps some of the stage.
+    pub fn nodes(&self) -> Vec<Peer> {
+        self.routes.lock().placement.nodes().to_vec()
     }
 
     pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {

@@ -160,6 +160,7 @@ impl Run {
             return Ok(made.clone());
         }
         let made = match &self.stage.op {
+            Op::Import { .. } => self.import_brick(shard, brick).await?,
             Op::Patch { written } => self.patch_brick(shard, brick, written).await?,
             _ => self.compute_brick(shard, brick).await?,
         };
@@ -206,7 +207,7 @@ impl Run {
     /// About how much memory a brick's carry or halo takes.
     fn input_bytes(&self, cells: &Region) -> u64 {
         match &self.stage.op {
-            Op::Upload | Op::Generate { .. } | Op::Copy | Op::Patch { .. } => 0,
+            Op::Upload | Op::Import { .. } | Op::Generate { .. } | Op::Copy | Op::Patch { .. } => 0,
             Op::Scan(scan) => {
                 // A piece of a chunk needs a seed as well.
                 let faces = self.layout.cuts[scan.axis].pieces().min(2);
@@ -226,7 +227,7 @@ impl Run {
                 return self.scan_recipe(scan, brick, cells, self.source(brick).await?).await;
             }
             Op::Smooth(smooth) => return self.stencil_recipe(smooth, brick, cells, line).await,
-            Op::Upload | Op::Patch { .. } => {
+            Op::Upload | Op::Import { .. } | Op::Patch { .. } => {
                 return Err(error!(Invalid, "an upload's cells must be sent"));
             }
             Op::Copy => {
@@ -253,7 +254,11 @@ impl Run {
     ///
     /// Only its index is checked. Its tiles are the very bytes that were synced when it was made,
     /// and like all stored bytes are checked by whatever reads them, and by the scrub.
-    async fn reuse_brick(&self, shard: ShardId, key: Key) -> Option<(Entry, u64, Digest)> {
+    pub(super) async fn reuse_brick(
+        &self,
+        shard: ShardId,
+        key: Key,
+    ) -> Option<(Entry, u64, Digest)> {
         let (found, from) = self.engine.store.find(key.recipe).filter(|_| self.reuse)?;
         let entry = Entry { key, ..found };
         let brick = self.link(Source { shard: from, entry: found }, shard, entry).await.ok()?;

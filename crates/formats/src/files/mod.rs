@@ -83,10 +83,10 @@ pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(Pat
     Ok(found)
 }
 
-/// A failure to read, as its cause alone. Only a time-out is worth another try.
+/// A failure to read, as its cause alone. The storage's client has tried again already.
 pub(crate) fn fault(cause: &io::Error) -> Error {
     let kind = match cause.kind() {
-        io::ErrorKind::TimedOut => ErrorKind::Unavailable,
+        io::ErrorKind::PermissionDenied => ErrorKind::Denied,
         _ => ErrorKind::Invalid,
     };
     Error { kind, message: cause.to_string() }

@@ -175,14 +175,15 @@ pub struct Keys {
 }
 
 impl Keys {
-    fn value(&self, key: &StoreKey) -> Result<Option<Value>, StorageError> {
-        self.store.value(&child(&self.folder, key.as_str()), false).map_err(failed(key))
+    fn path(&self, key: &StoreKey) -> String {
+        child(&self.folder, key.as_str())
     }
 }
 
 impl ReadableStorageTraits for Keys {
     fn get(&self, key: &StoreKey) -> Result<Option<Bytes>, StorageError> {
-        self.store.read(&child(&self.folder, key.as_str())).map_err(failed(key))
+        let key = self.path(key);
+        self.store.read(&key).map_err(failed(&key))
     }
 
     fn get_partial_many<'a>(
@@ -190,15 +191,16 @@ impl ReadableStorageTraits for Keys {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
-        let Some(value) = self.value(key)? else {
+        let key = self.path(key);
+        let Some(value) = self.store.value(&key, false).map_err(failed(&key))? else {
             return Ok(None);
         };
-        let key = key.clone();
         Ok(Some(Box::new(ranges.map(move |range| value.read(range).map_err(failed(&key))))))
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        Ok(self.value(key)?.map(|value| value.len()))
+        let key = self.path(key);
+        Ok(self.store.value(&key, false).map_err(failed(&key))?.map(|value| value.len()))
     }
 
     fn supports_get_partial(&self) -> bool {
@@ -206,7 +208,7 @@ impl ReadableStorageTraits for Keys {
     }
 }
 
-fn failed(key: &StoreKey) -> impl Fn(io::Error) -> StorageError {
+fn failed(key: &str) -> impl Fn(io::Error) -> StorageError {
     move |cause| StorageError::Other(format!("{key}: {cause}"))
 }
 

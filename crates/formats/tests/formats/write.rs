@@ -29,7 +29,7 @@ fn export(
     overwrite: bool,
 ) -> Result<()> {
     let export = ZarrExport::create(path, name, schema, labels, overwrite)?;
-    export.parts().iter().try_for_each(|part| export.write(part, &cells(schema, part)))?;
+    export.parts(&[4; 8]).iter().try_for_each(|part| export.write(part, &cells(schema, part)))?;
     export.finish()
 }
 
@@ -81,7 +81,7 @@ fn parts_cover_the_array_and_fit_in_a_read() {
     let (folder, schema) = (tempdir().unwrap(), schema([20_001, 9_999], [10_000, 10_000]));
     let export =
         ZarrExport::create(&folder.path().join("o"), "a", &schema, &Labels::default(), false);
-    let parts = export.unwrap().parts();
+    let parts = export.unwrap().parts(&[1; 8]);
     assert!(parts.iter().all(|part| part.cells() * 4 <= limits::READ_BYTES));
     assert_eq!(parts.iter().map(Region::cells).sum::<u64>(), schema.region.cells());
 }
@@ -92,7 +92,7 @@ fn an_unfinished_export_leaves_nothing_and_replaces_nothing() {
     let path = folder.path().join("out.zarr");
     export(&path, "old", &schema, &labels(), false).unwrap();
     let unfinished = ZarrExport::create(&path, "new", &schema, &labels(), true).unwrap();
-    assert_refused(unfinished.write(&unfinished.parts()[0], &[0]), &["no part"]);
+    assert_refused(unfinished.write(&unfinished.parts(&[1; 8])[0], &[0]), &["no part"]);
     assert_refused(unfinished.finish(), &["unwritten"]);
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     assert_eq!(read_all(&path, Some("old")), Ok(bytes(&[0, 1, 2, 3, 4, 5])));

@@ -153,6 +153,9 @@ pub fn origin(origin: &Origin) -> String {
     match origin {
         Origin::Upload => "upload".into(),
         Origin::Edit { version, ranges } => format!("version {version}, with {ranges} written"),
+        Origin::Import { sources, files, .. } => {
+            format!("import({}; {})", join(sources, ", "), counted(*files, "file"))
+        }
         Origin::Generate { seed } => format!("generate(seed={seed})"),
         Origin::Derive { source, version, steps } => {
             format!("{source}@{version}{}", join(steps.iter().map(call), ""))

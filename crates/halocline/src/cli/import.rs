@@ -1,26 +1,27 @@
 //! `import`.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
-use halocline_core::{Labels, Region, Schema, check_name};
+use anyhow::{Context, Result, bail};
+use halocline_core::{Digest, Region, check_name};
 use halocline_formats::{LEFT_OUT, Source};
 use tokio::sync::Mutex;
 
 use super::{
+    bookmark::Bookmark,
     jobs, placing,
     values::{self, Length},
 };
 use crate::{
-    client::{Client, Placing, committed},
+    client::{Client, Placing, committed, request_id},
     interrupt::Interrupt,
-    model::Job,
-    output::{Output, Unit, complain},
+    model::{Job, JobState, NewImport, NewUpload, Part, Upload},
+    output::{Output, Unit, complain, counted},
 };
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Files, stores, or quoted patterns such as 'oisst/*.nc'
+    /// Files, stores, or quoted patterns such as 'oisst/*.nc'. The nodes read file:// and s3:// URLs
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// The name to commit to
@@ -41,10 +42,53 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
+        check_name(&self.name)?;
+        let urls: Vec<_> =
+            self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
+        let job = match urls.len() {
+            0 => self.upload(client, out).await?,
+            count if count == self.paths.len() => self.on_nodes(urls, client, out).await?,
+            _ => bail!(
+                "give URLs, which the nodes read, or paths, which this machine reads; not both"
+            ),
+        };
+        jobs::conclude(&job, out)?;
+        let array = committed(&job)?;
+        let attrs =
+            client.array(&array.name, Some(array.version)).await.ok().and_then(|it| it.attrs);
+        if let Some(names) = attrs.as_ref().and_then(|attrs| attrs.get(LEFT_OUT)) {
+            complain(format_args!(
+                "note: the coordinates {names} are too large to keep with the array; \
+                 import each as an array of its own, with --variable"
+            ));
+        }
+        Ok(())
+    }
+
+    async fn on_nodes(self, sources: Vec<String>, client: &Client, out: Output) -> Result<Job> {
+        let placing = Placing::from(self.placing);
+        let request = NewImport {
+            request_id: String::new(),
+            output: self.name,
+            sources,
+            variable: self.variable,
+            concat_dim: self.concat_dim,
+            chunks: self.chunks.into_iter().map(|length| (length.dim, length.cells)).collect(),
+            append_dim: placing.append_dim.clone(),
+            region: placing.region.clone(),
+        };
+        let import = || async {
+            let request = NewImport { request_id: request_id(), ..request.clone() };
+            let job = Interrupt::catch()?.or(client.import(&request, Duration::ZERO)).await??;
+            jobs::watch(client, job, out).await
+        };
+        placing.until_unmoved(import).await
+    }
+
+    async fn upload(self, client: &Client, out: Output) -> Result<Job> {
         let Self { paths, name, variable, concat_dim, chunks, placing } = self;
         let placing = Placing::from(placing);
         let concat_dim = concat_dim.or_else(|| placing.append_dim.clone());
-        check_name(&name)?;
         let bar = out.bar(Unit::Files, "reading headers".into(), 0);
         let seen = |files: usize| {
             bar.set_length(files as u64);
@@ -53,50 +97,79 @@ impl Arguments {
         let source = Source::open_many(&paths, variable.as_deref(), concat_dim.as_deref(), seen)?;
         drop(bar);
         let schema = values::rechunked(&source.schema, &chunks)?;
-        note_left_out(&source.labels);
-        let (source, interrupt) = (Arc::new(source), Mutex::new(Interrupt::catch()?));
-        let send = || async {
-            let interrupt = &mut *interrupt.lock().await;
-            upload(client, source.clone(), &schema, (&name, &placing), interrupt, out).await
+        let request = Client::new_upload(&name, &placing, &schema, source.labels.clone());
+        let files = source.series().fingerprint(&schema.region);
+        let import = (&name, format!("{placing:?}"), &schema, &source.labels, files);
+        let sending = Sending {
+            client,
+            bookmark: Bookmark::open(Digest::of_value(&import)),
+            source: Arc::new(source),
+            interrupt: Mutex::new(Interrupt::catch()?),
+            out,
         };
-        jobs::conclude(&placing.until_unmoved(send).await?, out)
+        let ended = placing.until_unmoved(|| sending.send(request.clone())).await;
+        sending.bookmark.into_iter().for_each(Bookmark::remove);
+        ended
     }
 }
 
-fn note_left_out(labels: &Labels) {
-    if let Some(names) = labels.attrs.get(LEFT_OUT) {
-        complain(format_args!(
-            "note: the coordinates {names} are too large to keep with the array; \
-             import each as an array of its own, with --variable"
-        ));
-    }
-}
-
-async fn upload(
-    client: &Client,
+/// This machine's files, on their way to the cluster.
+struct Sending<'a> {
+    client: &'a Client,
     source: Arc<Source>,
-    schema: &Schema,
-    (name, placing): (&str, &Placing),
-    interrupt: &mut Interrupt,
+    bookmark: Option<Bookmark>,
+    interrupt: Mutex<Interrupt>,
     out: Output,
-) -> Result<Job> {
-    let started =
-        interrupt.or(client.start_upload(name, placing, schema, source.labels.clone())).await;
-    let upload = started??;
-    let (id, bar) =
-        (upload.job.id, out.bar(Unit::Bytes, format!("importing {name}"), schema.bytes()));
-    let sent = |part: &Region| bar.inc(part.cells() * schema.dtype.size() as u64);
-    let ended = interrupt.or(client.upload(upload, move |part| source.read(part), sent)).await;
-    bar.finish_and_clear();
-    match ended {
-        Ok(job) => Ok(job?),
-        Err(interrupted) => {
-            let job = interrupt.or(client.cancel(id)).await??;
-            // The signal may have come too late to stop the commit.
-            if committed(&job).is_err() {
-                return Err(interrupted).context(format!("the import, job {id}, was cancelled"));
+}
+
+impl Sending<'_> {
+    /// The upload that a crash left open, or else a new one.
+    async fn open(&self, mut request: NewUpload) -> Result<Upload> {
+        if let Some(id) = self.bookmark.as_ref().and_then(Bookmark::request_id) {
+            request.request_id = id.into();
+            let earlier = self.client.open_upload(&request).await;
+            if let Some(upload) = earlier.ok().filter(|it| it.job.state == JobState::Running) {
+                return Ok(upload);
             }
-            Ok(job)
+        }
+        request.request_id = request_id();
+        self.bookmark.iter().for_each(|bookmark| bookmark.note_request(&request.request_id));
+        Ok(self.client.open_upload(&request).await?)
+    }
+
+    async fn send(&self, request: NewUpload) -> Result<Job> {
+        let Self { client, source, bookmark, out, .. } = self;
+        let interrupt = &mut *self.interrupt.lock().await;
+        let upload = interrupt.or(self.open(request)).await??;
+        let (job, schema) = (upload.job.clone(), &source.schema);
+        let known = bookmark.as_ref().map(|bookmark| bookmark.parts(&job)).unwrap_or_default();
+        if !known.is_empty() {
+            out.say(format_args!(
+                "Going on with job {}, which has {} already.",
+                job.id,
+                counted(known.len(), "part")
+            ));
+        }
+        let bar = out.bar(Unit::Bytes, format!("importing {}", job.output), schema.bytes());
+        let sent = |part: &Part, hash: &str| {
+            bookmark.iter().for_each(|bookmark| bookmark.note_part(&job, part.id, hash));
+            bar.inc(Region::from(&part.ranges).cells() * schema.dtype.size() as u64);
+        };
+        let source = source.clone();
+        let sending = client.upload_rest(upload, &known, move |part| source.read(part), sent);
+        let ended = interrupt.or(sending).await;
+        bar.finish_and_clear();
+        match ended {
+            Ok(job) => Ok(job?),
+            Err(interrupted) => {
+                let job = interrupt.or(client.cancel(job.id)).await??;
+                // The signal may have come too late to stop the commit.
+                if committed(&job).is_err() {
+                    return Err(interrupted)
+                        .context(format!("the import, job {}, was cancelled", job.id));
+                }
+                Ok(job)
+            }
         }
     }
 }

@@ -117,6 +117,11 @@ async fn resubmit(client: &Client, id: u64, running: &Running) -> Result<Job> {
 
 /// Shows a job's progress until it ends, and then how it ended.
 async fn follow(client: &Client, job: Job, out: Output) -> Result<()> {
+    conclude(&watch(client, job, out).await?, out)
+}
+
+/// Shows a job's progress until it ends.
+pub async fn watch(client: &Client, job: Job, out: Output) -> Result<Job> {
     let (id, bar) = (job.id, out.bar(Unit::Bricks, String::new(), 0));
     let draw = |job: &Job| {
         let Progress { stage, stages, bricks_done, bricks_total } = job.progress;
@@ -131,14 +136,16 @@ async fn follow(client: &Client, job: Job, out: Output) -> Result<()> {
     bar.finish_and_clear();
     let advice =
         || format!("job {id} goes on (see `halocline job {id}` and `halocline cancel {id}`)");
-    conclude(&watched.with_context(advice)??, out)
+    Ok(watched.with_context(advice)??)
 }
 
 /// Shows how a job ended. It is an error unless the job committed.
 pub fn conclude(job: &Job, out: Output) -> Result<()> {
     let array = committed(job).map_err(|mut failure| {
         out.show(job, "");
-        if !job.unfinished.is_empty() {
+        // What was sent or read from files has no source version to run again.
+        let can_resubmit = matches!(job.request, Origin::Derive { .. } | Origin::Generate { .. });
+        if !job.unfinished.is_empty() && can_resubmit {
             let advice =
                 format!("Once that is put right, `halocline resubmit {}` runs it again.", job.id);
             failure.message += &format!("\n{}\n{advice}", unfinished(job));

@@ -1,6 +1,7 @@
 //! The command line: its grammar, and the way from a command to an exit code.
 
 mod arrays;
+mod bookmark;
 mod cluster;
 mod demo;
 mod export;

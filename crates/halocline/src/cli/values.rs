@@ -1,6 +1,6 @@
 //! The small languages of arguments: `NAME@3` and `DIM=N`.
 
-use std::str::FromStr;
+use std::{path::Path, str::FromStr};
 
 use halocline_core::{DType, Result, Schema};
 
@@ -34,8 +34,8 @@ impl FromStr for Named {
 /// `DIM=N`.
 #[derive(Clone, Debug)]
 pub struct Length {
-    dim: String,
-    cells: u64,
+    pub dim: String,
+    pub cells: u64,
 }
 
 impl FromStr for Length {
@@ -56,9 +56,10 @@ pub fn schema(shape: &[Length], chunks: &[Length], dtype: DType) -> Result<Schem
 
 /// The schema with other chunk lengths on some dimensions.
 pub fn rechunked(schema: &Schema, lengths: &[Length]) -> Result<Schema> {
-    let mut chunks = schema.chunks.clone();
-    for length in lengths {
-        chunks[schema.axis(&length.dim)?] = length.cells;
-    }
-    Schema::new(schema.dims.clone(), schema.dtype, &schema.region.shape(), chunks)
+    schema.rechunked(lengths.iter().map(|length| (length.dim.as_str(), length.cells)))
+}
+
+/// The URL, if a path is one, and so is for the nodes to read or write.
+pub fn url(path: &Path) -> Option<&str> {
+    path.to_str().filter(|text| text.contains("://"))
 }

@@ -18,6 +18,7 @@
 mod arrays;
 mod call;
 mod edit;
+mod files;
 mod jobs;
 mod nodes;
 mod read;

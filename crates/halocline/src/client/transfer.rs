@@ -1,17 +1,13 @@
 //! Cells in: in parts, several at a time, in bounded memory.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure};
 use reqwest::Method;
 
-use super::{
-    Call, Client, Placing,
-    jobs::{WAIT, waiting},
-    request_id,
-};
+use super::{Call, Client, Placing, request_id};
 use crate::model::{FinishUpload, Job, NewUpload, Part, PartReceipt, Upload};
 
 /// The cells that one transfer keeps in flight.
@@ -62,7 +58,12 @@ impl Client {
         schema: &Schema,
         labels: Labels,
     ) -> Result<Upload> {
-        let request = NewUpload {
+        self.open_upload(&Self::new_upload(name, placing, schema, labels)).await
+    }
+
+    /// The request that [`Client::start_upload`] sends.
+    pub fn new_upload(name: &str, placing: &Placing, schema: &Schema, labels: Labels) -> NewUpload {
+        NewUpload {
             request_id: request_id(),
             output: name.into(),
             dims: schema.dims.clone(),
@@ -72,13 +73,33 @@ impl Client {
             labels: labels.into(),
             append_dim: placing.append_dim.clone(),
             region: placing.region.clone(),
-        };
-        self.json(Call::post(&["uploads"]).json(&request)).await
+        }
+    }
+
+    /// Starts an upload, or finds the one that this request has started.
+    pub async fn open_upload(&self, request: &NewUpload) -> Result<Upload> {
+        self.json(Call::post(&["uploads"]).json(request)).await
     }
 
     /// Takes each part from `source`, on a thread that may block, and sends it to one of its
     /// keepers. Tells `sent` of each. Returns the job once it has ended, or cancels it on an error.
     pub async fn upload<S>(&self, upload: Upload, source: S, sent: impl Fn(&Region)) -> Result<Job>
+    where
+        S: Fn(&Region) -> Result<Vec<u8>> + Send + Sync + 'static,
+    {
+        self.upload_rest(upload, &BTreeMap::new(), source, |part, _| sent(&(&part.ranges).into()))
+            .await
+    }
+
+    /// As [`Client::upload`], but passes over the parts whose hashes are `known`, and tells `sent`
+    /// each part's hash.
+    pub async fn upload_rest<S>(
+        &self,
+        upload: Upload,
+        known: &BTreeMap<u64, String>,
+        source: S,
+        sent: impl Fn(&Part, &str),
+    ) -> Result<Job>
     where
         S: Fn(&Region) -> Result<Vec<u8>> + Send + Sync + 'static,
     {
@@ -88,9 +109,14 @@ impl Client {
         let sends =
             stream::iter(upload.parts.into_iter().enumerate()).map(|(place, part)| async move {
                 let (source, region) = (source.clone(), Region::from(&part.ranges));
-                let cells = blocking(move || source(&region)).await?;
-                let hash = self.send_part(id, &part, cells.into()).await?;
-                sent(&Region::from(&part.ranges));
+                let hash = match known.get(&part.id) {
+                    Some(hash) => hash.clone(),
+                    None => {
+                        let cells = blocking(move || source(&region)).await?;
+                        self.send_part(id, &part, cells.into()).await?
+                    }
+                };
+                sent(&part, &hash);
                 Ok((place, hash))
             });
         let mut receipts: Vec<_> = match sends.buffer_unordered(width).try_collect().await {
@@ -104,7 +130,7 @@ impl Client {
         receipts.sort_unstable();
         let finish = FinishUpload { hashes: receipts.into_iter().map(|(_, hash)| hash).collect() };
         let call = Call::post(&["uploads", &id.to_string(), "finish"]).json(&finish);
-        self.wait(self.json(waiting(call, WAIT)).await?).await
+        self.json(call.long()).await
     }
 
     async fn send_part(&self, job: u64, part: &Part, cells: Bytes) -> Result<String> {

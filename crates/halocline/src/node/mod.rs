@@ -8,6 +8,7 @@ use std::{io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use halocline_core::Digest;
 use halocline_engine::Engine;
+use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
 pub use settings::Settings;
 pub(crate) use settings::duration;
@@ -69,14 +70,16 @@ async fn serve(options: &Options, threads: usize) -> Result<()> {
     let socket = listen(&options.listen).await.with_context(|| {
         format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
     })?;
-    let engine = Engine::start(platform, catalog, engine).await?;
+    let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
+    let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
+    let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
     tracing::info!(listen = options.listen, %dir, threads, ?simd, "node started");
     tokio::spawn(idle::watch(engine.clone()));
     let catalog = engine.catalog().clone();
     tokio::select! {
-        served = halocline_api::serve(engine, secrets, clients) => Ok(served?),
+        served = halocline_api::serve(engine, gateway, secrets, clients) => Ok(served?),
         refusal = catalog.refused() => Err(refusal.into()),
     }
 }

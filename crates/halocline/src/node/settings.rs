@@ -1,9 +1,10 @@
 //! The flags that tune a node. `up` takes the same ones, remembers them and passes them on.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use bytesize::ByteSize;
 use halocline_core::limits;
+use halocline_outside::Locations;
 use serde::{Deserialize, Serialize};
 
 /// How a node is tuned. What is left out takes its default.
@@ -38,6 +39,9 @@ pub struct Settings {
     /// How often each node reads and checks all that it keeps [default: 7days]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub scrub_interval: Option<Duration>,
+    /// A TOML file of the folders and buckets that nodes may import from and export to [default: none]
+    #[arg(long, value_name = "FILE", value_parser = locations)]
+    pub locations: Option<PathBuf>,
 }
 
 impl Settings {
@@ -57,6 +61,7 @@ impl Settings {
             founders: self.founders.or(earlier.founders),
             retention: self.retention.or(earlier.retention),
             dead_after: self.dead_after.or(earlier.dead_after),
+            locations: self.locations.clone().or_else(|| earlier.locations.clone()),
             scrub_interval: self.scrub_interval.or(earlier.scrub_interval),
         }
     }
@@ -77,6 +82,7 @@ impl Settings {
             flag("retention", time(self.retention)),
             flag("dead-after", time(self.dead_after)),
             flag("scrub-interval", time(self.scrub_interval)),
+            flag("locations", self.locations.as_ref().map(|path| path.display())),
         ];
         flags.into_iter().flatten().collect()
     }
@@ -85,6 +91,12 @@ impl Settings {
 fn size(text: &str) -> Result<u64, &'static str> {
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes.filter(|&bytes| bytes > 0).ok_or("give a size above 0, such as 65536, 64KiB or 2GiB")
+}
+
+/// Only the file's path is remembered, so its keys stay in one place.
+fn locations(text: &str) -> Result<PathBuf, String> {
+    Locations::load(text.as_ref()).map_err(|cause| cause.message)?;
+    std::path::absolute(text).map_err(|cause| cause.to_string())
 }
 
 fn brick_size(text: &str) -> Result<u64, String> {

@@ -4,6 +4,7 @@
 //! `HALOCLINE_TEST_SEEDS=0..5000` runs the random cases on other seeds.
 
 mod appends;
+mod archives;
 mod beyond;
 mod bits;
 mod cases;

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod disks;
+mod imports;
 mod links;
 mod messages;
 mod moves;

@@ -1,0 +1,57 @@
+//! Imports and exports that run on the nodes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Where;
+
+/// Starts a job that reads files where the nodes can see them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewImport {
+    /// Makes a retry harmless.
+    pub request_id: String,
+    /// The name to commit to.
+    pub output: String,
+    /// `file://` or `s3://` URLs of NetCDF files or Zarr stores, or patterns of them.
+    pub sources: Vec<String>,
+    /// The variable. Needed if there are several.
+    pub variable: Option<String>,
+    /// The dimension along which several files are joined, or else the one that is time.
+    pub concat_dim: Option<String>,
+    /// Chunk lengths by dimension. One that is left out keeps the files'.
+    #[serde(default)]
+    pub chunks: BTreeMap<String, u64>,
+    /// Adds the cells after the output's end on this dimension.
+    pub append_dim: Option<String>,
+    /// Replaces a box of the output with the cells.
+    #[schema(value_type = Option<Object>, example = json!({"time": [10, 11]}))]
+    pub region: Option<Where>,
+}
+
+/// Has the nodes write a version as a Zarr v3 store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewExport {
+    /// The array.
+    pub source: String,
+    /// Its version. The request is repeated until it is finished, and must mean the same each time.
+    pub version: u64,
+    /// The `file://` or `s3://` URL of the store to make.
+    pub url: String,
+}
+
+/// How far an export has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Export {
+    /// Whether the store is whole. Until it is, send the request again within ten seconds.
+    pub finished: bool,
+    /// The cells that are written, uncompressed.
+    pub bytes_done: u64,
+    /// All the cells, uncompressed.
+    pub bytes_total: u64,
+    /// The node that sees it through. Any other would start again.
+    pub node: String,
+}

@@ -1,0 +1,71 @@
+//! Imports and exports that run on the nodes.
+
+use axum::{Extension, Json, extract::State};
+use halocline_catalog::User;
+use halocline_core::{Result, check_name};
+use halocline_engine::Work;
+use halocline_outside::Import;
+
+use super::{edit, jobs::Wait, submit::Order};
+use crate::{
+    Api, blocking,
+    extract::{LARGE_JSON, Payload, Query},
+    failure::Reply,
+    model::{Export, Job, NewExport, NewImport, Origin},
+    node_url, present,
+};
+
+/// The sources that a job's record names. The rest are only counted.
+const RECORDED_SOURCES: usize = 4;
+
+/// Starts a job that reads files. It answers once every file's header has been read and checked.
+#[utoipa::path(post, path = "/v1/imports", params(Wait), request_body = NewImport,
+    responses((status = OK, body = Job)))]
+pub async fn import(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Query(wait): Query<Wait>,
+    Payload(request, room): Payload<NewImport, LARGE_JSON>,
+) -> Reply<Json<Job>> {
+    drop(room);
+    let (request_id, output) = (request.request_id.clone(), request.output.clone());
+    check_name(&output)?;
+    let prepared = prepare(&api, &user, request).await;
+    let job = Order { user, request_id, output, reuse: true }.place(&api, prepared).await?;
+    wait.on_new(&api, job).await
+}
+
+async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, Work)> {
+    let NewImport { output, mut sources, variable, concat_dim, chunks, append_dim, region, .. } =
+        request;
+    let wanted = (variable.clone(), concat_dim.or_else(|| append_dim.clone()));
+    let Import { op, schema, labels, files } =
+        api.gateway.plan(&api.engine, &user.name, &sources, wanted).await?;
+    let schema = schema.rechunked(chunks.iter().map(|(dim, &cells)| (dim.as_str(), cells)))?;
+    sources.truncate(RECORDED_SOURCES);
+    let origin = Origin::Import { sources, files: files as u64, variable };
+    edit::aim(api, &output, (append_dim, region), (origin, Work::Create { op, schema, labels }))
+        .await
+}
+
+/// Starts an export, or reports on it if it is running on this node.
+#[utoipa::path(post, path = "/v1/exports", params(Wait), request_body = NewExport,
+    responses((status = OK, body = Export)))]
+pub async fn export(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Query(wait): Query<Wait>,
+    Payload(NewExport { source, version, url }, _): Payload<NewExport>,
+) -> Reply<Json<Export>> {
+    let version = api.catalog().open(&source, Some(version)).await?;
+    let (bytes_total, labelled, catalog) =
+        (version.schema.bytes(), version.clone(), api.catalog().clone());
+    let labels = async move {
+        let stored = catalog.labels(&labelled.labels).await?;
+        blocking(move || present::labels(&labelled, &stored)).await
+    };
+    let export = halocline_outside::Export { user: user.name, version, url: url.into() };
+    let done = api.gateway.export(&api.engine, export, labels, wait.duration()).await?;
+    let node = node_url(&api.catalog().me().addr);
+    Ok(Json(Export { finished: done.is_finished, bytes_done: done.bytes, bytes_total, node }))
+}

@@ -1,0 +1,85 @@
+//! Work on files that makes no brick, shared among the live nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use halocline_catalog::Version;
+use halocline_core::{ErrorKind, Peer, Region, Result, error};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::{Engine, wire::Perform};
+
+/// The chores that each node has in hand, so that its cores, disk and network all have work.
+const NODE_CHORES: usize = 4;
+const ATTEMPTS: usize = 6;
+const PAUSE: Duration = Duration::from_millis(500);
+/// A chore is sent once, since a second would be done twice. After this it goes to another node.
+const LONGEST: Duration = Duration::from_secs(600);
+
+/// A piece of work that any node can do, any number of times.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Chore {
+    /// What [`Outside::perform`](super::Outside::perform) is to do.
+    pub work: Bytes,
+    /// The cells that it needs: no more than one read may have.
+    pub cells: Option<(Box<Version>, Region)>,
+}
+
+impl Engine {
+    /// Has each chore done by the least busy node, and gives the results as they come.
+    pub fn share_out(
+        &self,
+        user: &str,
+        chores: impl Iterator<Item = Chore> + Send,
+    ) -> impl Stream<Item = Result<Bytes>> + Send {
+        let members = self.catalog.members();
+        let mut nodes: Vec<_> =
+            members.iter().filter(|it| it.alive).map(|it| (0, it.peer.clone())).collect();
+        let (count, first) = (nodes.len().max(1), self.platform.host.random() as usize);
+        nodes.rotate_left(first % count);
+        let nodes = Arc::new(Mutex::new(nodes));
+        let assign = move |chore| {
+            let (call, nodes) = (Perform { user: user.to_owned(), chore }, nodes.clone());
+            async move { self.assign(call, &nodes).await }
+        };
+        stream::iter(chores).map(assign).buffer_unordered(NODE_CHORES * count.max(4))
+    }
+
+    async fn assign(&self, call: Perform, nodes: &Mutex<Vec<(usize, Peer)>>) -> Result<Bytes> {
+        let mut outcome = Err(error!(Unavailable, "no node is answering"));
+        for _ in 0..ATTEMPTS {
+            let chosen =
+                nodes.lock().iter_mut().enumerate().min_by_key(|(_, (load, _))| *load).map(
+                    |(index, (load, peer))| {
+                        *load += 1;
+                        (index, peer.clone())
+                    },
+                );
+            let Some((index, peer)) = chosen else { break };
+            let reply = self.peers.while_alive(&peer, self.peers.send(&peer, call.clone(), None));
+            let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
+            outcome = timeout(LONGEST, reply).await.map_err(late).flatten();
+            if !outcome.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
+                nodes.lock()[index].0 -= 1;
+                break;
+            }
+            // A node that has failed seems busy from then on.
+            nodes.lock()[index].0 += 2 * NODE_CHORES;
+            sleep(PAUSE).await;
+        }
+        outcome
+    }
+
+    pub(crate) async fn perform(&self, Perform { user, chore }: Perform) -> Result<Bytes> {
+        let Some((version, region)) = chore.cells else {
+            return self.outside.perform(chore.work, Vec::new()).await;
+        };
+        let _memory = self.reserve(region.cells() * version.schema.dtype.size() as u64).await;
+        let cells = self.read(&user, &version, &region).await?;
+        self.platform.host.reached("chore.cells_read");
+        self.outside.perform(chore.work, cells).await
+    }
+}

@@ -1,0 +1,204 @@
+//! One node's part in reading an import's files: the lots that it is asked for.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use halocline_core::{
+    DType, Digest, Error, ErrorKind, Layout, NodeId, Op, Peer, Region, Result, Stage, copy_cells,
+    ensure, limits,
+};
+use halocline_store::{Account, Buffer};
+use parking_lot::Mutex;
+use tokio::{sync::OnceCell, time::Instant};
+
+use super::{
+    Intake, Reading,
+    lots::{Load, Lots},
+    spool::Spool,
+};
+use crate::{Engine, budget::Budget, wire::Parcel};
+
+/// The most cells in memory for one lot: a tile's length of quarter-degree maps.
+const LOAD_BYTES: u64 = 64 << 20;
+/// Tiles in one turn on a core.
+const STEP_TILES: usize = 8;
+/// The most that one import keeps spooled on a node, if that is under a quarter of its free space.
+const SPOOL_BYTES: u64 = 64 << 30;
+/// The nodes that may be asked for one lot.
+const READERS: usize = 4;
+const PIECE_BYTES: usize = 256 << 10;
+
+type Slot = Arc<OnceCell<Arc<Spool>>>;
+
+/// An import, as one node sees it.
+pub struct Supply {
+    engine: Engine,
+    intake: Box<dyn Intake>,
+    lots: Lots,
+    origin: Vec<u64>,
+    dtype: DType,
+    account: Account,
+    /// Lots queue here, and not ahead of other jobs for the node's buffers.
+    memory: Budget,
+    spool_bytes: u64,
+    /// The lots that are being read or are spooled, and when each was last asked for.
+    held: Mutex<BTreeMap<u64, (Instant, Slot)>>,
+    /// Why a file could not be read. The library has retried already, so this node tries no more.
+    failure: OnceLock<Error>,
+}
+
+impl Engine {
+    /// Stores what [`Outside::intake`](super::Outside::intake) needs, and gives the operation that
+    /// imports by it. A job must take it up within an hour.
+    pub async fn plan_import(&self, plan: &[u8]) -> Result<Op> {
+        let most = limits::LABEL_BYTES;
+        ensure!(plan.len() <= most, Invalid, "its list of files is past {} MiB", most >> 20);
+        let pieces = plan.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
+        Ok(Op::Import { plan: self.catalog.put_labels(pieces, &[]).await? })
+    }
+}
+
+impl Supply {
+    pub async fn new(
+        engine: Engine,
+        plan: &[Digest],
+        (stage, layout): (&Stage, &Layout),
+        account: Account,
+    ) -> Result<Self> {
+        let intake = engine.outside.intake(engine.catalog.pieces(plan).await?).await?;
+        let disk = engine.platform.disk.clone();
+        let space = engine.workers().io(move || disk.space()).await?;
+        Ok(Self {
+            lots: Lots::new(layout.clone(), stage.domain.clone(), intake.grain().to_vec()),
+            origin: stage.domain.start(),
+            dtype: stage.input,
+            memory: Budget::new(engine.memory.large_bytes()),
+            spool_bytes: SPOOL_BYTES.min(space.free / 4),
+            held: Mutex::default(),
+            failure: OnceLock::new(),
+            engine,
+            intake,
+            account,
+        })
+    }
+
+    pub fn fingerprint(&self, cells: &Region) -> Digest {
+        self.intake.fingerprint(&cells.minus(&self.origin))
+    }
+
+    /// The node that reads a tile's lot, and then those that stand in for it, a few lots each.
+    pub fn readers(&self, tile: &Region, nodes: &[Peer]) -> Vec<Peer> {
+        let (lot, count) = (self.lots.lot_of(tile) as usize, nodes.len());
+        let others = (1..count).map(|next| 1 + (lot / count + next) % (count - 1));
+        let steps = [0].into_iter().chain(others).take(READERS);
+        steps.map(|step| nodes[(lot + step) % count].clone()).collect()
+    }
+
+    /// A tile for one of its keepers. The first request for a lot reads it.
+    pub async fn tile(&self, tile: Region, taker: NodeId) -> Result<Parcel> {
+        let lot = self.lots.lot_of(&tile);
+        let slot = {
+            let mut held = self.held.lock();
+            let (asked, slot) = held.entry(lot).or_insert_with(|| (Instant::now(), Arc::default()));
+            *asked = Instant::now();
+            slot.clone()
+        };
+        let spool = slot.get_or_try_init(|| self.read_lot(lot)).await?.clone();
+        let _memory = self.engine.memory.replies.reserve(self.bytes(&tile)).await;
+        let (file, wanted) = (spool.clone(), tile.clone());
+        let parcel = self.engine.workers().io(move || file.read(&wanted)).await;
+        if parcel.is_err() || spool.deliver(&tile, taker, self.engine.catalog.copies() as usize) {
+            self.held.lock().remove(&lot);
+        }
+        parcel
+    }
+
+    fn bytes(&self, cells: &Region) -> u64 {
+        cells.cells() * self.dtype.size() as u64
+    }
+
+    async fn read_lot(&self, lot: u64) -> Result<Arc<Spool>> {
+        let (spool, reading) = (Spool::new(self.engine.platform.clone()), self.intake.reading());
+        let cells = LOAD_BYTES.min(self.memory.bytes()) / self.dtype.size() as u64;
+        let loads = self.lots.loads(lot, cells);
+        let bytes = loads.iter().map(|load| self.bytes(&load.region())).max().unwrap_or(0);
+        let _memory = (
+            self.memory.reserve(bytes).await,
+            self.engine.memory.buffers(bytes, &self.account).await,
+        );
+        for load in loads {
+            self.spool_load(&load, &reading, &spool).await?;
+        }
+        self.engine.platform.host.reached("import.lot_read");
+        self.account.add("lots_read", 1);
+        self.make_room(spool.bytes());
+        Ok(spool)
+    }
+
+    async fn spool_load(&self, load: &Load, reading: &Reading, spool: &Arc<Spool>) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)?;
+        let read = |grain: Region| async {
+            let cells = reading(grain.minus(&self.origin)).await?;
+            Ok((grain, cells))
+        };
+        let grains = try_join_all(self.lots.grains(&load.region()).into_iter().map(read)).await;
+        let grains = Arc::new(grains.map_err(|cause: Error| {
+            self.failure.get_or_init(|| Error { kind: ErrorKind::Invalid, ..cause }).clone()
+        })?);
+        self.account.add("bytes_decoded", self.bytes(&load.region()));
+
+        let (dtype, compress) = (self.dtype, self.engine.settings.compress);
+        let step = |tiles: Vec<Region>| {
+            let (grains, spool, workers) = (grains.clone(), spool.clone(), self.engine.workers());
+            let packing =
+                workers.compute(self.account.share, move || pack(tiles, &grains, dtype, compress));
+            async move {
+                let parcels = packing.await;
+                workers.io(move || spool.add(parcels)).await
+            }
+        };
+        let steps = stream::iter(load.tiles().collect::<Vec<_>>()).chunks(STEP_TILES).map(step);
+        steps.buffer_unordered(self.engine.workers().cores() + 1).try_collect().await
+    }
+
+    /// Drops the lots that were asked for longest ago. A keeper that is down, or that has a brick
+    /// already, never comes for its tiles.
+    fn make_room(&self, bytes: u64) {
+        let mut held = self.held.lock();
+        let spooled = held
+            .iter()
+            .filter_map(|(&lot, (asked, slot))| Some((*asked, lot, slot.get()?.bytes())));
+        let mut spooled: Vec<_> = spooled.collect();
+        spooled.sort();
+        let mut total = bytes;
+        for (_, lot, bytes) in spooled.into_iter().rev() {
+            total += bytes;
+            if total > self.spool_bytes {
+                held.remove(&lot);
+            }
+        }
+    }
+}
+
+/// Cuts tiles out of the boxes that were read, and gives them their stored form.
+fn pack(
+    tiles: Vec<Region>,
+    grains: &[(Region, Vec<u8>)],
+    dtype: DType,
+    compress: bool,
+) -> Vec<(Region, Parcel)> {
+    let mut buffer = Buffer::default();
+    let pack = |tile: Region| {
+        let cells = buffer.reset(tile.cells() as usize * dtype.size());
+        for (grain, from) in grains {
+            copy_cells((grain, from), (&tile, cells), dtype.size());
+        }
+        let parcel = Parcel::pack(dtype, &tile, cells, compress);
+        (tile, parcel)
+    };
+    tiles.into_iter().map(pack).collect()
+}

@@ -1,0 +1,219 @@
+//! A prefix of a bucket in S3-compatible storage.
+
+use std::{
+    collections::VecDeque,
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use halocline_core::{Digest, Result, error};
+use halocline_formats::files::{Blob, Entry, Files, Stamp, changed};
+use object_store::{
+    ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig, StaticCredentialProvider,
+    aws::{AmazonS3, AmazonS3Builder, AwsCredential},
+    path::Path as Key,
+};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::{
+    config::Location,
+    places::{Place, denied},
+};
+
+/// How long a failing request is tried again.
+const RETRY_TIME: Duration = Duration::from_secs(30);
+/// How long a transfer may stand still. A whole chunk may take any time.
+const STALL_TIME: Duration = Duration::from_secs(20);
+/// A header is read a few bytes at a time, so small reads are served from a few blocks of this size.
+const BLOCK_BYTES: u64 = 128 << 10;
+const BLOCKS: usize = 16;
+
+#[derive(Clone)]
+pub struct Bucket {
+    store: AmazonS3,
+    prefix: PathBuf,
+    runtime: Handle,
+    secrets: Arc<[String]>,
+}
+
+impl Bucket {
+    pub fn new(location: &Location, name: &str, prefix: &str, runtime: &Handle) -> Result<Self> {
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let provider = rustls::crypto::ring::default_provider();
+        // It fails only if a provider is installed already.
+        provider.install_default().ok();
+        let text = |field: &Option<String>| field.clone().unwrap_or_default();
+        let (key_id, secret_key) =
+            (text(&location.access_key_id), text(&location.secret_access_key));
+        let secrets = [key_id.clone(), secret_key.clone(), text(&location.session_token)];
+        let credential =
+            AwsCredential { key_id, secret_key, token: location.session_token.clone() };
+        let options =
+            ClientOptions::new().with_allow_http(text(&location.endpoint).starts_with("http:"));
+        // Given a provider, even one with no keys, the client never looks for the machine's own.
+        let store = AmazonS3Builder::new()
+            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_skip_signature(location.anonymous)
+            .with_endpoint(text(&location.endpoint))
+            .with_region(location.region.as_deref().unwrap_or("us-east-1"))
+            .with_bucket_name(name)
+            .with_client_options(options.with_timeout_disabled().with_read_timeout(STALL_TIME))
+            .with_retry(RetryConfig { retry_timeout: RETRY_TIME, ..RetryConfig::default() })
+            .build();
+        Ok(Self {
+            store: store
+                .map_err(|cause| error!(Invalid, "cannot use {}: {cause}", location.url))?,
+            prefix: prefix.into(),
+            runtime: runtime.clone(),
+            secrets: secrets.into_iter().filter(|secret| !secret.is_empty()).collect(),
+        })
+    }
+
+    fn key(&self, path: &Path) -> io::Result<Key> {
+        let path: PathBuf = self.prefix.iter().chain(path).collect();
+        Key::parse(path.to_string_lossy()).map_err(io::Error::other)
+    }
+
+    fn run<T>(&self, request: impl Future<Output = Result<T, Error>>) -> io::Result<T> {
+        self.runtime.block_on(request).map_err(|cause| match cause {
+            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
+                denied("the storage refuses the operator's keys")
+            }
+            cause => io::Error::other(self.explain(&cause.to_string())),
+        })
+    }
+
+    /// A server's account of an error may repeat the request, keys and all. Only its code is kept.
+    fn explain(&self, message: &str) -> String {
+        let code = message.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+        let told =
+            message.split('<').next().unwrap_or_default().to_owned() + code.unwrap_or_default();
+        self.secrets.iter().fold(told, |told, secret| told.replace(secret, "..."))
+    }
+}
+
+fn stamp(object: &ObjectMeta) -> Stamp {
+    let tag = object.e_tag.as_deref().map(|tag| tag.trim_matches('"'));
+    let time = tag.is_none().then(|| object.last_modified.timestamp());
+    Digest::of_value(&(object.size, tag, time)).number() as u64
+}
+
+/// The path of a key that lies below a folder's.
+fn below(folder: &Key, key: &Key) -> Option<PathBuf> {
+    let path = Path::new(key.as_ref()).strip_prefix(folder.as_ref()).ok()?;
+    (!path.as_os_str().is_empty()).then(|| path.to_owned())
+}
+
+impl Files for Bucket {
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        let key = self.key(path)?;
+        let found = self.run(async {
+            match key.as_ref() {
+                "" => Ok(None),
+                _ => match self.store.head(&key).await {
+                    Err(Error::NotFound { .. }) => Ok(None),
+                    found => found.map(Some),
+                },
+            }
+        });
+        let open =
+            |meta| Arc::new(Object { bucket: self.clone(), meta, blocks: Mutex::default() }) as _;
+        Ok(found?.map(open))
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
+        let folder = self.key(folder)?;
+        let found = self.run(self.store.list_with_delimiter(Some(&folder)))?;
+        let files = found.objects.iter().map(|object| (&object.location, false));
+        let all = found.common_prefixes.iter().map(|key| (key, true)).chain(files);
+        Ok(all
+            .filter_map(|(key, is_folder)| Some(Entry { name: below(&folder, key)?, is_folder }))
+            .collect())
+    }
+
+    fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
+        Ok(folder.to_owned())
+    }
+
+    fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
+        let key = self.key(folder)?;
+        let file = |object: ObjectMeta| {
+            let path = below(&key, &object.location).map(|path| folder.join(path));
+            std::future::ready(Ok(path.map(|path| (path, stamp(&object)))))
+        };
+        self.run(async { self.store.list(Some(&key)).try_filter_map(file).try_collect().await })
+    }
+}
+
+impl Place for Bucket {
+    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
+        let key = self.key(path)?;
+        self.run(async {
+            match self.store.put_opts(&key, bytes.into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => Ok(false),
+                put => put.map(|_| true),
+            }
+        })
+    }
+}
+
+struct Object {
+    bucket: Bucket,
+    meta: ObjectMeta,
+    /// By their offsets, newest first.
+    blocks: Mutex<VecDeque<(u64, Bytes)>>,
+}
+
+impl Object {
+    fn get(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let options = GetOptions::new().with_range(Some(range.clone()));
+        let found = self.bucket.run(async {
+            match self.bucket.store.get_opts(&self.meta.location, options).await {
+                Ok(found) if stamp(&found.meta) == self.stamp() => found.bytes().await.map(Some),
+                Ok(_) | Err(Error::NotFound { .. }) => Ok(None),
+                Err(cause) => Err(cause),
+            }
+        });
+        found?.filter(|bytes| bytes.len() as u64 == range.end - range.start).ok_or_else(changed)
+    }
+}
+
+impl Blob for Object {
+    fn size(&self) -> u64 {
+        self.meta.size
+    }
+
+    fn stamp(&self) -> Stamp {
+        stamp(&self.meta)
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let end = offset + len as u64;
+        if len == 0 {
+            return Ok(Bytes::new());
+        }
+        if len as u64 > BLOCK_BYTES || end > self.size() {
+            return self.get(offset..end);
+        }
+        let cut = |(start, block): &(u64, Bytes)| {
+            let holds = *start <= offset && end <= start + block.len() as u64;
+            holds.then(|| block.slice((offset - start) as usize..(end - start) as usize))
+        };
+        if let Some(bytes) = self.blocks.lock().iter().find_map(cut) {
+            return Ok(bytes);
+        }
+        let start = offset - offset % BLOCK_BYTES;
+        let block = (start, self.get(start..end.next_multiple_of(BLOCK_BYTES).min(self.size()))?);
+        let mut blocks = self.blocks.lock();
+        blocks.push_front(block);
+        blocks.truncate(BLOCKS);
+        Ok(cut(&blocks[0]).expect("the block was read for it"))
+    }
+}

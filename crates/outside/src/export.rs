@@ -1,0 +1,216 @@
+//! Exports that the nodes write in parallel.
+//!
+//! Storage has no rename that a whole store could use. So the cells go first and the metadata last:
+//! until all the cells are durable, no Zarr reader finds an array there. Every file is the same
+//! whoever writes it, and none is ever replaced, so an export can be repeated or taken up anywhere.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{TryStreamExt, future::try_join_all};
+use halocline_catalog::Version;
+use halocline_core::{Error, ErrorKind, Labels, Region, Result, Schema, StageId, ensure, error};
+use halocline_engine::{Chore, Engine};
+use halocline_formats::{ZarrStore, files::Files};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+
+use crate::{Gateway, gateway::Work};
+
+/// An export that nobody has waited for in this long is stopped.
+const LEASE: Duration = Duration::from_secs(10);
+/// Says which version a store is of. It lies among the array's chunks, where no reader looks.
+const MARK: &str = ".halocline-export";
+
+/// A version, and where it is to go.
+pub struct Export {
+    /// Who asks.
+    pub user: String,
+    /// What is written.
+    pub version: Version,
+    /// The store.
+    pub url: PathBuf,
+}
+
+/// How far an export has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Exported {
+    /// The cells that are in place, uncompressed.
+    pub bytes: u64,
+    /// Whether the store is whole.
+    pub is_finished: bool,
+}
+
+/// One export that is running here, or has ended and not yet been asked after.
+struct Errand {
+    news: watch::Sender<Result<Exported>>,
+    asked: Notify,
+}
+
+/// The exports that this node sees through.
+#[derive(Default)]
+pub(crate) struct Running(Mutex<BTreeMap<(StageId, PathBuf), Arc<Errand>>>);
+
+/// Some cells of a store, for one node to write.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part {
+    url: PathBuf,
+    name: String,
+    schema: Schema,
+    cells: Region,
+}
+
+impl Gateway {
+    /// Starts an export unless it is running here, and waits a while for its end.
+    pub async fn export(
+        &self,
+        engine: &Engine,
+        export: Export,
+        labels: impl Future<Output = Result<Labels>> + Send + 'static,
+        wait: Duration,
+    ) -> Result<Exported> {
+        let key = (export.version.cells, export.url.clone());
+        let start = || {
+            let (gateway, engine, key) = (self.clone(), engine.clone(), key.clone());
+            let news = watch::Sender::new(Ok(Exported::default()));
+            let errand = Arc::new(Errand { news, asked: Notify::new() });
+            let running = errand.clone();
+            tokio::spawn(async move {
+                let Errand { news, asked } = &*running;
+                let writing = async {
+                    let ended = gateway.write_store(&engine, export, labels, news).await;
+                    news.send_modify(|news| *news = ended);
+                    std::future::pending().await
+                };
+                let lease = async {
+                    while timeout(LEASE, asked.notified()).await.is_ok() || !news.is_closed() {}
+                };
+                tokio::select! {
+                    biased;
+                    () = lease => gateway.exports.forget(&key, &running),
+                    () = writing => {}
+                }
+            });
+            errand
+        };
+        let errand = self.exports.0.lock().entry(key.clone()).or_insert_with(start).clone();
+        let has_ended = |news: &Result<Exported>| news.as_ref().map_or(true, |it| it.is_finished);
+        let mut news = errand.news.subscribe();
+        drop(timeout(wait, news.wait_for(has_ended)).await);
+        errand.asked.notify_one();
+        let news = news.borrow().clone();
+        if has_ended(&news) {
+            self.exports.forget(&key, &errand);
+        }
+        news
+    }
+
+    async fn write_store(
+        &self,
+        engine: &Engine,
+        Export { user, version, url }: Export,
+        labels: impl Future<Output = Result<Labels>>,
+        news: &watch::Sender<Result<Exported>>,
+    ) -> Result<Exported> {
+        let (name, schema) = (&version.name, version.schema.shown());
+        let store = Arc::new(ZarrStore::new(name, &schema, &labels.await?)?);
+        let (place, of) = (url.clone(), version.clone());
+        self.blocking(move |gateway| gateway.claim(&place, &of)).await?;
+
+        let tile: Vec<_> = version.layout.cuts.iter().map(|cut| cut.tile).collect();
+        let chore = |cells: Region| {
+            let wanted = (Box::new(version.clone()), version.schema.stored(&cells));
+            let part = Part { url: url.clone(), name: name.clone(), schema: schema.clone(), cells };
+            Chore { cells: Some(wanted), ..Work::Export(part).into() }
+        };
+        let parts = store.parts(&version.schema.squeeze(&tile));
+        let (count, mut done) = (parts.len() as u128, 0);
+        let mut written = pin!(engine.share_out(&user, parts.into_iter().map(chore)));
+        while written.try_next().await?.is_some() {
+            done += 1;
+            let bytes = (u128::from(schema.bytes()) * done / count) as u64;
+            news.send_modify(|news| *news = Ok(Exported { bytes, is_finished: false }));
+        }
+        let place = url.clone();
+        let describe = move |gateway: &Self| {
+            store.description().try_for_each(|(key, bytes)| gateway.put(&place, &key, bytes))
+        };
+        self.blocking(describe).await?;
+        Ok(Exported { bytes: schema.bytes(), is_finished: true })
+    }
+
+    /// Marks an empty place as this version's, unless it is so marked already.
+    fn claim(&self, url: &Path, version: &Version) -> Result<()> {
+        let Version { name, number, cells, created_ms, .. } = version;
+        let (places, mark) = (&self.places, format!("{name}/{MARK}"));
+        let is_free = || -> io::Result<bool> {
+            places.check_writable(url)?;
+            // A node may have died as it made the mark.
+            let is_empty = || -> io::Result<bool> {
+                let (inner, outer) = (places.list(&url.join(name))?, places.list(url)?);
+                Ok(places.open(url)?.is_none()
+                    && outer.iter().all(|it| it.is_folder && it.name == Path::new(name))
+                    && inner.iter().all(|it| it.name.to_string_lossy().starts_with(".draft-")))
+            };
+            Ok(is_empty()? || places.open(&url.join(&mark))?.is_some())
+        };
+        ensure!(is_free().map_err(failed(url))?, Conflict, "{}", taken(url));
+        self.put(url, &mark, format!("{name}@{number} {} {created_ms}\n", cells.job).into())
+    }
+
+    pub(crate) async fn write_part(&self, part: Part, cells: Vec<u8>) -> Result<()> {
+        let store = ZarrStore::new(&part.name, &part.schema, &Labels::default())?;
+        let files = store.files(&part.cells);
+        let shared = Arc::new((store, part, cells));
+        let write = |index: Vec<u64>| {
+            let shared = shared.clone();
+            self.blocking(move |gateway| {
+                let (store, part, cells) = &*shared;
+                let (key, bytes) = store.encode(&index, (&part.cells, cells))?;
+                gateway.put(&part.url, &key, bytes)
+            })
+        };
+        try_join_all(files.map(write)).await.map(drop)
+    }
+
+    fn put(&self, url: &Path, key: &str, bytes: Bytes) -> Result<()> {
+        let is_ours = self.places.put(&url.join(key), bytes).map_err(failed(url))?;
+        ensure!(is_ours, Conflict, "{}", taken(url));
+        Ok(())
+    }
+}
+
+impl Running {
+    fn forget(&self, key: &(StageId, PathBuf), errand: &Arc<Errand>) {
+        self.0.lock().retain(|other, its| other != key || !Arc::ptr_eq(its, errand));
+    }
+}
+
+fn taken(url: &Path) -> String {
+    format!(
+        "{} holds something else, and nodes replace nothing; choose another place",
+        url.display()
+    )
+}
+
+fn failed(url: &Path) -> impl Fn(io::Error) -> Error {
+    move |cause| {
+        let kind = match cause.kind() {
+            io::ErrorKind::PermissionDenied => ErrorKind::Denied,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
+            _ => ErrorKind::Invalid,
+        };
+        Error { kind, ..error!(Invalid, "cannot write {}: {cause}", url.display()) }
+    }
+}

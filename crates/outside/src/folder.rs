@@ -1,0 +1,92 @@
+//! A folder of a shared file system.
+//!
+//! `object_store`'s own follows links wherever they lead. Here a path's links are resolved first,
+//! and it is then opened beneath the folder, so a link that is swapped in meanwhile is refused too.
+
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use cap_std::{ambient_authority, fs::Dir};
+use halocline_formats::files::{Blob, Entry, Files, LocalFile, if_there};
+
+use crate::places::{Place, denied};
+
+/// It is looked up at each use, since it may be mounted after the node has started.
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// The folder, and the path in it that `path` leads to.
+    fn enter(&self, path: &Path) -> io::Result<(Dir, PathBuf)> {
+        let root = self.0.canonicalize().map_err(|cause| {
+            io::Error::other(format!("a node cannot open {}: {cause}", self.0.display()))
+        })?;
+        let path = Path::new(".").join(self.follow(&root, path)?);
+        Ok((Dir::open_ambient_dir(root, ambient_authority())?, path))
+    }
+
+    /// Resolves the links in as much of a path as exists.
+    fn follow(&self, root: &Path, path: &Path) -> io::Result<PathBuf> {
+        for start in path.ancestors() {
+            if let Some(real) = if_there(root.join(start).canonicalize())? {
+                let inside = real.strip_prefix(root);
+                let inside =
+                    inside.map_err(|_| denied("a link leads out of the allowed location"))?;
+                let rest = path.strip_prefix(start).expect("it is an ancestor");
+                return Ok(inside.iter().chain(rest).collect());
+            }
+        }
+        Ok(path.to_owned())
+    }
+}
+
+impl Files for Folder {
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        let (root, path) = self.enter(path)?;
+        if !if_there(root.metadata(&path))?.is_some_and(|found| found.is_file()) {
+            return Ok(None);
+        }
+        Ok(Some(Arc::new(LocalFile::new(root.open(path)?.into_std())?)))
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
+        let (root, folder) = self.enter(folder)?;
+        let entry = |entry: io::Result<cap_std::fs::DirEntry>| {
+            let (kind, name) = entry.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
+            // A link that leads out must be refused when it is followed, and not passed over.
+            let may_be_folder =
+                || self.enter(&folder.join(&name)).map_or(true, |(root, path)| root.is_dir(path));
+            let is_folder = kind.is_dir() || !kind.is_file() && may_be_folder();
+            Ok(Entry { name: name.into(), is_folder })
+        };
+        if_there(root.read_dir(&folder))?.into_iter().flatten().map(entry).collect()
+    }
+
+    fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
+        Ok(self.enter(folder)?.1.iter().skip(1).collect())
+    }
+}
+
+impl Place for Folder {
+    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
+        let (root, path) = self.enter(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        root.create_dir_all(folder)?;
+        let draft = folder.join(format!(".draft-{:x}", fastrand::u128(..)));
+        let mut file = root.create(&draft)?;
+        // Unlike a rename, a link never replaces what is there.
+        let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+        let linked = written.and_then(|()| root.hard_link(&draft, &root, &path));
+        root.remove_file(&draft)?;
+        for folder in folder.ancestors().filter(|folder| !folder.as_os_str().is_empty()) {
+            root.open(folder)?.sync_all()?;
+        }
+        match linked {
+            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            linked => linked.map(|()| true),
+        }
+    }
+}

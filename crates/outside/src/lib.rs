@@ -1,0 +1,18 @@
+//! Imports and exports that run on the nodes, from a shared file system or S3-compatible storage.
+//!
+//! A node touches only the [`Locations`] that its operator has listed, with the operator's keys.
+//! Users, plans and chores name files by URL and never hold a key. A node never deletes or replaces
+//! a file there, so neither a user nor a straggling node can harm what is in place.
+
+mod bucket;
+mod config;
+mod export;
+mod folder;
+mod gateway;
+mod import;
+mod places;
+
+pub use config::Locations;
+pub use export::{Export, Exported};
+pub use gateway::Gateway;
+pub use import::Import;

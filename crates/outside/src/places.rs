@@ -1,0 +1,151 @@
+//! Every allowed location as one tree of files, named by URL. Nothing else can be reached.
+
+use std::{
+    io,
+    path::{Component, Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use halocline_core::Result;
+use halocline_formats::files::{Blob, Entry, Files, Stamp};
+use tokio::runtime::Handle;
+
+use crate::{Locations, bucket::Bucket, config::Target, folder::Folder};
+
+/// One location. Its paths are relative, and have only plain names.
+pub trait Place: Files {
+    /// Makes a whole, durable file. False if there is one already, which is left as it is.
+    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool>;
+}
+
+struct Allowed {
+    url: PathBuf,
+    is_writable: bool,
+    place: Box<dyn Place>,
+}
+
+pub struct Places(Vec<Allowed>);
+
+pub fn denied(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+impl Places {
+    /// Requests to buckets will run on `runtime`.
+    pub fn new(locations: &Locations, runtime: &Handle) -> Result<Self> {
+        let allowed = locations.all.iter().map(|location| {
+            let place: Box<dyn Place> = match location.target()? {
+                Target::Folder(root) => Box::new(Folder(root)),
+                Target::Bucket { name, prefix } => {
+                    Box::new(Bucket::new(location, name, prefix, runtime)?)
+                }
+            };
+            Ok(Allowed { url: location.url.clone().into(), is_writable: location.write, place })
+        });
+        allowed.collect::<Result<_>>().map(Self)
+    }
+
+    /// The innermost location that a URL is in, and the path within it. Paths are compared name by
+    /// name, so `/data/sea` does not let in `/data/seal`.
+    fn find<'a>(&self, url: &'a Path) -> io::Result<(&Allowed, &'a Path)> {
+        if !url.components().all(|part| matches!(part, Component::Normal(_))) {
+            return Err(denied("nodes take a file:// or s3:// URL, with no `..` in it"));
+        }
+        let within = self.0.iter().filter_map(|it| Some((it, url.strip_prefix(&it.url).ok()?)));
+        within.min_by_key(|(_, path)| path.components().count()).ok_or_else(|| {
+            denied("it is in no location that the nodes may use; their operator lists those with --locations")
+        })
+    }
+
+    /// Refuses a URL under which nothing may be written.
+    pub fn check_writable(&self, url: &Path) -> io::Result<()> {
+        match self.find(url)? {
+            (Allowed { is_writable: true, .. }, _) => Ok(()),
+            _ => {
+                Err(denied("the nodes may only read there; their operator can set `write = true`"))
+            }
+        }
+    }
+
+    /// Sees that a file has these bytes, without ever replacing one. False if it has others.
+    pub fn put(&self, url: &Path, bytes: Bytes) -> io::Result<bool> {
+        self.check_writable(url)?;
+        let (Allowed { place, .. }, path) = self.find(url)?;
+        if place.create(path, bytes.clone())? {
+            return Ok(true);
+        }
+        match place.open(path)? {
+            Some(file) if file.size() == bytes.len() as u64 => {
+                Ok(file.read(0, bytes.len())? == bytes)
+            }
+            _ => Ok(false),
+        }
+    }
+}
+
+impl Files for Places {
+    fn open(&self, url: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        self.find(url).and_then(|(allowed, path)| allowed.place.open(path))
+    }
+
+    fn list(&self, url: &Path) -> io::Result<Vec<Entry>> {
+        self.find(url).and_then(|(allowed, path)| allowed.place.list(path))
+    }
+
+    fn resolve(&self, url: &Path) -> io::Result<PathBuf> {
+        self.find(url)
+            .and_then(|(allowed, path)| Ok(allowed.url.join(allowed.place.resolve(path)?)))
+    }
+
+    fn walk(&self, url: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
+        let (Allowed { url, place, .. }, path) = self.find(url)?;
+        Ok(place.walk(path)?.into_iter().map(|(path, stamp)| (url.join(path), stamp)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn nothing_leads_out_of_a_folder_and_nothing_in_it_is_replaced() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().join(path);
+        let url = |path: &str| PathBuf::from(format!("file://{}", at(path).display()));
+        for file in ["sea/a", "sea/kept/a", "seal/a"] {
+            fs::create_dir_all(at(file).parent().unwrap()).unwrap();
+            fs::write(at(file), "1").unwrap();
+        }
+        symlink(at("sea/a"), at("sea/near")).unwrap();
+        symlink(at("seal"), at("sea/far")).unwrap();
+        symlink("../seal/a", at("sea/up")).unwrap();
+        symlink("../seal/new", at("sea/dangling")).unwrap();
+        let (sea, kept) = (url("sea"), url("sea/kept"));
+        let list = format!("location = [{{url = {sea:?}, write = true}}, {{url = {kept:?}}}]");
+        let places = Places::new(&Locations::parse(&list).unwrap(), &Handle::current()).unwrap();
+
+        let kind = |result: io::Result<()>| result.err().map(|cause| cause.kind());
+        let put = |path: &str, text: &'static str| places.put(&url(path), text.into());
+        for path in
+            ["seal/a", "sea/../seal/a", "sea/far/a", "sea/far/new", "sea/up", "sea/dangling"]
+        {
+            let refused = Some(io::ErrorKind::PermissionDenied);
+            assert_eq!(kind(places.open(&url(path)).map(drop)), refused, "{path}");
+            assert_eq!(kind(places.list(&url(path)).map(drop)), refused, "{path}");
+            assert_eq!(kind(put(path, "2").map(drop)), refused, "{path}");
+        }
+        assert!(places.open(&at("sea/a")).is_err());
+        assert!(put("sea/kept/b", "2").is_err());
+        assert_eq!(fs::read_dir(at("seal")).unwrap().count(), 1);
+
+        assert!(places.open(&url("sea/near")).unwrap().is_some());
+        assert!(places.open(&url("sea/none")).unwrap().is_none());
+        assert!(put("sea/new/b", "2").unwrap() && put("sea/new/b", "2").unwrap());
+        assert!(!put("sea/new/b", "3").unwrap());
+        assert_eq!(fs::read(at("sea/new/b")).unwrap(), b"2");
+        assert_eq!(fs::read_dir(at("sea/new")).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,77 @@
+"""A real S3-compatible server on loopback. Its binary is `MINIO_BIN`, or `minio` on the PATH."""
+
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from minio import Minio
+
+BUCKET = "sea"
+
+
+@dataclass(frozen=True)
+class Storage:
+    """A running server with one bucket, and the keys to it."""
+
+    address: str
+    key_id: str
+    secret: str
+
+    @property
+    def client(self) -> Minio:
+        return Minio(self.address, access_key=self.key_id, secret_key=self.secret, secure=False)
+
+    def location(self, prefix: str, *, write: bool = False, secret: str | None = None) -> str:
+        """An entry for the nodes' list of locations."""
+        return (
+            f'[[location]]\nurl = "s3://{BUCKET}/{prefix}"\nwrite = {str(write).lower()}\n'
+            f'endpoint = "http://{self.address}"\naccess_key_id = "{self.key_id}"\n'
+            f'secret_access_key = "{secret or self.secret}"\n'
+        )
+
+    def upload(self, folder: Path, prefix: str) -> None:
+        client = self.client
+        for path in filter(Path.is_file, folder.rglob("*")):
+            client.fput_object(BUCKET, f"{prefix}/{path.relative_to(folder)}", str(path))
+
+    def download(self, prefix: str, folder: Path) -> None:
+        client = self.client
+        for found in client.list_objects(BUCKET, f"{prefix}/", recursive=True):
+            key = str(found.object_name)
+            client.fget_object(BUCKET, key, str(folder / Path(key).relative_to(prefix)))
+
+
+@contextmanager
+def serving(folder: Path) -> Iterator[Storage]:
+    """A server that keeps its data in `folder`, and is stopped afterwards."""
+    binary = os.environ.get("MINIO_BIN") or shutil.which("minio")
+    assert binary, "no minio binary; run scripts/test, or set MINIO_BIN"
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    storage = Storage(address, secrets.token_hex(8), secrets.token_hex(20))
+    keys = {"MINIO_ROOT_USER": storage.key_id, "MINIO_ROOT_PASSWORD": storage.secret}
+    # It must call nobody, and listen nowhere else.
+    quiet = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": str(folder)}
+    command = [binary, "server", "--quiet", "--address", address, str(folder / "data")]
+    with subprocess.Popen(command, env=keys | quiet) as server:
+        try:
+            while not _listens(address):
+                assert server.poll() is None, "minio did not start"
+                time.sleep(0.05)
+            storage.client.make_bucket(BUCKET)
+            yield storage
+        finally:
+            server.kill()
+
+
+def _listens(address: str) -> bool:
+    host, port = address.split(":")
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
