@@ -1,7 +1,6 @@
 //! Bodies, each bounded and counted against the node's memory budget while it is held.
 
 use axum::body::{Body, HttpBody};
-use bytes::Bytes;
 use futures::StreamExt;
 use halocline_core::{Result, ensure, error};
 use halocline_engine::{Engine, Reservation};
@@ -34,20 +33,4 @@ pub async fn receive(
         bytes.extend_from_slice(&piece);
     }
     Ok((bytes, room))
-}
-
-/// Bytes that give their room back when the last of them has been sent.
-pub fn held(bytes: Vec<u8>, room: Reservation) -> Bytes {
-    struct Held {
-        bytes: Vec<u8>,
-        _room: Reservation,
-    }
-
-    impl AsRef<[u8]> for Held {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
-
-    Bytes::from_owner(Held { bytes, _room: room })
 }

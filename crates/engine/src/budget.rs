@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use halocline_store::Account;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,6 +14,24 @@ const UNIT_BYTES: u64 = 4096;
 
 /// Memory that is set aside until this is dropped.
 pub struct Reservation(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
+
+impl Reservation {
+    /// Bytes that give this room back when the last of them has been sent.
+    pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
+        struct Held {
+            bytes: Bytes,
+            _room: Reservation,
+        }
+
+        impl AsRef<[u8]> for Held {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+
+        Bytes::from_owner(Held { bytes: bytes.into(), _room: self })
+    }
+}
 
 /// Bytes that are handed out first come, first served.
 pub struct Budget {
@@ -48,7 +67,7 @@ pub struct Memory {
     buffers: Budget,
     /// The part of `buffers` that large jobs may hold, so that small ones need not queue behind them.
     large_buffers: Budget,
-    /// Cells being packed for other nodes.
+    /// Cells being packed for other nodes, or on their way.
     pub replies: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,

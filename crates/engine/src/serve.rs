@@ -7,6 +7,7 @@ use halocline_platform::{Channel, Handler};
 
 use crate::{
     Engine,
+    transfer::BATCH_BYTES,
     wire::{Call, Message},
 };
 
@@ -37,7 +38,11 @@ impl Engine {
             Message::Watch(call) => reply(call, |call| self.watch_here(call)).await,
             Message::GetFace(call) => reply(call, |call| self.serve_face(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.serve_halo(call)).await,
-            Message::GetTiles(call) => reply(call, |call| self.serve_tiles(call)).await,
+            Message::GetTiles(call) => {
+                // Kept until the reply has left, or a crowd of readers would fill the outboxes.
+                let room = self.memory.replies.reserve(BATCH_BYTES).await;
+                Ok(room.attach(reply(call, |call| self.serve_tiles(call)).await?))
+            }
             Message::GetContents(call) => reply(call, |call| self.serve_contents(call)).await,
             Message::GetPage(call) => reply(call, |call| self.serve_page(call)).await,
             Message::Take(call) => reply(call, |call| self.take_upload(call)).await,

@@ -20,7 +20,7 @@ use crate::{
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
 const BATCH_TILES: u64 = 16;
-const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
+pub const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
 
 /// The tiles of a stored brick that `cells` touches, in runs that one request can carry.
 pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u64>> + use<> {
@@ -52,7 +52,6 @@ impl Engine {
 
     pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<Parcel>> {
         let GetTiles { user, shard, brick, cells, tiles } = call;
-        let _memory = self.memory.replies.reserve(BATCH_BYTES).await;
         let (store, account, compress) = (self.store.clone(), errand(user), self.settings.compress);
         let packing = self.workers().compute(account.share, move || {
             let entry = match brick {

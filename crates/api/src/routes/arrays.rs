@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 
 use super::submit::check_request_id;
 use crate::{
-    Api, blocking, body,
+    Api, blocking,
     extract::{Path, Query},
     failure::Reply,
     model::{ArrayInfo, Labels, Ranges, Verification},
@@ -74,7 +74,7 @@ pub async fn labels(
         let labels = Labels::from(present::labels(&version, &stored)?);
         Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
     });
-    Ok(([(header::CONTENT_TYPE, "application/json")], body::held(json.await?, room)))
+    Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json.await?)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -121,7 +121,7 @@ pub async fn cells(
     );
     let room = api.engine.reserve(bytes).await;
     let cells = api.engine.read(&user.name, &version, &region).await?;
-    Ok(body::held(cells, room))
+    Ok(room.attach(cells))
 }
 
 #[derive(Deserialize, IntoParams)]

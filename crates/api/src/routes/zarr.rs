@@ -26,7 +26,7 @@ use quick_cache::{Weighter, sync::Cache};
 
 use super::arrays::Which;
 use crate::{
-    Api, blocking, body,
+    Api, blocking,
     extract::{Path, Payload, Query},
     failure::Reply,
     grant::Grant,
@@ -150,7 +150,7 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     let schema = &version.schema;
     let room = api.engine.reserve(region.cells() * schema.dtype.size() as u64).await;
     let cells = api.engine.read(&grant.user, &version, &schema.stored(&region)).await?;
-    Ok(Some(body::held(blocking(move || view.pad(&region, cells)).await, room)))
+    Ok(Some(room.attach(blocking(move || view.pad(&region, cells)).await)))
 }
 
 /// Refuses an unknown key unless it is a probe for metadata or lies outside the array's grid.
