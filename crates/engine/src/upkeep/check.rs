@@ -12,6 +12,9 @@ use tokio::time::sleep;
 use super::REPAIR_USER;
 use crate::{Engine, node::errand, wire::Check};
 
+/// The parts of a round of the scrub. By default each takes five hours.
+const SCRUB_SLICES: u32 = 32;
+
 /// What reading every copy of a version found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verification {
@@ -97,21 +100,25 @@ impl Engine {
         Ok(reading.await?.0)
     }
 
-    /// Checks every shard once in each scrub interval, evenly paced.
+    /// Checks every shard once in each scrub interval.
+    ///
+    /// An array that grows every night has no version that lasts a round, but its bricks stay in
+    /// shards of the same index. So a round goes by index, and lists the shards afresh as it goes.
     pub(crate) async fn scrub(self) {
-        let interval = self.settings.scrub_interval;
-        loop {
-            // The list is made afresh each round, and the pause spreads the nodes' requests for it.
-            sleep(interval.mul_f64((1 + self.platform.host.random() % 1000) as f64 / 20_000.0))
-                .await;
+        let slot = self.settings.scrub_interval / SCRUB_SLICES;
+        // Starting anywhere covers everything, even if the node restarts often.
+        let first = self.platform.host.random() as usize % SCRUB_SLICES as usize;
+        // The pause spreads the nodes' requests for the list.
+        sleep(slot.mul_f64((1 + self.platform.host.random() % 1000) as f64 / 1000.0)).await;
+        for slice in (0..SCRUB_SLICES).cycle().skip(first) {
             let groups = self.catalog.holdings(<_>::default()).await.unwrap_or_default().groups;
             let mut shards: Vec<_> = groups.into_iter().flat_map(|group| group.shards).collect();
-            // Starting anywhere covers everything, even if the node restarts often.
-            let count = shards.len().max(1);
-            shards.rotate_left(self.platform.host.random() as usize % count);
+            shards.retain(|(shard, _)| shard.index % SCRUB_SLICES == slice);
+            let pause = slot.mul_f64(0.9 / (shards.len() + 1) as f64);
+            sleep(pause).await;
             for (shard, page) in shards {
                 drop(self.check(Check { shard, page }).await);
-                sleep(interval.mul_f64(0.9 / count as f64)).await;
+                sleep(pause).await;
             }
         }
     }
