@@ -105,7 +105,8 @@ impl State {
         if matches!(job.submission.input, Input::Fresh(_)) {
             self.grow_latecomers(id);
         }
-        self.publish(Stored { version: version.clone(), shards });
+        let is_edited = matches!(self.jobs[&id].submission.input, Input::Edit { .. });
+        self.publish(Stored { version: version.clone(), shards, is_edited });
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }
 

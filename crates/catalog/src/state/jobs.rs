@@ -22,7 +22,18 @@ pub(super) struct Running {
 pub(super) struct Work {
     pub since_ms: u64,
     pub stages: u32,
-    pub committed: bool,
+    pub purpose: Purpose,
+}
+
+/// Why work is kept, which decides for how long.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    /// The job did not commit.
+    Resubmit,
+    /// A user may soon try the same first steps with other last ones.
+    Variant,
+    /// The job is likely to be run again on tomorrow's version of its source.
+    Nightly,
 }
 
 impl Submission {
@@ -37,6 +48,14 @@ impl Submission {
             held.pieces.extend(plan);
         }
         held
+    }
+
+    /// Whether it totals bricks that it does not write, on nodes that may keep none of its output.
+    fn has_totals_apart(&self) -> bool {
+        self.program.stages.last().is_some_and(|stage| {
+            let [read, made] = [&stage.reads(), &stage.output].map(|it| self.layout.positions(it));
+            matches!(stage.op, Op::Scan(_)) && read != made
+        })
     }
 
     fn request(&self) -> Digest {
@@ -160,8 +179,15 @@ impl State {
         let job = self.jobs[&id].clone();
         let stages = job.submission.program.stages.len() as u32 - u32::from(committed);
         // An upload's cells come from its client, so no other job could find them.
-        if stages > 0 && !job.submission.is_upload() {
-            self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, committed });
+        if (stages > 0 || job.submission.has_totals_apart()) && !job.submission.is_upload() {
+            let purpose = match &job.submission.input {
+                _ if !committed => Purpose::Resubmit,
+                Input::Version { cells, .. } if stages == 0 || self.versions[cells].is_edited => {
+                    Purpose::Nightly
+                }
+                _ => Purpose::Variant,
+            };
+            self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, purpose });
         }
         self.labels.release(&job.submission.pieces(), self.clock_ms);
         if let Some((.., cells)) = job.submission.input.version() {

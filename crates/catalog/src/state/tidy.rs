@@ -3,7 +3,7 @@
 use halocline_core::{Digest, JobId, StageId, error};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{State, jobs::Purpose};
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
 const UPLOAD_HOURS: u64 = 24;
@@ -29,8 +29,12 @@ impl State {
             (since_ms.saturating_add(retention.version_ms), Kept::Version(cells))
         });
         let work = self.reusable.iter().map(move |(&job, work)| {
-            let most_ms = if work.committed { HOUR_MS } else { u64::MAX };
-            (work.since_ms.saturating_add(retention.work_ms.min(most_ms)), Kept::Work(job))
+            let period_ms = match work.purpose {
+                Purpose::Resubmit => retention.work_ms,
+                Purpose::Variant => retention.work_ms.min(HOUR_MS),
+                Purpose::Nightly => retention.work_ms.saturating_mul(2),
+            };
+            (work.since_ms.saturating_add(period_ms), Kept::Work(job))
         });
         let uploads = self.running.iter().filter(|(job, _)| self.jobs[job].submission.is_upload());
         let uploads = uploads

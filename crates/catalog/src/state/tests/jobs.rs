@@ -1,10 +1,10 @@
 use std::collections::BTreeSet;
 
-use halocline_core::{ErrorKind::*, JobId, NodeId};
+use halocline_core::{ErrorKind::*, JobId, NodeId, Op, Placement, Region, Scan, ScanKind, Stage};
 
 use super::{Change, State, kind};
 use crate::{
-    JobState, Verdict,
+    Input, JobState, Submission, Verdict,
     state::HISTORY,
     tests::fixtures::{commit, committed, creation, derivation, ended, upload},
 };
@@ -88,6 +88,31 @@ fn a_job_cannot_commit_once_cancelled_or_once_its_name_is_removed() {
     state.rm("r", "a", false).unwrap();
     assert_eq!(ended(state.commit_on(&cancelled, &[[1, 2, 3]])).state, JobState::Cancelled);
     assert!(is_conflict(state.commit_on(&removed, &[[1, 2, 3]])));
+}
+
+#[test]
+fn work_that_tomorrow_needs_is_kept_for_two_days() {
+    let mut state = State::with_nodes(3);
+    let base = state.create("a", &[[1, 2, 3]]);
+    let mut latest = derivation("latest", &base, "b");
+    let op = Op::Scan(Scan { kind: ScanKind::Max, axis: 0, reverse: false });
+    let last_day = Region(std::iter::once(99..100).collect());
+    latest.program.stages =
+        vec![Stage { op, output: last_day, ..latest.program.stages[0].clone() }];
+    let latest = state.start(latest).unwrap();
+    state.commit_on(&latest, &[[1, 2, 3]]);
+
+    let input = Input::Edit { base: Box::new(base), placement: Placement::default() };
+    let append = state.start(Submission { input, ..creation("append", "a") }).unwrap();
+    state.commit_on(&append, &[[1, 2, 3]]);
+    let grown = state.open("a", None).unwrap().clone();
+    let chain = state.start(derivation("chain", &grown, "c")).unwrap();
+    state.commit_on(&chain, &[[1, 2, 3]]);
+
+    state.pass_hours(47);
+    assert!(state.reusable.keys().eq([&latest.id, &chain.id]));
+    state.pass_hours(1);
+    assert!(state.reusable.is_empty());
 }
 
 #[test]
