@@ -131,7 +131,8 @@ async fn after_a_replaced_day_only_what_depends_on_it_is_computed() {
         (smooth(2), 1),
         (across, 1),
         (upward, 1),
-        (in_time, 7),
+        // The slabs on both sides of the day's have windows that touch it.
+        (in_time, 3 * tile),
         (chain, len - day),
     ];
     for (steps, _) in &dependants {
@@ -200,6 +201,10 @@ async fn an_append_outlives_two_keepers_and_copies_only_their_share() {
         lab.check_copies(&after).await;
         lab.check(&after).await;
         lab.check(&before).await;
+        // The stand-ins now have what the next night needs.
+        let next = lab.append(&after, &days(&sea(3), 0..1)).await;
+        assert!(next.count("copy_bytes_sent") < after.count("copy_bytes_sent") / 2);
+        lab.check(&next).await;
     }
 }
 
