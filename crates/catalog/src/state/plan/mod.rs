@@ -22,12 +22,14 @@ const CHOICES: usize = 256;
 /// A node copies one group at a time. It is given the next early, and more only if they are small.
 const QUEUE_GROUPS: std::ops::Range<usize> = 2..16;
 const QUEUE_BYTES: u64 = 256 << 20;
+/// The free space that moves leave for jobs and the catalog, on all but small disks.
+const MARGIN_BYTES: u64 = 2 << 30;
 
 /// What a live node has to copy, and the room that it has.
 struct Queue {
     groups: usize,
     bytes: u64,
-    /// Free space, less a margin for jobs and the catalog.
+    /// How much more it can take.
     room: u64,
 }
 
@@ -61,13 +63,7 @@ impl State {
         if self.restless.is_empty() && self.draining.is_empty() && self.growing.is_empty() {
             return Vec::new();
         }
-        let queue = |(id, Space { free, total })| {
-            (
-                id,
-                Queue { groups: 0, bytes: 0, room: free.saturating_sub((total / 16).min(2 << 30)) },
-            )
-        };
-        let (queues, gains) = (live.map(queue).collect(), BTreeMap::new());
+        let (queues, gains) = (self.queues(live.collect()), BTreeMap::new());
         let mut planner = Planner { state: self, queues, loads: None, gains, steps: Vec::new() };
         planner.review();
         planner.repair();
@@ -75,6 +71,19 @@ impl State {
         planner.fold();
         planner.grow(clock_ms);
         planner.steps
+    }
+
+    fn queues(&self, disks: Vec<(NodeId, Space)>) -> BTreeMap<NodeId, Queue> {
+        // Groups count a brick once for each version that shares it, so room must be counted alike.
+        let counted: f64 = disks.iter().map(|(id, _)| self.nodes[id].bytes as f64).sum();
+        let used: f64 =
+            disks.iter().map(|(_, disk)| disk.total.saturating_sub(disk.free) as f64).sum();
+        let sharing = (counted / used.max(1.0)).max(1.0);
+        let queue = |(id, Space { free, total })| {
+            let room = free.saturating_sub((total / 16).min(MARGIN_BYTES));
+            (id, Queue { groups: 0, bytes: 0, room: (room as f64 * sharing) as u64 })
+        };
+        disks.into_iter().map(queue).collect()
     }
 }
 

@@ -110,6 +110,16 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
 }
 
 #[test]
+fn versions_that_share_their_bricks_need_room_for_one() {
+    let mut state = State::with_nodes(6);
+    (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
+    state.order(3, Course::Drain, &[]).unwrap();
+    let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
+    state.run(Change::Regroup(state.plan((1..=6).map(space), 0))).unwrap();
+    assert_eq!(state.standings(4), [Arriving]);
+}
+
+#[test]
 fn no_node_is_removed_with_data_that_needs_it_or_from_too_few() {
     let (mut state, _) = moving();
     let refusal = |answer: Result<Applied>| answer.unwrap_err().message;
