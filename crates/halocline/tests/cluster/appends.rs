@@ -1,6 +1,6 @@
 //! Appends, region writes, and the reruns that follow them.
 
-use std::{cell::Cell, env, ops::Range};
+use std::{cell::Cell, collections::BTreeMap, env, ops::Range, os::unix::fs::MetadataExt};
 
 use futures::future::join_all;
 use halocline::{
@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::{
     cases::Cases,
     jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
-    lab::Lab,
+    lab::{Lab, eventually},
 };
 
 /// Bricks as long as a real archive's, 1,024 days, two to a row.
@@ -163,6 +163,34 @@ async fn an_array_that_starts_as_one_day_ends_with_bricks_like_one_import_s() {
     let is_alike = grown.iter().zip(ideal).all(|(a, b)| a.max(b) <= &(2 * a.min(b)));
     assert!(is_alike && rewrites <= 2, "{grown:?} for {ideal:?}, after {rewrites} rewrites");
     assert!((0..lab.size()).all(|node| !lab.files(node).is_empty()));
+}
+
+#[tokio::test]
+async fn versions_go_on_sharing_their_tiles_through_a_drain_and_a_repair() {
+    let (mut lab, all) = (Lab::start("--nodes 6 --brick-bytes 700KiB").await, archive(3010, 1));
+    let mut versions = vec![lab.put("sea", days(&all, 0..3000)).await];
+    for day in 3000..3010 {
+        versions.push(lab.append(versions.last().unwrap(), &days(&all, day..day + 1)).await);
+    }
+    let used = |lab: &Lab| {
+        let files = (0..6).flat_map(|node| lab.files(node)).flat_map(|path| path.metadata());
+        let sizes: BTreeMap<_, _> = files.map(|file| (file.ino(), file.len())).collect();
+        sizes.into_values().sum::<u64>()
+    };
+    let is_settled = async |lab: &Lab| lab.status().await.settled;
+    eventually("stand-ins have gone", async || is_settled(&lab).await).await;
+    let before = used(&lab);
+    lab.client.drain(&lab.cluster.nodes[0].url).await.unwrap();
+    eventually("it is drained", async || is_settled(&lab).await && lab.files(0).is_empty()).await;
+    lab.erase(&[1]).await;
+    lab.up("").await;
+    lab.settle().await;
+    eventually("all has moved", async || is_settled(&lab).await).await;
+    eventually("no more is stored", async || used(&lab) <= before + before / 20).await;
+    for version in &versions {
+        lab.check(version).await;
+        lab.check_copies(version).await;
+    }
 }
 
 #[tokio::test]
