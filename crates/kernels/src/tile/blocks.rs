@@ -11,11 +11,15 @@ use super::{
     vectors::{load, store},
     word::Word,
 };
+use crate::simd::prefetch;
 
 /// The most differences that are given or taken at a time.
 pub(super) const SPAN: usize = BLOCK;
 /// Differences held at a time: enough that packing never waits on a recent store.
 const BATCH: usize = 4 * BLOCK;
+/// The output is on its way to a disk, and so rarely in the cache. Blocks are written in bursts,
+/// which outrun the processor's own prefetching.
+const PREFETCH_BYTES: usize = 4096;
 
 #[repr(align(64))]
 struct Batch<W>([W; BATCH + 2 * SPAN]);
@@ -83,6 +87,7 @@ impl<'a, W: Word> Packer<'a, W> {
             store([frame.width as u8, frame.shift as u8], header);
             store(frame.base, &mut header[2..]);
             let body = body.get_mut(..frame.block_bytes(count))?;
+            prefetch(body, PREFETCH_BYTES);
             frame.pack_block(block, &mut self.halves, count, body);
             self.written += header.len() + body.len();
         }
