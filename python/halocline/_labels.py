@@ -23,7 +23,19 @@ def source_of(array: xr.DataArray) -> Source:
     coords = [_encode_coord(str(name), coord.variable) for name, coord in array.coords.items()]
     labels = {"attrs": _plain(variable.attrs), "coords": coords}
     chunks = [max(lengths) for lengths in array.chunks] if array.chunks else None
-    return Source(variable, [str(dim) for dim in array.dims], chunks, labels)
+    return Source(
+        variable, [str(dim) for dim in array.dims], chunks, labels, packing=_packing(variable)
+    )
+
+
+def _packing(variable: xr.Variable) -> str | None:
+    """The scale and offset that unpacked a variable, with which nodes can store it as integers."""
+    encoding = variable.encoding
+    with suppress(KeyError, TypeError, ValueError):
+        if variable.dtype.kind == "f" and np.dtype(encoding["dtype"]).kind in "iu":
+            pair = encoding.get("scale_factor", 1.0), encoding.get("add_offset", -0.0)
+            return ",".join(repr(float(np.asarray(number).item())) for number in pair)
+    return None
 
 
 def _unpacked(variable: xr.Variable) -> xr.Variable:

@@ -24,6 +24,7 @@ class Source:
     chunks: Chunks = None
     labels: Json = field(default_factory=dict)
     placing: Json = field(default_factory=dict)
+    packing: str | None = None
 
     @classmethod
     def of(cls, values: Any, dims: Sequence[str] | None) -> "Source":
@@ -62,7 +63,7 @@ def upload(session: Session, name: str, source: Source) -> Json:
 
     def send(part: Json) -> str:
         body = _bytes(source.cells[tuple(slice(*axis) for axis in part["ranges"])], dtype)
-        target = route("uploads", job, "parts", part["id"])
+        target = route("uploads", job, "parts", part["id"], packings=source.packing)
         prefer = session.shuffled(part["keepers"])
         return str(session.send("PUT", target, body, json.load, prefer=prefer)["hash"])
 

@@ -76,6 +76,8 @@ def test_the_description_matches_the_routes_and_the_manual(cluster: Cluster) -> 
         ("PUT", "/v1/status", None, 405, "PUT"),
         ("GET", "/v1/jobs/seven", None, 400, "seven"),
         ("GET", "/v1/jobs?limit=many", None, 400, "limit"),
+        ("PUT", "/v1/uploads/1/parts/0?packings=0.01,zero", b"", 400, "zero"),
+        ("PUT", "/v1/uploads/1/parts/0?packings=0.01", b"", 400, "pairs"),
         ("GET", "/v1/arrays/x/cells", None, 400, "version"),
         ("POST", "/v1/jobs", b"{", 400, "JSON"),
         ("POST", "/v1/jobs", {"sauce": "x"}, 400, "sauce"),

@@ -22,3 +22,5 @@ pub const READ_BYTES: u64 = 64 << 20;
 pub const BRICK_BYTES: u64 = 64 << 20;
 /// Bricks of an array.
 pub const BRICKS: u64 = 1 << 24;
+/// Packings named with one uploaded part. As many still fit in a URL.
+pub const PART_PACKINGS: usize = 1024;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use halocline_catalog::{Input, Job, JobState};
 use halocline_core::{
-    BrickId, DType, Digest, Error, ErrorKind, JobId, Op, Peer, Placement, Region, Result, StageId,
-    copy_cells, ensure, error,
+    BrickId, DType, Digest, Error, ErrorKind, JobId, Op, Packing, Peer, Placement, Region, Result,
+    StageId, copy_cells, ensure, error,
 };
 use halocline_store::{Entry, Key, Page};
 
@@ -52,8 +52,15 @@ impl Engine {
         Ok(layout.bricks(whole).map(part).collect())
     }
 
-    /// Stores one part, and gives the hash to cite when finishing.
-    pub async fn upload(&self, job: JobId, part: BrickId, cells: Bytes) -> Result<Digest> {
+    /// Stores one part, and gives the hash to cite when finishing. `packings` are those of the
+    /// files that its cells were unpacked from.
+    pub async fn upload(
+        &self,
+        job: JobId,
+        part: BrickId,
+        cells: Bytes,
+        packings: Vec<Packing>,
+    ) -> Result<Digest> {
         let job = self.catalog.job(job).await?;
         let (layout, schema) = (&job.submission.layout, &job.submission.program.output);
         let shard = StageId { job: job.id, index: 0 }.shard(layout.shard_of(part));
@@ -80,7 +87,7 @@ impl Engine {
                 shard,
                 Key::in_line(job.submission.lineage(0), part),
                 (schema.dtype, tiling),
-                Box::new(tiles),
+                Box::new(tiles.unpacked_by(packings)),
                 &account,
                 None,
             )

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use halocline_catalog::{Job, Version};
 use halocline_core::{
-    BrickId, DType, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region, Result, ShardId,
-    Stage, StageId, Subtree, ensure,
+    BrickId, DType, Digest, Error, JobId, Layout, NodeId, Packing, Peer, Placement, Region, Result,
+    ShardId, Stage, StageId, Subtree, ensure,
 };
 use halocline_kernels::tile;
 use halocline_platform::Channel;
@@ -285,8 +285,20 @@ pub struct Parcel {
 
 impl Parcel {
     pub fn pack(dtype: DType, region: &Region, cells: &[u8], compress: bool) -> Self {
+        Self::pack_with(dtype, region, cells, compress, &[])
+    }
+
+    /// For floats that some of these packings may have made.
+    pub fn pack_with(
+        dtype: DType,
+        region: &Region,
+        cells: &[u8],
+        compress: bool,
+        packings: &[Packing],
+    ) -> Self {
         let mut encoded = vec![0; tile::bound(cells.len())];
-        let len = tile::encode(dtype, &region.shape(), cells, compress, &mut encoded);
+        let len =
+            tile::encode_with(dtype, &region.shape(), cells, compress, packings, &mut encoded);
         encoded.truncate(len);
         Self { hash: tile::hash(cells), encoded: encoded.into() }
     }

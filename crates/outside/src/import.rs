@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
-use halocline_core::{Digest, Error, Labels, Op, Region, Result, Schema, ensure};
+use halocline_core::{Digest, Error, Labels, Op, Packing, Region, Result, Schema, ensure};
 use halocline_engine::{Engine, Intake, Reading};
 use halocline_formats::{Header, Question, Reader, Survey};
 
@@ -91,6 +91,10 @@ impl Intake for Planned {
 
     fn fingerprint(&self, region: &Region) -> Digest {
         self.reader.series.fingerprint(region)
+    }
+
+    fn packings(&self, region: &Region) -> Vec<Packing> {
+        self.reader.series.packings(region)
     }
 
     fn reading(&self) -> Reading {

@@ -145,8 +145,9 @@ impl<'a> Client<'a> {
         let id = job.id;
         let send = async |Part { brick, region, keepers }| {
             let cells = Bytes::from(arrays::cells(array, &region));
-            let hash =
-                self.insist("a hash", async move |engine| engine.upload(id, brick, cells).await);
+            let hash = self.insist("a hash", async move |engine| {
+                engine.upload(id, brick, cells, Vec::new()).await
+            });
             let hash = hash.await;
             let mut nodes = Vec::from_iter(keepers.iter().map(|it| self.cluster.node_at(&it.addr)));
             if let Ok(hash) = hash {

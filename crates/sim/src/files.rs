@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{Digest, Region, Result, copy_cells};
+use halocline_core::{Digest, Packing, Region, Result, copy_cells};
 use halocline_engine::{Intake, Outside, Reading};
 use halocline_reference::Array;
 
@@ -54,6 +54,10 @@ impl Intake for Series {
 
     fn fingerprint(&self, region: &Region) -> Digest {
         Digest::of(&self.read(region))
+    }
+
+    fn packings(&self, _: &Region) -> Vec<Packing> {
+        vec![Packing::PLAIN]
     }
 
     fn reading(&self) -> Reading {

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{DType, Digest, Result, ShardId, TILE_CELLS, Tiling, ensure};
+use halocline_core::{DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling, ensure};
 use halocline_kernels::tile;
 use halocline_platform::{Access, DIRECT_ALIGN, File};
 
@@ -37,9 +37,14 @@ impl Packer {
 
     /// Adds the tile at this position.
     pub fn add(&mut self, position: &[u64], cells: &[u8]) {
+        self.add_with(position, cells, &[]);
+    }
+
+    /// Adds a tile of floats that some of these packings may have made.
+    pub fn add_with(&mut self, position: &[u64], cells: &[u8], packings: &[Packing]) {
         let Contents { dtype, tiling, .. } = &self.index.contents;
-        let shape = tiling.tile(position).shape();
-        let len = tile::encode(*dtype, &shape, cells, self.compress, &mut self.buffer[self.len..]);
+        let (shape, into) = (tiling.tile(position).shape(), &mut self.buffer[self.len..]);
+        let len = tile::encode_with(*dtype, &shape, cells, self.compress, packings, into);
         self.record(position, len, tile::hash(cells));
     }
 

@@ -2,8 +2,10 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, User};
-use halocline_core::{BrickId, Digest, JobId, Op, Result, error, limits};
+use halocline_core::{BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits};
 use halocline_engine::{Progress, Work};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{
     edit,
@@ -11,7 +13,7 @@ use super::{
 };
 use crate::{
     Api, blocking, body,
-    extract::{LARGE_JSON, Path, Payload},
+    extract::{LARGE_JSON, Path, Payload, Query},
     failure::Reply,
     model::{FinishUpload, Job, NewUpload, Origin, Part, PartReceipt, Upload},
     node_url, present,
@@ -45,18 +47,46 @@ pub async fn create_upload(
     Ok(Json(Upload { job: present::job(job, Progress::default())?, parts }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Packings {
+    /// `SCALE,OFFSET,...`: up to 1,024 packings that the floats were unpacked by, in order. Cells that
+    /// fit one exactly are stored as integers. It changes no value.
+    packings: Option<String>,
+}
+
+impl Packings {
+    fn parse(&self) -> Result<Vec<Packing>> {
+        let number = |text: &str| {
+            text.parse()
+                .map_err(|_| error!(Invalid, "packings has {text:?}, which is not a number"))
+        };
+        let texts = self.packings.iter().flat_map(|list| list.split(','));
+        let numbers: Vec<f64> = texts.map(number).collect::<Result<_>>()?;
+        let ((pairs, odd), most) = (numbers.as_chunks(), limits::PART_PACKINGS);
+        ensure!(
+            odd.is_empty() && pairs.len() <= most,
+            Invalid,
+            "packings must be at most {most} pairs of a scale and an offset"
+        );
+        Ok(pairs.iter().map(|&[scale, offset]| Packing::new(scale, offset)).collect())
+    }
+}
+
 /// Stores one part's cells: little-endian, in C order.
 #[utoipa::path(put, path = "/v1/uploads/{id}/parts/{part}",
-    params(("id" = u64, Path), ("part" = u64, Path)),
+    params(("id" = u64, Path), ("part" = u64, Path), Packings),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, body = PartReceipt)))]
 pub async fn put_part(
     State(api): State<Api>,
     Path((id, part)): Path<(u64, u64)>,
+    Query(packings): Query<Packings>,
     body: Body,
 ) -> Reply<Json<PartReceipt>> {
+    let packings = packings.parse()?;
     let (cells, _room) = body::receive(&api.engine, body, limits::BRICK_BYTES).await?;
-    let hash = api.engine.upload(JobId(id), BrickId(part), cells.into()).await?;
+    let hash = api.engine.upload(JobId(id), BrickId(part), cells.into(), packings).await?;
     Ok(Json(PartReceipt { hash: hash.to_string() }))
 }
 

@@ -1,6 +1,6 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
-use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
+use halocline_core::{DType, Digest, Layout, Packing, Region, Result, ShardId, Tiling};
 use halocline_store::{Account, Brick, Buffer, Draft, Entry, Inheritance, Key, Packer};
 use tokio::sync::SemaphorePermit;
 
@@ -37,7 +37,8 @@ pub trait Producer: Send + 'static {
     }
 }
 
-type Fill = Box<dyn FnMut(&[u64], &Region, &mut Buffer) -> Result<()> + Send>;
+/// Writes the cells of the tile at a position, and may replace the packings to try for them.
+type Fill = Box<dyn FnMut(&[u64], &Region, &mut Buffer, &mut Vec<Packing>) -> Result<()> + Send>;
 
 /// A producer whose tiles do not depend on each other. It makes them in the order in which a scan
 /// along time reads them, so that such a scan reads the file straight through.
@@ -46,6 +47,7 @@ pub struct TileByTile {
     time_axis: usize,
     done: u64,
     cells: Buffer,
+    packings: Vec<Packing>,
     fill: Fill,
 }
 
@@ -57,7 +59,7 @@ impl TileByTile {
         size: usize,
         mut fill: impl FnMut(&Region, &mut [u8]) + Send + 'static,
     ) -> Self {
-        let fill = move |_: &[u64], tile: &Region, into: &mut Buffer| {
+        let fill = move |_: &[u64], tile: &Region, into: &mut Buffer, _: &mut _| {
             fill(tile, into.reset(tile.cells() as usize * size));
             Ok(())
         };
@@ -68,17 +70,23 @@ impl TileByTile {
     pub fn copy(layout: &Layout, cells: &Region, mut source: Brick) -> Self {
         let positions = layout.tiling(cells).positions();
         source.read_ahead(positions.points_along(layout.time_axis));
-        let fill = move |position: &[u64], tile: &Region, into: &mut Buffer| {
+        let fill = move |position: &[u64], tile: &Region, into: &mut Buffer, packings: &mut _| {
             source.read_part(position, tile, into)?;
+            *packings = source.packings();
             halocline_kernels::canonicalise(source.contents().dtype, into);
             Ok(())
         };
         Self::with(layout, cells, Box::new(fill))
     }
 
+    /// Says which packings the cells may have been unpacked by.
+    pub fn unpacked_by(self, packings: Vec<Packing>) -> Self {
+        Self { packings, ..self }
+    }
+
     fn with(layout: &Layout, cells: &Region, fill: Fill) -> Self {
         let (tiling, time_axis) = (layout.tiling(cells), layout.time_axis);
-        Self { tiling, time_axis, done: 0, cells: Buffer::default(), fill }
+        Self { tiling, time_axis, done: 0, cells: Buffer::default(), packings: Vec::new(), fill }
     }
 }
 
@@ -86,8 +94,8 @@ impl Producer for TileByTile {
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
         let positions = self.tiling.positions();
         let position = positions.point_along(self.time_axis, self.done);
-        (self.fill)(&position, &self.tiling.tile(&position), &mut self.cells)?;
-        packer.add(&position, &self.cells);
+        (self.fill)(&position, &self.tiling.tile(&position), &mut self.cells, &mut self.packings)?;
+        packer.add_with(&position, &self.cells, &self.packings);
         self.done += 1;
         Ok(self.done < positions.cells())
     }

@@ -149,13 +149,15 @@ impl Producer for Splice {
         if let Some((region, cells)) = &self.read {
             copy_cells((region, cells), (&tile, into), self.size);
         }
+        let mut packings = Vec::new();
         for brick in &mut self.stored {
             if brick.contents().tiling.region.intersect(&tile).is_some() {
                 let (region, _) = brick.read_tile(&position, part)?;
                 copy_cells((&region, part), (&tile, into), self.size);
+                packings.extend(brick.packings());
             }
         }
-        packer.add(&position, into);
+        packer.add_with(&position, into, &packings);
         Ok(true)
     }
 }

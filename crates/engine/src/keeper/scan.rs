@@ -1,7 +1,7 @@
 //! Scanning one brick: for its total alone, or for its output as well.
 
 use bytes::Bytes;
-use halocline_core::{Digest, Region, Result, Scan, Tiling, copy_cells, error};
+use halocline_core::{Digest, Region, Result, Scan, ScanKind, Tiling, copy_cells, error};
 use halocline_kernels::{Lane, Scanner, tile};
 use halocline_store::{Brick, Buffer, Packer};
 
@@ -96,15 +96,20 @@ impl ScanPass {
                 overflow.cell.iter().zip(&self.origin).map(|(x, origin)| x - origin).collect();
             error!(Invalid, "the running total overflows 64 bits at cell {cell:?}")
         })?;
+        // Every scan but a sum only moves values, so they stay as packed as they were.
+        let is_sum = matches!(self.scan.kind, ScanKind::Sum { .. });
+        let packings = if is_sum { Vec::new() } else { self.source.packings() };
         match output {
-            Some((packer, part)) if part == tile => packer.add(&position, &self.output),
+            Some((packer, part)) if part == tile => {
+                packer.add_with(&position, &self.output, &packings)
+            }
             Some((packer, part)) => {
                 copy_cells(
                     (&tile, &self.output),
                     (&part, self.input.reset(part.cells() as usize * size)),
                     size,
                 );
-                packer.add(&position, &self.input);
+                packer.add_with(&position, &self.input, &packings);
             }
             None => {}
         }

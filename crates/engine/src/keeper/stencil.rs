@@ -123,7 +123,7 @@ impl Producer for StencilPass {
             output,
             &mut self.scratch,
         );
-        packer.add(&position, output);
+        packer.add_with(&position, output, &self.smooth.packings(dtype));
         self.done += 1;
         Ok(self.done < positions.cells())
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use chores::Chore;
 use futures::future::BoxFuture;
-use halocline_core::{Digest, Region, Result};
+use halocline_core::{Digest, Packing, Region, Result};
 pub(crate) use spool::clear;
 pub(crate) use supply::Supply;
 
@@ -37,6 +37,9 @@ pub trait Intake: Send + Sync + 'static {
 
     /// A hash that differs whenever the cells of a region might.
     fn fingerprint(&self, region: &Region) -> Digest;
+
+    /// The packings of the files that hold a region, in order.
+    fn packings(&self, region: &Region) -> Vec<Packing>;
 
     /// Starts on a lot. What one read decompresses in passing is kept for the others.
     fn reading(&self) -> Reading;

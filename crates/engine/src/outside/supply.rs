@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    DType, Digest, Error, ErrorKind, Layout, NodeId, Op, Peer, Region, Result, Stage, copy_cells,
-    ensure, limits,
+    DType, Digest, Error, ErrorKind, Layout, NodeId, Op, Packing, Peer, Region, Result, Stage,
+    copy_cells, ensure, limits,
 };
 use halocline_store::{Account, Buffer};
 use parking_lot::Mutex;
@@ -154,6 +154,8 @@ impl Supply {
         let (dtype, compress) = (self.dtype, self.engine.settings.compress);
         let step = |tiles: Vec<Region>| {
             let (grains, spool, workers) = (grains.clone(), spool.clone(), self.engine.workers());
+            let hinted = |tile: Region| (self.intake.packings(&tile.minus(&self.origin)), tile);
+            let tiles = tiles.into_iter().map(hinted).collect();
             let packing =
                 workers.compute(self.account.share, move || pack(tiles, &grains, dtype, compress));
             async move {
@@ -186,18 +188,18 @@ impl Supply {
 
 /// Cuts tiles out of the boxes that were read, and gives them their stored form.
 fn pack(
-    tiles: Vec<Region>,
+    tiles: Vec<(Vec<Packing>, Region)>,
     grains: &[(Region, Vec<u8>)],
     dtype: DType,
     compress: bool,
 ) -> Vec<(Region, Parcel)> {
     let mut buffer = Buffer::default();
-    let pack = |tile: Region| {
+    let pack = |(packings, tile): (Vec<Packing>, Region)| {
         let cells = buffer.reset(tile.cells() as usize * dtype.size());
         for (grain, from) in grains {
             copy_cells((grain, from), (&tile, cells), dtype.size());
         }
-        let parcel = Parcel::pack(dtype, &tile, cells, compress);
+        let parcel = Parcel::pack_with(dtype, &tile, cells, compress, &packings);
         (tile, parcel)
     };
     tiles.into_iter().map(pack).collect()

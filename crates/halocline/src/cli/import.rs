@@ -155,8 +155,10 @@ impl Sending<'_> {
             bookmark.iter().for_each(|bookmark| bookmark.note_part(&job, part.id, hash));
             bar.inc(Region::from(&part.ranges).cells() * schema.dtype.size() as u64);
         };
+        let packings = |part: &Region| source.series().packings(part);
         let source = source.clone();
-        let sending = client.upload_rest(upload, &known, move |part| source.read(part), sent);
+        let read = move |part: &Region| source.read(part);
+        let sending = client.upload_rest(upload, &known, read, packings, sent);
         let ended = interrupt.or(sending).await;
         bar.finish_and_clear();
         match ended {

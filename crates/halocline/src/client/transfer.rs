@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure};
+use halocline_core::{Labels, Packing, Region, Result, Schema, copy_cells, ensure, limits};
 use reqwest::Method;
 
 use super::{Call, Client, Placing, request_id};
@@ -87,23 +87,24 @@ impl Client {
     where
         S: Fn(&Region) -> Result<Vec<u8>> + Send + Sync + 'static,
     {
-        self.upload_rest(upload, &BTreeMap::new(), source, |part, _| sent(&(&part.ranges).into()))
-            .await
+        let sent = |part: &Part, _: &str| sent(&(&part.ranges).into());
+        self.upload_rest(upload, &BTreeMap::new(), source, |_| Vec::new(), sent).await
     }
 
     /// As [`Client::upload`], but passes over the parts whose hashes are `known`, and tells `sent`
-    /// each part's hash.
+    /// each part's hash. `packings` gives those of the files that a part's cells come from.
     pub async fn upload_rest<S>(
         &self,
         upload: Upload,
         known: &BTreeMap<u64, String>,
         source: S,
+        packings: impl Fn(&Region) -> Vec<Packing>,
         sent: impl Fn(&Part, &str),
     ) -> Result<Job>
     where
         S: Fn(&Region) -> Result<Vec<u8>> + Send + Sync + 'static,
     {
-        let (id, source, sent) = (upload.job.id, &Arc::new(source), &sent);
+        let (id, source, packings, sent) = (upload.job.id, &Arc::new(source), &packings, &sent);
         // No type is wider than 8 bytes.
         let width = width(upload.parts.iter().map(|part| Region::from(&part.ranges).cells()), 8);
         let sends =
@@ -112,8 +113,9 @@ impl Client {
                 let hash = match known.get(&part.id) {
                     Some(hash) => hash.clone(),
                     None => {
+                        let packings = packings(&region);
                         let cells = blocking(move || source(&region)).await?;
-                        self.send_part(id, &part, cells.into()).await?
+                        self.send_part(id, &part, cells.into(), &packings).await?
                     }
                 };
                 sent(&part, &hash);
@@ -133,9 +135,20 @@ impl Client {
         self.json(call.long()).await
     }
 
-    async fn send_part(&self, job: u64, part: &Part, cells: Bytes) -> Result<String> {
-        let call =
+    async fn send_part(
+        &self,
+        job: u64,
+        part: &Part,
+        cells: Bytes,
+        packings: &[Packing],
+    ) -> Result<String> {
+        let mut call =
             Call::new(Method::PUT, &["uploads", &job.to_string(), "parts", &part.id.to_string()]);
+        if !packings.is_empty() {
+            let pair = |packing: &Packing| format!("{:e},{:e}", packing.scale, packing.offset);
+            let pairs: Vec<_> = packings.iter().take(limits::PART_PACKINGS).map(pair).collect();
+            call = call.query("packings", pairs.join(","));
+        }
         let call = call.cells(cells).prefer(self.nodes.usable(&part.keepers));
         Ok(self.json::<PartReceipt>(call).await?.hash)
     }

@@ -30,7 +30,9 @@ fn a_full_cluster_refuses_writes_and_can_still_be_emptied() {
         let upload = client.create("d", Op::Upload, noise(3)).await;
         let part = cluster.ask(0, async move |engine| {
             let Part { brick, region, .. } = engine.upload_parts(upload.id).await?.remove(0);
-            engine.upload(upload.id, brick, vec![0; 8 * region.cells() as usize].into()).await
+            engine
+                .upload(upload.id, brick, vec![0; 8 * region.cells() as usize].into(), Vec::new())
+                .await
         });
         assert_eq!(part.await.unwrap_err().kind, ErrorKind::Full);
         client.cancel(&upload).await;
