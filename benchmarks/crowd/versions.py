@@ -17,6 +17,7 @@ CLIENTS = 600
 #: The mean time that a client rests between jobs.
 REST_SECONDS = 10
 SECONDS = 15
+LEASE_SECONDS = 25
 SMALL = {"dims": ["time", "x"], "shape": [100, 100]}
 
 
@@ -28,6 +29,8 @@ def run(lab: Lab, versions: int) -> None:
     start = time.monotonic()
     asyncio.run(store(lab, versions))
     print(f"{versions} versions stored in {time.monotonic() - start:.0f} s")
+    # Keepers remember each job of that burst until its lease ends.
+    time.sleep(LEASE_SECONDS)
     latencies(lab, leader, f"{versions} versions")
     with meter.costs("ls", leader):
         listing = [str(lab.binary), "ls", "--cluster", str(lab.folder)]

@@ -1,0 +1,79 @@
+//! Many readers of the same cells.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use halocline_core::{NodeId, Region};
+use halocline_engine::Engine;
+use halocline_platform::{Channel, Handler};
+use halocline_sim::{Cluster, Setup};
+use parking_lot::Mutex;
+
+use crate::{SECOND, play};
+
+const READERS: usize = 5000;
+
+#[derive(Default)]
+struct Counts {
+    catalog_calls: usize,
+    /// For each keeper, the replies of tiles that it has made and not yet sent, and their peak.
+    unsent: BTreeMap<NodeId, (usize, usize)>,
+    sent: BTreeMap<NodeId, usize>,
+}
+
+/// A node whose network is slower than its cores.
+struct SlowSender(Engine, Arc<Mutex<Counts>>);
+
+impl Handler for SlowSender {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let (me, counts) = (self.0.catalog().me().id, self.1.clone());
+        counts.lock().catalog_calls += usize::from(channel == Channel::Catalog);
+        let reply = self.0.handle(channel, request);
+        Box::pin(async move {
+            let reply = reply.await;
+            if channel == Channel::Bulk {
+                let add = |&mut (now, peak): &mut (usize, usize)| (now + 1, peak.max(now + 1));
+                let unsent = add(counts.lock().unsent.entry(me).or_default());
+                counts.lock().unsent.insert(me, unsent);
+                tokio::time::sleep(SECOND / 500).await;
+                let mut counts = counts.lock();
+                counts.unsent.entry(me).or_default().0 -= 1;
+                *counts.sent.entry(me).or_default() += 1;
+            }
+            reply
+        })
+    }
+}
+
+#[test]
+fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalog() {
+    let counts = Arc::new(Mutex::new(Counts::default()));
+    let counter = counts.clone();
+    let cluster = Cluster::with_handler(Setup::new(0), move |engine| {
+        Arc::new(SlowSender(engine, counter.clone()))
+    });
+    play(&cluster, async |_, source| {
+        let has_shards = |node: &usize| {
+            let prefix = format!("shards/{}.0.0/", source.cells.job);
+            cluster.machines[*node].drive().files().iter().any(|it| it.0.starts_with(&prefix))
+        };
+        let outsider = (0..cluster.machines.len()).find(|node| !has_shards(node)).unwrap();
+        *counts.lock() = Counts::default();
+        let crowd = cluster.ask(outsider, async |engine| {
+            let read = async || {
+                let version = engine.catalog().open("a", None).await?;
+                engine.read("ann", &version, &Region::of_shape(&[1, 1])).await
+            };
+            join_all((0..READERS).map(|_| read())).await.into_iter().collect()
+        });
+        let cells: Vec<Vec<u8>> = crowd.await.unwrap();
+        assert!(cells.iter().all(|cell| *cell == cells[0]));
+
+        let Counts { catalog_calls, unsent, sent } = &*counts.lock();
+        assert_eq!(sent.len(), 3);
+        assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
+        assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
+        assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
+    });
+}
