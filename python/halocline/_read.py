@@ -16,8 +16,8 @@ Box = tuple[range, ...]
 #: Up to this size, asking where a box is kept costs more than it saves.
 ONE_CALL_BYTES = 4 << 20
 STREAMS = 16
-#: Cells that are not contiguous in the result pass through a buffer that stays in the cache.
-BUFFER_BYTES = 1 << 20
+#: Cells that are not contiguous in the result pass through a buffer of this size.
+BUFFER_BYTES = 4 << 20
 
 
 def read(session: Session, array: Json, box: Box) -> NDArray[Any]:

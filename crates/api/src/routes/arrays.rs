@@ -81,24 +81,22 @@ pub async fn labels(
 #[serde(deny_unknown_fields)]
 pub struct Read {
     /// The version. It is required, so that a read in several calls cannot mix two.
-    version: u64,
+    pub version: u64,
     /// Half-open ranges from 0, such as `0:10,5:8`, or else the whole array.
     #[serde(rename = "box")]
     ranges: Option<String>,
 }
 
 impl Read {
-    /// The version, and where the box lies in its grid.
-    pub async fn open(self, api: &Api, name: &str) -> Result<(Version, Region)> {
-        let version = api.catalog().open(name, Some(self.version)).await?;
+    /// Where the box lies in the version's grid.
+    pub fn region(&self, version: &Version) -> Result<Region> {
         let shape = version.schema.shown().region.shape();
         let whole = Region::of_shape(&shape);
-        let ranges = self.ranges.map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
+        let ranges = self.ranges.as_ref().map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
         let region = Region::from(&ranges);
         ensure!(whole.contains(&region), Invalid, "box {ranges} does not fit in shape {shape:?}");
         ensure!(region.cells() > 0, Invalid, "box {ranges} is empty");
-        let region = version.schema.stored(&region);
-        Ok((version, region))
+        Ok(version.schema.stored(&region))
     }
 }
 
@@ -111,7 +109,17 @@ pub async fn cells(
     Path(name): Path<String>,
     Query(read): Query<Read>,
 ) -> Reply<Bytes> {
-    let (version, region) = read.open(&api, &name).await?;
+    let opening = api.catalog().open(&name, Some(read.version));
+    let Some(version) = api.catalog().recall(&name, read.version) else {
+        return Ok(read_cells(&api, &user, &opening.await?, &read).await?);
+    };
+    // The leader must still say that the version has not been purged, but it can do so meanwhile.
+    let (opened, cells) = tokio::join!(opening, read_cells(&api, &user, &version, &read));
+    Ok(opened.and(cells)?)
+}
+
+async fn read_cells(api: &Api, user: &User, version: &Version, read: &Read) -> Result<Bytes> {
+    let region = read.region(version)?;
     let bytes = region.cells() * version.schema.dtype.size() as u64;
     ensure!(
         bytes <= limits::READ_BYTES,
@@ -120,7 +128,7 @@ pub async fn cells(
         limits::READ_BYTES >> 20
     );
     let room = api.engine.reserve(bytes).await;
-    let cells = api.engine.read(&user.name, &version, &region).await?;
+    let cells = api.engine.read(&user.name, version, &region).await?;
     Ok(room.attach(cells))
 }
 

@@ -32,10 +32,13 @@ pub async fn parts(
     Path(name): Path<String>,
     Query(read): Query<Read>,
 ) -> Reply<Json<Vec<Part>>> {
-    let (version, region) = read.open(&api, &name).await?;
+    let version = api.catalog().open(&name, Some(read.version)).await?;
+    let region = read.region(&version)?;
     let bytes = region.cells() * version.schema.dtype.size() as u64;
     ensure!(bytes <= BOX_BYTES, Invalid, "the box has {bytes} bytes; ask for 1 TiB at a time");
-    let placement = api.catalog().locate(version.cells, None).await?.placement;
+    let (layout, cells) = (version.layout.clone(), region.clone());
+    let shards: Vec<u32> = blocking(move || layout.shards(&cells).into_iter().collect()).await;
+    let placement = api.catalog().locate_lately(version.cells, &shards).await?.placement;
     let copies = api.catalog().copies() as usize;
     let listing = blocking(move || {
         let Version { schema, layout, .. } = &version;
