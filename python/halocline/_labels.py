@@ -82,7 +82,7 @@ def _plain(value: object) -> Any:
             return value if isinstance(value, int | float | None) else str(value)
 
 
-def decode_coord(coord: Json, sizes: Mapping[str, int]) -> xr.Variable:
+def decode_coord(coord: Json, sizes: Mapping[str, int], decode_times: bool = True) -> xr.Variable:
     """A coordinate with its times decoded. Times that cannot be decoded stay numbers."""
     if "text" in coord:
         values = np.array(coord["text"])
@@ -91,6 +91,8 @@ def decode_coord(coord: Json, sizes: Mapping[str, int]) -> xr.Variable:
         values = np.frombuffer(base64.b64decode(coord["data"]), stored).astype(coord["dtype"])
     shape = [sizes[dim] for dim in coord["dims"]]
     variable = xr.Variable(coord["dims"], values.reshape(shape), coord["attrs"])
+    if not decode_times:
+        return variable
     # A unit such as "hours" does not make a duration. This mark, which xarray writes, does.
     is_duration = str(coord["attrs"].get("dtype")).startswith("timedelta64")
     coder = CFTimedeltaCoder() if is_duration else CFDatetimeCoder()

@@ -11,21 +11,53 @@ from xarray.core import indexing
 
 from ._labels import decode_coord
 from ._read import read
+from ._select import Key
 from ._session import Json, Session, route
 
 #: Reading this much that is not wanted costs less than another request.
 WASTE_BYTES = 1 << 20
+#: Smaller chunks are joined up to this size for Dask.
+TASK_BYTES = 32 << 20
 
 Indices = range | NDArray[np.intp]
 
 
-def data_array(session: Session, array: Json) -> xr.DataArray:
+def data_array(session: Session, array: Json, key: Key, decode_times: bool = True) -> xr.DataArray:
+    """A selection of a version, with the chunks that suit Dask in its encoding."""
     labels = session.call("GET", route("arrays", array["name"], "labels", version=array["version"]))
     sizes = dict(zip(array["dims"], array["shape"], strict=True))
-    coords = {coord["name"]: decode_coord(coord, sizes) for coord in labels["coords"]}
+    coords = {coord["name"]: decode_coord(coord, sizes, decode_times) for coord in labels["coords"]}
     cells: Any = indexing.LazilyIndexedArray(_Cells(session, array))
     variable = xr.Variable(array["dims"], indexing.CopyOnWriteArray(cells))
-    return xr.DataArray(variable, coords, name=array["name"], attrs=labels["attrs"])
+    whole = xr.DataArray(variable, coords, name=array["name"], attrs=labels["attrs"])
+    part = whole.isel(
+        {dim: slice(at.start, at.stop) if isinstance(at, range) else at for dim, at in key.items()}
+    )
+    part.encoding = {"source": _identity(array), "preferred_chunks": _preferred_chunks(array, key)}
+    return part
+
+
+def _identity(array: Json) -> str:
+    """The time tells apart the like-named versions of two clusters."""
+    return f"halocline:{array['name']}@{array['version']}:{array['created_ms']}"
+
+
+def _preferred_chunks(array: Json, key: Key) -> dict[str, tuple[int, ...]]:
+    """The array's own chunks, joined until they span its tiles and are worth a task."""
+    axes = zip(key.items(), array["chunks"], array["tiles"], array["grid_origin"], strict=True)
+    grid = {
+        dim: (chunk * -(-tile // chunk), range(origin + at.start, origin + at.stop))
+        for (dim, at), chunk, tile, origin in axes
+        if isinstance(at, range)
+    }
+    chunks = {}
+    for dim, (side, cells) in reversed(grid.items()):
+        task = math.prod(min(side, len(cells)) for side, cells in grid.values())
+        joined = side * max(TASK_BYTES // (task * np.dtype(array["dtype"]).itemsize), 1)
+        grid[dim] = (joined, cells)
+        edges = range(cells.start // side * side, cells.stop, joined)[1:]
+        chunks[dim] = tuple(np.diff([cells.start, *edges, cells.stop]).tolist())
+    return chunks
 
 
 class _Cells(BackendArray):
@@ -34,6 +66,9 @@ class _Cells(BackendArray):
         self._array = array
         self.shape = tuple(array["shape"])
         self.dtype = np.dtype(array["dtype"])
+
+    def __dask_tokenize__(self) -> str:
+        return _identity(self._array)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         support = indexing.IndexingSupport.OUTER

@@ -24,9 +24,11 @@ def by_index(source: Json, steps: Sequence[Json]) -> Key | None:
     """
     key: Key = dict(zip(source["dims"], map(range, source["shape"]), strict=True))
     for step in steps:
+        if step["op"] != "isel":
+            return None
         for dim, at in step["ranges"].items():
             axis = key[dim]
-            if step["op"] != "isel" or not isinstance(axis, range):
+            if not isinstance(axis, range):
                 return None
             if isinstance(at, dict) and (kept := axis[at.get("start") : at.get("stop")]):
                 key[dim] = kept

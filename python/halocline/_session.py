@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
+from functools import lru_cache
 from http import HTTPStatus
 from http.client import HTTPResponse
 from typing import Any, TypeVar
@@ -73,8 +74,14 @@ class Session:
         #: The node that is asked first.
         self.url = urls[0]
 
-    def __reduce__(self) -> tuple[type["Session"], tuple[list[str], str, float]]:
-        return Session, ([node.url for node in self._ranked(())], self._token, self._timeout)
+    def __reduce__(self) -> tuple[Any, ...]:
+        with self._lock:
+            return _shared, (tuple(sorted(self._nodes)), self._token, self._timeout)
+
+    def environment(self) -> dict[str, str]:
+        """The variables that lead the command line to this cluster."""
+        urls = ",".join(node.url for node in self._ranked(())[:REFUSALS])
+        return {"HALOCLINE_CLUSTER": urls, "HALOCLINE_TOKEN": self._token}
 
     def close(self) -> None:
         for node in self._ranked(()):
@@ -164,6 +171,12 @@ class Session:
             self._suspect_until[node.url] = until
             # The cluster's members may be changing.
             self._learn_after = min(self._learn_after, until)
+
+
+@lru_cache(maxsize=16)
+def _shared(urls: tuple[str, ...], token: str, timeout: float) -> Session:
+    """An unpickled session. A Dask worker's tasks share connections, and workers spread out."""
+    return Session(random.SystemRandom().sample(urls, len(urls)), token, timeout)
 
 
 def _encode(body: Json) -> bytes:

@@ -8,8 +8,10 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from ._session import Json, Session, in_parallel, request_id, route
+from ._session import Json, Session, request_id, route
+from ._spool import Box, chunk_edges, each_part
 from .errors import HaloclineError, Invalid
 
 Chunks = Sequence[int] | Mapping[str, int] | None
@@ -61,14 +63,19 @@ def upload(session: Session, name: str, source: Source) -> Json:
     started = session.call("POST", route("uploads"), request | source.placing)
     job = started["job"]["id"]
 
-    def send(part: Json) -> str:
-        body = _bytes(source.cells[tuple(slice(*axis) for axis in part["ranges"])], dtype)
-        target = route("uploads", job, "parts", part["id"], packings=source.packing)
-        prefer = session.shuffled(part["keepers"])
+    parts = started["parts"]
+
+    def compute(box: Box) -> NDArray[Any]:
+        return _plain_cells(source.cells[tuple(slice(a.start, a.stop) for a in box)], dtype)
+
+    def send(number: int, cells: NDArray[Any]) -> str:
+        target = route("uploads", job, "parts", parts[number]["id"], packings=source.packing)
+        body, prefer = cells.data.cast("B"), session.shuffled(parts[number]["keepers"])
         return str(session.send("PUT", target, body, json.load, prefer=prefer)["hash"])
 
     try:
-        receipts = {"hashes": in_parallel(send, started["parts"])}
+        boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
+        receipts = {"hashes": each_part(boxes, chunk_edges(source.cells), compute, dtype, send)}
         record: Json = session.call("POST", route("uploads", job, "finish"), receipts, math.inf)
     except BaseException:
         with suppress(HaloclineError):
@@ -90,10 +97,10 @@ def _stored_type(cells: Any) -> np.dtype[Any]:
     return np.dtype(dtype.name).newbyteorder("<")
 
 
-def _bytes(cells: Any, dtype: np.dtype[Any]) -> memoryview:
+def _plain_cells(cells: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     # A lazy source may decode as it is read, as netCDF4's variables do.
     if not np.can_cast(cells.dtype, dtype) or (np.ma.is_masked(cells) and dtype.kind != "f"):
         raise Invalid(f"the values say that they are {dtype}, but are not; put a DataArray")
     if np.ma.is_masked(cells):
         cells = cells.astype(dtype).filled(np.nan)
-    return np.ascontiguousarray(cells, dtype).data.cast("B")
+    return np.ascontiguousarray(cells, dtype)

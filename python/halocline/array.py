@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal
@@ -10,10 +11,11 @@ from typing import TYPE_CHECKING, Any, Literal
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import _read, _select
+from . import _html, _read, _select
+from ._export import export_here
 from ._files import export
 from ._session import Json, Session, request_id, route
-from .errors import Invalid
+from .errors import HaloclineError, Invalid
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -162,27 +164,47 @@ class Plan:
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""
+        self._check_readable()
         key = self._key()
         box = tuple(at if isinstance(at, range) else range(at, at + 1) for at in key.values())
         shape = [len(at) for at in key.values() if isinstance(at, range)]
         return _read.read(self._session, self._source, box).reshape(shape)
 
-    def to_xarray(self) -> xr.DataArray:
-        """A lazy DataArray with coordinates and attributes. It reads only what is indexed."""
-        from ._lazy import data_array  # noqa: PLC0415 - xarray is slow to import.
+    def to_xarray(self, chunks: Any = None, decode_times: bool = True) -> xr.DataArray:
+        """A lazy DataArray with coordinates and attributes. It reads only what is indexed.
 
-        key = {
-            dim: slice(at.start, at.stop) if isinstance(at, range) else at
-            for dim, at in self._key().items()
-        }
-        return data_array(self._session, self._source).isel(key)
+        Args:
+            chunks: Makes it a Dask array, as in `xarray.open_dataset`. `{}` takes the chunks that
+                are best to read.
+            decode_times: If False, times stay numbers.
+        """
+        self._check_readable()
+        array = self._labelled(decode_times)
+        if isinstance(chunks, Mapping):
+            chunks = array.encoding["preferred_chunks"] | dict(chunks)
+        return array if chunks is None else array.chunk(chunks)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.read(), dtype)
 
     def __repr__(self) -> str:
+        return f"<halocline.Plan {self._title}>"
+
+    def _repr_html_(self) -> str:
+        note = "not computed: call submit(NAME)" if self._operations else "stored"
+        try:
+            return _html.render(self, self._title, note, self._labelled())
+        except HaloclineError as cause:
+            return _html.failure(self._title, cause)
+
+    @property
+    def _title(self) -> str:
         steps = "".join(f".{_describe(step)}" for step in self._steps)
-        return f"<halocline.Plan {self._source['name']}@{self._source['version']}{steps}>"
+        return f"{self._source['name']}@{self._source['version']}{steps}"
+
+    @property
+    def _operations(self) -> list[str]:
+        return [step["op"] for step in self._steps if step["op"] not in ("isel", "sel")]
 
     @property
     def _request(self) -> Json:
@@ -195,10 +217,17 @@ class Plan:
             return self._source
         return dict(self._session.call("POST", route("plan"), self._request))
 
+    def _check_readable(self) -> None:
+        for op in self._operations:
+            raise Invalid(f"{op} has not run; read plan.submit(NAME).result() instead")
+
+    def _labelled(self, decode_times: bool = True) -> xr.DataArray:
+        """The source's cells that the output lies over."""
+        from ._lazy import data_array  # noqa: PLC0415 - xarray is slow to import.
+
+        return data_array(self._session, self._source, self._key(), decode_times)
+
     def _key(self) -> _select.Key:
-        for step in self._steps:
-            if step["op"] not in ("isel", "sel"):
-                raise Invalid(f"{step['op']} has not run; read plan.submit(NAME).result() instead")
         if (key := _select.by_index(self._source, self._steps)) is not None:
             return key
         axes = zip(self._source["dims"], self._schema["source_box"], strict=True)
@@ -256,6 +285,14 @@ class Array(Plan):
         Nothing there is replaced. If it is interrupted, the same call finishes it.
         """
         export(self._session, self.name, self.version, url)
+
+    def to_zarr(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """Writes a Zarr v3 store on this machine. It appears only once it is complete."""
+        export_here(self._session, self._source, path, "zarr", overwrite)
+
+    def to_netcdf(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """Writes a NetCDF file on this machine. It appears only once it is complete."""
+        export_here(self._session, self._source, path, "netcdf", overwrite)
 
     def verify(self) -> dict[str, int]:
         """Re-reads and checks every copy, and queues what is damaged for repair."""

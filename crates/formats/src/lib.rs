@@ -3,6 +3,7 @@
 //! - A [`Source`] reads one variable of NetCDF files or Zarr stores, decoded by the CF conventions.
 //!   A [`Survey`] and a [`Reader`] do the same in steps, for any [`files::Files`].
 //! - A [`ZarrExport`] writes an array as a Zarr v3 store, and a [`ZarrView`] serves it as one.
+//! - A [`NetcdfExport`] writes one as a NetCDF file.
 //! - A [`Labelled`] array finds the place for cells that are appended to it, or replace some.
 //! - [`locate`] turns labels into indices.
 
@@ -20,4 +21,4 @@ pub use grid::default_chunks;
 pub use locate::locate;
 pub use read::LEFT_OUT;
 pub use series::{Header, Labelled, Pass, Question, Reader, Series, Source, Survey};
-pub use write::{ZarrExport, ZarrItem, ZarrStore, ZarrView};
+pub use write::{NetcdfExport, ZarrExport, ZarrItem, ZarrStore, ZarrView};

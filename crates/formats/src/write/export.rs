@@ -136,7 +136,7 @@ fn sync_folders(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn parent(path: &Path) -> &Path {
+pub(super) fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
@@ -144,7 +144,7 @@ fn invalid(path: &Path, cause: impl Display) -> Error {
     error!(Invalid, "cannot write {}: {cause}", path.display())
 }
 
-fn failed(path: &Path, cause: &io::Error) -> Error {
+pub(super) fn failed(path: &Path, cause: &io::Error) -> Error {
     let full = matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
     Error { kind: if full { ErrorKind::Full } else { ErrorKind::Invalid }, ..invalid(path, cause) }
 }

@@ -6,8 +6,8 @@ use halocline_core::{
 };
 use serde_json::{Map, Value, json};
 
-use super::names::renames;
-use crate::{cf::strip_encoding, grid};
+use super::names::filed;
+use crate::grid;
 
 const COORD_CHUNK_BYTES: u64 = 4 << 20;
 
@@ -66,11 +66,10 @@ impl Group {
         codecs: Value,
     ) -> Result<Self> {
         check_name(name)?;
-        let renames = renames(name, schema, labels);
-        let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
+        let (schema, labels) = filed(name, schema, labels);
         let mut coords = Vec::new();
-        for coord in &labels.coords {
-            let region = Region::of_shape(&coord.project(schema, &schema.region)?.shape());
+        for coord in labels.coords {
+            let region = Region::of_shape(&coord.project(&schema, &schema.region)?.shape());
             let (dtype, count, codec) = match &coord.values {
                 CoordValues::Numbers(dtype, bytes) => {
                     (Some(*dtype), bytes.len() / dtype.size(), plain_codec())
@@ -79,25 +78,18 @@ impl Group {
                     (None, names.len(), json!({"name": "vlen-utf8", "configuration": {}}))
                 }
             };
-            let (name, cells) = (rename(&coord.name), region.cells());
+            let (name, cells) = (coord.name, region.cells());
             ensure!(count as u64 == cells, Invalid, "coordinate {name:?} must have {cells} values");
             let chunks = dtype.map_or(region.shape(), |dtype| {
                 grid::divide(&region.shape(), dtype.size(), COORD_CHUNK_BYTES)
             });
-            let (dims, attrs) =
-                (coord.dims.iter().map(rename).collect(), strip_encoding(&coord.attrs));
-            let metadata = metadata(dims, dtype, &region, &chunks, json!([codec]), attrs);
-            coords.push((Node { name, region, chunks, metadata }, coord.values.clone()));
+            let codecs = json!([codec]);
+            let metadata = metadata(coord.dims, dtype, &region, &chunks, codecs, coord.attrs);
+            coords.push((Node { name, region, chunks, metadata }, coord.values));
         }
 
-        let mut attrs = strip_encoding(&labels.attrs);
-        let unindexed = labels.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
-        let unindexed: Vec<_> = unindexed.map(|coord| rename(&coord.name)).collect();
-        if !unindexed.is_empty() {
-            attrs.insert("coordinates".into(), unindexed.join(" ").into());
-        }
         let region = Region::of_shape(&schema.region.shape());
-        let dims = schema.dims.iter().map(rename).collect();
+        let (dims, attrs) = (schema.dims, labels.attrs);
         let metadata = metadata(dims, Some(schema.dtype), &region, &chunks, codecs, attrs);
         Ok(Self { array: Node { name: name.to_owned(), region, chunks, metadata }, coords })
     }

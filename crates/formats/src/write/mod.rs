@@ -1,11 +1,13 @@
-//! Arrays as Zarr v3 groups that xarray opens.
+//! Arrays as Zarr v3 groups and NetCDF files that xarray opens.
 
 mod export;
 mod group;
 mod names;
+mod netcdf;
 mod store;
 mod view;
 
 pub use export::ZarrExport;
+pub use netcdf::NetcdfExport;
 pub use store::ZarrStore;
 pub use view::{ZarrItem, ZarrView};

@@ -1,12 +1,34 @@
-//! What dimensions and coordinates are called in a Zarr group.
+//! What dimensions and coordinates are called in a Zarr group or a NetCDF file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Labels, Schema, check_name};
+use halocline_core::{Coord, Labels, Schema, check_name};
+
+use crate::cf::strip_encoding;
+
+/// The array as a file describes it: with names that fit, no attribute that a reader would decode
+/// the values by again, and a `coordinates` attribute.
+pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels) {
+    let renames = renames(array, schema, labels);
+    let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
+    let coords = labels.coords.iter().map(|coord| Coord {
+        name: rename(&coord.name),
+        dims: coord.dims.iter().map(rename).collect(),
+        values: coord.values.clone(),
+        attrs: strip_encoding(&coord.attrs),
+    });
+    let mut filed = Labels { attrs: strip_encoding(&labels.attrs), coords: coords.collect() };
+    let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
+    let unindexed: Vec<&str> = unindexed.map(|coord| &*coord.name).collect();
+    if !unindexed.is_empty() {
+        filed.attrs.insert("coordinates".into(), unindexed.join(" ").into());
+    }
+    (Schema { dims: schema.dims.iter().map(rename).collect(), ..schema.clone() }, filed)
+}
 
 /// New names for the dimensions and coordinates that cannot keep their own: those named as the
 /// array is, and those that could not be a folder or a word of the `coordinates` attribute.
-pub fn renames(array: &str, schema: &Schema, labels: &Labels) -> BTreeMap<String, String> {
+fn renames(array: &str, schema: &Schema, labels: &Labels) -> BTreeMap<String, String> {
     let coords = || labels.coords.iter().map(|coord| &coord.name);
     let names: BTreeSet<&String> = schema.dims.iter().chain(coords()).collect();
     let mut renames = BTreeMap::new();

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use halocline_core::{Region, Schema};
-use halocline_formats::ZarrExport;
+use halocline_formats::{NetcdfExport, ZarrExport};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -23,21 +23,38 @@ use crate::{
 pub struct Arguments {
     /// NAME, or NAME@VERSION
     array: Named,
-    /// The store to make. Nothing appears there until it is complete. The nodes write a
+    /// The store or file to make. Nothing appears there until it is complete. The nodes write a
     /// file:// or s3:// URL
     path: PathBuf,
-    /// Replace a store that is there already
+    /// [default: netcdf for a path that ends in .nc, else zarr]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Replace a store or NetCDF file that is there already
     #[arg(long)]
     overwrite: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    Zarr,
+    Netcdf,
+}
+
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
-        let Self { array, path, overwrite } = self;
+        let Self { array, path, format, overwrite } = self;
+        let format = format.unwrap_or(if NetcdfExport::suits(&path) {
+            Format::Netcdf
+        } else {
+            Format::Zarr
+        });
         let array = array.open(client).await?;
         let ArrayInfo { name, version, bytes, .. } = &array;
         let bar = out.bar(Unit::Bytes, format!("exporting {name}"), *bytes);
         match values::url(&path) {
+            Some(_) if format == Format::Netcdf => {
+                bail!("nodes write only Zarr; give a local path for NetCDF")
+            }
             Some(_) if overwrite => {
                 bail!("nodes replace nothing; delete the store, or choose another place")
             }
@@ -46,7 +63,7 @@ impl Arguments {
                 let advice = "the store is not whole; the same command finishes it";
                 Interrupt::catch()?.or(export).await.context(advice)??;
             }
-            None => export(client, &array, &path, overwrite, &bar).await?,
+            None => export(client, &array, &path, format, overwrite, &bar).await?,
         }
         bar.finish_and_clear();
         let path = path.display().to_string();
@@ -60,23 +77,51 @@ async fn export(
     client: &Client,
     array: &ArrayInfo,
     path: &Path,
+    format: Format,
     overwrite: bool,
     bar: &ProgressBar,
 ) -> Result<()> {
     let (schema, labels) = (Schema::from(&array.schema), client.labels(array).await?);
-    let mut interrupt = Interrupt::catch()?;
-    let store = Arc::new(ZarrExport::create(path, &array.name, &schema, &labels, overwrite)?);
-    let write = {
-        let (store, bar) = (store.clone(), bar.clone());
-        move |part: &Region, cells: &[u8]| {
-            store.write(part, cells).map(|()| bar.inc(cells.len() as u64))
+    let export = Export { client, array, bar, interrupt: Interrupt::catch()? };
+    match format {
+        Format::Zarr => {
+            let store = ZarrExport::create(path, &array.name, &schema, &labels, overwrite)?;
+            export.fill(store.parts(&array.tiles), store, ZarrExport::write).await?.finish()?;
         }
-    };
-    let written = interrupt.or(client.download(array, store.parts(&array.tiles), write)).await;
-    // Writes that were abandoned are still running. The unfinished store is removed once they end.
-    while Arc::strong_count(&store) > 1 {
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        Format::Netcdf => {
+            let file = NetcdfExport::create(path, &array.name, &schema, &labels, overwrite)?;
+            export.fill(file.parts(&array.tiles), file, NetcdfExport::write).await?.finish()?;
+        }
     }
-    written??;
-    Ok(Arc::into_inner(store).expect("every writer has ended").finish()?)
+    Ok(())
+}
+
+struct Export<'a> {
+    client: &'a Client,
+    array: &'a ArrayInfo,
+    bar: &'a ProgressBar,
+    interrupt: Interrupt,
+}
+
+impl Export<'_> {
+    /// Writes every part into a draft, which is dropped if that fails or is interrupted.
+    async fn fill<T: Send + Sync + 'static>(
+        mut self,
+        parts: Vec<Region>,
+        draft: T,
+        write: fn(&T, &Region, &[u8]) -> halocline_core::Result<()>,
+    ) -> Result<T> {
+        let (draft, bar) = (Arc::new(draft), self.bar.clone());
+        let shared = draft.clone();
+        let sink = move |part: &Region, cells: &[u8]| {
+            write(&shared, part, cells).map(|()| bar.inc(cells.len() as u64))
+        };
+        let written = self.interrupt.or(self.client.download(self.array, parts, sink)).await;
+        // Writes that were abandoned are still running. The draft is removed once they end.
+        while Arc::strong_count(&draft) > 1 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        written??;
+        Ok(Arc::into_inner(draft).expect("every writer has ended"))
+    }
 }

@@ -1,0 +1,208 @@
+//! An array written to a NetCDF file that appears whole or not at all.
+//!
+//! The classic format keeps cells in one block, so each part has a known place and parts can be
+//! written at once, in any order.
+
+mod header;
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Read},
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use halocline_core::{Attrs, CoordValues, DType, Labels, Region, Result, Schema, ensure};
+use tempfile::NamedTempFile;
+
+use self::header::{Attribute, Type, Variable};
+use super::{
+    export::{failed, parent},
+    names::filed,
+};
+use crate::grid;
+
+const PART_BYTES: u64 = 16 << 20;
+
+/// A NetCDF file being written under a hidden name beside its path. Dropping it removes that.
+pub struct NetcdfExport {
+    path: PathBuf,
+    overwrite: bool,
+    draft: NamedTempFile,
+    /// The header and the coordinates. They go in last, so an abandoned draft is no NetCDF file.
+    front: Vec<u8>,
+    whole: Region,
+    cell_bytes: usize,
+    cells_written: AtomicU64,
+}
+
+impl NetcdfExport {
+    /// Whether a path ends as those of NetCDF files do.
+    pub fn suits(path: &Path) -> bool {
+        let ending = path.extension().unwrap_or_default();
+        ["nc", "cdf", "netcdf"].iter().any(|known| ending.eq_ignore_ascii_case(known))
+    }
+
+    /// Starts a file. With `overwrite`, it will replace a NetCDF file at `path`, and nothing else.
+    pub fn create(
+        path: &Path,
+        name: &str,
+        schema: &Schema,
+        labels: &Labels,
+        overwrite: bool,
+    ) -> Result<Self> {
+        is_replacing(path, overwrite)?;
+        let front = front(name, schema, labels)?;
+        let draft = tempfile::Builder::new()
+            .prefix(".halocline-export-")
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(parent(path))
+            .map_err(|cause| failed(path, &cause))?;
+        let len = front.len() as u64 + schema.bytes().next_multiple_of(4);
+        draft.as_file().set_len(len).map_err(|cause| failed(path, &cause))?;
+        let (whole, cell_bytes) = (Region::of_shape(&schema.region.shape()), schema.dtype.size());
+        let (path, cells_written) = (path.to_owned(), AtomicU64::new(0));
+        Ok(Self { path, overwrite, draft, front, whole, cell_bytes, cells_written })
+    }
+
+    /// The regions to write: whole numbers of `tile`s, joined along rows to make writes long.
+    pub fn parts(&self, tile: &[u64]) -> Vec<Region> {
+        let mut sides = grid::clip(tile, &self.whole.shape());
+        for axis in (0..sides.len()).rev() {
+            let times = (PART_BYTES / grid::bytes(&sides, self.cell_bytes)).max(1);
+            sides[axis] = self.whole.len(axis).min(sides[axis] * times);
+        }
+        grid::pieces(&self.whole, &sides).collect()
+    }
+
+    /// Writes one of [`Self::parts`], once. Many threads may write at a time.
+    pub fn write(&self, part: &Region, cells: &[u8]) -> Result<()> {
+        let (whole, size) = (&self.whole, self.cell_bytes);
+        let fits = whole.contains(part) && cells.len() as u64 == part.cells() * size as u64;
+        ensure!(fits, Invalid, "{} bytes for {:?} are no part of the export", cells.len(), part.0);
+        let cut = (0..part.rank()).rfind(|&axis| part.len(axis) < whole.len(axis));
+        let run = part.cells_over(cut.unwrap_or(0)..part.rank());
+        for (number, cells) in (0..).zip(cells.chunks(run as usize * size)) {
+            let place = whole.place(&part.point(number * run));
+            let offset = self.front.len() as u64 + place * size as u64;
+            let written = self.draft.as_file().write_all_at(&big_endian(cells, size), offset);
+            written.map_err(|cause| failed(&self.path, &cause))?;
+        }
+        self.cells_written.fetch_add(part.cells(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Makes the file durable and moves it to its path. Every part must have been written.
+    pub fn finish(self) -> Result<()> {
+        let Self { path, overwrite, draft, front, whole, cells_written, .. } = self;
+        let is_whole = cells_written.into_inner() == whole.cells();
+        ensure!(is_whole, Invalid, "parts of {} are unwritten", path.display());
+        let replacing = is_replacing(&path, overwrite)?;
+        let publish = || -> io::Result<()> {
+            draft.as_file().write_all_at(&front, 0)?;
+            draft.as_file().sync_all()?;
+            if replacing { draft.persist(&path) } else { draft.persist_noclobber(&path) }?;
+            File::open(parent(&path))?.sync_all()
+        };
+        publish().map_err(|cause| failed(&path, &cause))
+    }
+}
+
+/// All that comes before the array's cells.
+fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
+    let (schema, labels) = filed(name, schema, labels);
+    let mut dims: Vec<_> = schema.dims.iter().cloned().zip(schema.region.shape()).collect();
+    let (mut variables, mut values) = (Vec::new(), Vec::new());
+    for coord in &labels.coords {
+        let mut axes = coord.dims.iter().map(|dim| schema.axis(dim)).collect::<Result<Vec<_>>>()?;
+        let (kind, attributes, bytes) = match &coord.values {
+            CoordValues::Numbers(dtype, bytes) => {
+                let attributes = attributes(*dtype, &coord.attrs);
+                (Type::of(*dtype), attributes, big_endian(bytes, dtype.size()))
+            }
+            CoordValues::Text(names) => {
+                let width = names.iter().map(String::len).fold(1, usize::max);
+                let mut dim = format!("string{width}");
+                while dim == name
+                    || dims.iter().any(|(other, _)| *other == dim)
+                    || labels.coords.iter().any(|other| other.name == dim)
+                {
+                    dim.push('_');
+                }
+                axes.push(dims.len());
+                dims.push((dim, width as u64));
+                let padded =
+                    |name: &String| [name.as_bytes(), &vec![0; width - name.len()]].concat();
+                let mut attributes = Attribute::all(&coord.attrs);
+                attributes.push(Attribute::text("_Encoding", "utf-8"));
+                (Type::CHAR, attributes, names.iter().flat_map(padded).collect())
+            }
+        };
+        let name = coord.name.clone();
+        variables.push(Variable { name, dims: axes, kind, attributes, bytes: bytes.len() as u64 });
+        values.extend(bytes);
+        values.resize(values.len().next_multiple_of(4), 0);
+    }
+    let mut attributes = attributes(schema.dtype, &labels.attrs);
+    // Programs other than xarray need to be told that NaN is missing.
+    let fill = "_FillValue";
+    attributes.extend(match schema.dtype {
+        dtype @ DType::Float32 => {
+            Some(Attribute::numbers(fill, dtype, vec![f32::NAN.to_be_bytes()]))
+        }
+        dtype @ DType::Float64 => {
+            Some(Attribute::numbers(fill, dtype, vec![f64::NAN.to_be_bytes()]))
+        }
+        _ => None,
+    });
+    let (axes, kind) = ((0..schema.dims.len()).collect(), Type::of(schema.dtype));
+    let bytes = schema.bytes();
+    variables.push(Variable { name: name.into(), dims: axes, kind, attributes, bytes });
+    Ok([header::encode(&dims, &variables)?, values].concat())
+}
+
+/// NetCDF has no bool, so it is a byte with the mark that xarray looks for.
+fn attributes(dtype: DType, attrs: &Attrs) -> Vec<Attribute> {
+    let mut attrs = attrs.clone();
+    if dtype == DType::Bool {
+        attrs.insert("dtype".into(), "bool".into());
+    }
+    Attribute::all(&attrs)
+}
+
+fn big_endian(cells: &[u8], size: usize) -> Vec<u8> {
+    // A constant size lets the compiler use vectors.
+    fn reverse<const N: usize>(cells: &mut [u8]) {
+        cells.as_chunks_mut::<N>().0.iter_mut().for_each(|cell| cell.reverse());
+    }
+    let mut cells = cells.to_vec();
+    match size {
+        2 => reverse::<2>(&mut cells),
+        4 => reverse::<4>(&mut cells),
+        8 => reverse::<8>(&mut cells),
+        _ => {}
+    }
+    cells
+}
+
+/// Whether something is at `path`. Refuses what may not be replaced.
+fn is_replacing(path: &Path, overwrite: bool) -> Result<bool> {
+    let Ok(found) = fs::symlink_metadata(path) else { return Ok(false) };
+    let (shown, mut magic) = (path.display(), [0; 4]);
+    let is_netcdf = path.is_file()
+        && File::open(path).and_then(|mut file| file.read_exact(&mut magic)).is_ok()
+        && (magic.starts_with(b"CDF") || magic == *b"\x89HDF");
+    let is_empty = found.is_file() && found.len() == 0;
+    ensure!(
+        is_netcdf || is_empty,
+        Conflict,
+        "{shown} exists and is not a NetCDF file; choose another path"
+    );
+    ensure!(
+        overwrite || is_empty,
+        Conflict,
+        "{shown} exists; choose another path, or pass --overwrite"
+    );
+    Ok(true)
+}

@@ -1,0 +1,73 @@
+"""`xarray.open_dataset(..., engine="halocline")`."""
+
+import os
+from collections.abc import Iterable
+from typing import Any
+
+import xarray as xr
+from xarray.backends import BackendEntrypoint
+
+from .array import Plan
+from .client import connect
+from .errors import Invalid
+
+
+class Backend(BackendEntrypoint):
+    """Opens an `Array`, a selection, `NAME`, `NAME@3`, `CLUSTER/NAME`, or a list of these."""
+
+    description = "Open arrays of a Halocline cluster"
+
+    def guess_can_open(self, filename_or_obj: Any) -> bool:
+        return isinstance(filename_or_obj, Plan)
+
+    def open_dataset(
+        self,
+        filename_or_obj: Any,
+        *,
+        drop_variables: str | Iterable[str] | None = None,
+        decode_times: bool = True,
+        cluster: str | os.PathLike[str] | None = None,
+        token: str | None = None,
+    ) -> xr.Dataset:
+        def variable(given: object) -> xr.Dataset:
+            if isinstance(given, str | os.PathLike):
+                place, _, name = os.fspath(given).rpartition("/")
+                given = connect(place or cluster, token).open(name)
+            if not isinstance(given, Plan):
+                raise Invalid(f"give a halocline.Array or an array's name, not {given!r:.60}")
+            array = given.to_xarray(decode_times=decode_times)
+            if array.name in array.dims or array.name in array.coords:
+                array = array.rename({array.name: f"{array.name}_coord"})
+            source = {"source": array.encoding["source"]}
+
+            def pinned(it: xr.Variable) -> xr.Variable:
+                return _Pinned(it.dims, it._data, it.attrs, it.encoding | source)
+
+            # Variables that are given as coordinates would lose their class.
+            others = [name for name in array.coords if name not in array.dims]
+            variables = {name: pinned(array[name].variable) for name in others}
+            variables[array.name] = pinned(array.variable)
+            return xr.Dataset(variables, array.drop_vars(others).coords).set_coords(others)
+
+        items = filename_or_obj if isinstance(filename_or_obj, list | tuple) else [filename_or_obj]
+        merged = xr.merge(map(variable, items), compat="equals", join="exact")
+        dropped = [drop_variables] if isinstance(drop_variables, str) else drop_variables or []
+        return merged.drop_vars(list(dropped), errors="ignore")
+
+
+class _Pinned(xr.Variable):
+    """Puts the version in Dask's keys.
+
+    xarray makes them from the arguments of `open_dataset` alone. Two versions that were opened by
+    one name would share keys, and Dask would take one's cells for the other's.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **named: Any) -> Any:
+        options = named.get("from_array_kwargs") or {}
+        if options.get("name"):
+            name = f"{options['name']}-{self.encoding.get('source')}"
+            named["from_array_kwargs"] = options | {"name": name}
+        plain = xr.Variable(self.dims, self._data, self.attrs, self.encoding)
+        return plain.chunk(*arguments, **named)
