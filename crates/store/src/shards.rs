@@ -164,9 +164,11 @@ impl Store {
         let file = file.await?;
         let contents = self.blocking(move |store| {
             // After a failed sync the cache may show bytes that the disk lacks.
-            Ok(file
-                .sync()
-                .inspect_err(|_| drop(store.platform.disk.remove_file(&page_path(shard, hash))))?)
+            Ok(file.sync().inspect_err(|_| {
+                drop(store.platform.disk.remove_file(&page_path(shard, hash)));
+                // This node may have vouched for the shard already.
+                (store.on_damage)(shard);
+            })?)
         });
         try_join(contents, self.sync_names(shard, account)).await?;
         account.add("files_created", 1);
