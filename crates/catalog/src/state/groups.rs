@@ -123,7 +123,7 @@ impl State {
         group
     }
 
-    fn found(&mut self, nodes: &BTreeSet<NodeId>, home: Option<GroupId>) -> GroupId {
+    pub(super) fn found(&mut self, nodes: &BTreeSet<NodeId>, home: Option<GroupId>) -> GroupId {
         self.last_group += 1;
         let id = GroupId(self.last_group);
         let keepers = nodes.iter().map(|&node| (node, Standing::Settled)).collect();
@@ -138,7 +138,7 @@ impl State {
         id
     }
 
-    pub(super) fn add_shard(&mut self, group: GroupId, id: ShardId, shard: Shard) {
+    fn add_shard(&mut self, group: GroupId, id: ShardId, shard: Shard) {
         self.group_mut(group).shards.insert(id, shard);
         self.resize(group, |bytes| bytes + shard.bytes);
     }
@@ -147,6 +147,14 @@ impl State {
         let shard = self.group_mut(group).shards.remove(&id).expect("the shard is the group's");
         self.resize(group, |bytes| bytes - shard.bytes);
         self.drop_if_unused(group);
+    }
+
+    /// Passes a shard to another group on the same nodes. Nothing changes on their disks.
+    pub(super) fn regroup_shard(&mut self, id: ShardId, from: GroupId, to: GroupId) {
+        self.add_shard(to, id, self.groups[&from].shards[&id]);
+        let stored = self.versions.get_mut(&id.stage).expect("a shard is a version's");
+        Arc::make_mut(stored).shards.insert(id.index, to);
+        self.detach(id, from);
     }
 
     fn resize(&mut self, id: GroupId, change: impl Fn(u64) -> u64) {

@@ -21,6 +21,8 @@ pub(crate) enum Step {
     Move { group: GroupId, epoch: u64, from: NodeId, to: NodeId },
     /// Calls off a move.
     Abandon { group: GroupId, epoch: u64 },
+    /// Makes two groups of one, on the same nodes, so that half of it can move.
+    Split { group: GroupId, epoch: u64 },
     /// Lets former members go, and merges a stray that has come home.
     Review(GroupId),
     /// Ends a new node's claim to a share.
@@ -54,6 +56,11 @@ impl State {
             Step::Abandon { group, epoch } => {
                 if at(group, epoch).is_some() {
                     self.abandon(group);
+                }
+            }
+            Step::Split { group, epoch } => {
+                if at(group, epoch).is_some_and(|group| self.can_split(group)) {
+                    self.split(group);
                 }
             }
             Step::Review(group) => self.review(group),
@@ -164,13 +171,27 @@ impl State {
         if self.is_at_rest(group) {
             self.restless.remove(&id);
         } else if let Some(home) = self.merger(group) {
-            for (shard_id, shard) in group.shards.clone() {
-                self.add_shard(home, shard_id, shard);
-                let stored =
-                    self.versions.get_mut(&shard_id.stage).expect("a shard is a version's");
-                Arc::make_mut(stored).shards.insert(shard_id.index, home);
-                self.detach(shard_id, id);
-            }
+            let shards: Vec<_> = group.shards.keys().copied().collect();
+            shards.into_iter().for_each(|shard| self.regroup_shard(shard, id, home));
         }
+    }
+
+    pub(super) fn can_split(&self, group: &Group) -> bool {
+        let first = group.shards.keys().next().map(|shard| shard.index);
+        self.is_at_rest(group)
+            && group.strays.is_empty()
+            && group.shards.keys().any(|shard| Some(shard.index) != first)
+    }
+
+    /// Divides by shards' numbers, which keeps an output with its source.
+    fn split(&mut self, id: GroupId) {
+        let group = self.groups[&id].clone();
+        let numbers: BTreeSet<u32> = group.shards.keys().map(|shard| shard.index).collect();
+        let half: BTreeSet<u32> = numbers.into_iter().step_by(2).collect();
+        let new = self.found(&group.members().collect(), None);
+        for &shard in group.shards.keys().filter(|shard| half.contains(&shard.index)) {
+            self.regroup_shard(shard, id, new);
+        }
+        self.group_mut(id).epoch += 1;
     }
 }

@@ -9,6 +9,7 @@ use crate::GroupId;
 
 /// Nodes tend to be added together, and the first must not take the others' shares.
 const GROW_AFTER_MS: u64 = 3000;
+const FAR_SHORT: f64 = 0.8;
 
 impl Planner<'_> {
     /// Has new nodes take places in turn, each until no move is worth making.
@@ -34,10 +35,32 @@ impl Planner<'_> {
                     });
                     waiting.extend(has_begun.then_some(to));
                 }
-                None if self.queues[&to].groups == 0 => self.steps.push(Step::Grown(to)),
+                None if self.queues[&to].groups == 0 => {
+                    let step = self.split_for(to).unwrap_or(Step::Grown(to));
+                    self.steps.push(step);
+                }
                 None => {}
             }
         }
+    }
+
+    /// Splits the largest group of the fullest nodes, if a node that is far short of its share could
+    /// take half. A small cluster has few sets of nodes, and so only a few large groups.
+    fn split_for(&mut self, to: NodeId) -> Option<Step> {
+        let (state, room) = (self.state, self.queues[&to].room);
+        let loads = self.loads();
+        let places = loads.donors(0).into_iter().flat_map(|from| {
+            state.places_of(from).into_iter().map(move |id| (from, id, &state.groups[&id]))
+        });
+        let (_, id, group) = places
+            .filter(|(from, _, group)| {
+                let gap = loads.bytes(*from) - loads.bytes(to);
+                let is_useful = group.bytes / 2 < room.min(gap as u64) && !group.has_member(to);
+                is_useful && state.can_split(group)
+            })
+            .max_by_key(|(.., group)| group.bytes)?;
+        (loads.fullness(to)(0, 0.0) < FAR_SHORT)
+            .then_some(Step::Split { group: id, epoch: group.epoch })
     }
 
     /// The places that are worth taking from the nodes that are fullest by a measure, best first.

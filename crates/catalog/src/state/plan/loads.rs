@@ -80,7 +80,7 @@ impl Loads {
     }
 
     /// A node's load over its fair load, once it has this many more bytes.
-    fn fullness(&self, node: NodeId) -> impl Fn(usize, f64) -> f64 {
+    pub fn fullness(&self, node: NodeId) -> impl Fn(usize, f64) -> f64 {
         let known = self.nodes.get(&node);
         move |measure, more| {
             known.map_or(f64::MAX, |(share, loads)| {
@@ -103,6 +103,11 @@ impl Loads {
         let least = LEAST_GAP * parts.iter().map(|(_, bytes)| bytes).sum::<f64>();
         let gain = self.price(group, from, -1.0) - self.price(group, to, 1.0);
         (gain > least && self.fullness(to)(0, parts[0].1 / 2.0) < 1.0).then_some(gain)
+    }
+
+    /// All that a staying node has.
+    pub fn bytes(&self, node: NodeId) -> f64 {
+        self.nodes[&node].1[0]
     }
 
     pub fn measures(&self) -> usize {

@@ -87,6 +87,16 @@ fn new_nodes_take_their_share_of_each_array_and_nothing_else_moves() {
 }
 
 #[test]
+fn a_small_cluster_s_groups_are_split_until_its_new_nodes_have_their_share() {
+    let mut state = cluster(3);
+    let array = state.create("a", &[[1, 2, 3]; 12]);
+    state.add_nodes(4..=12);
+    state.settle(&[]);
+    assert!((1..=12).all(|node| state.stored_bytes(NodeId(node)) == 3 * 400));
+    assert_eq!((state.most_shards(&array), state.group_count()), (3, 4));
+}
+
+#[test]
 fn an_uneven_load_alone_moves_nothing() {
     let mut state = cluster(12);
     state.spread("a", 1);
