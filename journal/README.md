@@ -22,6 +22,7 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |
+| [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
 | [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 

@@ -12,7 +12,7 @@ it was built. The measured times are in [docs/performance.md](../docs/performanc
 **A stand-in makes a group, and changes none.** The commit cites the nodes that hold each shard, and the catalog finds or
 makes the group with exactly those members. That one rule also covers a group whose members changed during the job, so
 receipts carry a node's incarnation rather than a group's epoch. The cost: an output made during a stall stays on its
-stand-ins, and so do its descendants. Nothing moves it back yet.
+stand-ins, and so do its descendants. It is now [moved back](growth.md).
 
 **A receipt is only as good as its node is alive.** The first sketch stopped asking a node once it had reported. A node
 that finished early and then died would have counted as a copy. The coordinator now keeps an order open with every node

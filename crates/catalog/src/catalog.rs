@@ -74,6 +74,7 @@ impl Catalog {
     }
 
     /// Waits until the cluster refuses this node for good, as when their `copies` differ.
+    /// The error is `Gone` if the node has been removed.
     pub async fn refused(&self) -> Error {
         self.0.node.refusal.wait().await.clone()
     }

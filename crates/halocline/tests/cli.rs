@@ -211,6 +211,36 @@ fn up_restarts_replaces_and_grows() {
 }
 
 #[test]
+fn a_workstation_hands_its_data_and_its_catalog_to_another_node() {
+    let shell = Shell::with_sea("up --nodes 1 --copies 1 --brick-bytes 4096");
+    let first = shell.cluster().nodes.remove(0);
+    let url = &first.url;
+    shell.refuses(&format!("node drain {url}"), "add a node first");
+    shell.refuses("node drain nowhere:1", "there is no node");
+    shell.json("up --nodes 2");
+    let status = shell.json("status --wait");
+    assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["stored_bytes"] != 0));
+    shell.refuses(&format!("node remove {url}"), "node drain");
+
+    let id = shell.json(&format!("node drain {url} --wait"))["id"].take();
+    assert!(shell.text("status").contains("drained"));
+    shell.json(&format!("node drain {} --undo", id.as_str().unwrap()));
+    shell.json(&format!("node drain {url} --wait"));
+    shell.json(&format!("node remove {url}"));
+    let has_left = |_| {
+        first.dir.join("removed").exists() || {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            false
+        }
+    };
+    assert!((0..3600).any(has_left), "the node was never told");
+    shell.json("down");
+    shell.json("up");
+    assert_eq!(shell.json("status --wait")["nodes"].as_array().unwrap().len(), 1);
+    shell.json("cumsum sea heat --dim time");
+}
+
+#[test]
 fn up_says_why_a_node_stopped() {
     let shell = Shell::with_sea("up --nodes 1 --copies 1");
     shell.json("down");

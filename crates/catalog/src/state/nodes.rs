@@ -59,7 +59,7 @@ impl State {
             |node: &Node| node.course == Course::Remove && node.retired && !self.is_needed(peer.id);
         ensure!(
             !self.nodes.get(&peer.id).is_some_and(is_gone),
-            Invalid,
+            Gone,
             "this node has been removed from the cluster; to add it again, empty its folder"
         );
         let is_new = self.incarnation(peer.id).is_none();

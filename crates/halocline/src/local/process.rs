@@ -36,6 +36,10 @@ impl Process {
         Ok(all)
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.dir.join(crate::node::REMOVED).exists()
+    }
+
     pub fn log(&self) -> PathBuf {
         self.dir.with_extension("log")
     }

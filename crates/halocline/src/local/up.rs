@@ -60,7 +60,10 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     let token = secrets(&dir, &remembered)?.admin_token().to_owned();
     let mut running = ready::running(&dir, &known).await;
     running.resize(count, false);
-    let is_wanted = |&index: &usize| !running[index] && asked.only.is_none_or(|only| only == index);
+    let is_wanted = |&index: &usize| {
+        !running[index]
+            && asked.only.map_or(!Process::new(&dir, index).is_removed(), |only| only == index)
+    };
     let starting: Vec<usize> = (0..count).filter(is_wanted).collect();
     starting.iter().for_each(|&index| running[index] = true);
 
@@ -85,7 +88,7 @@ impl Up {
         ensure!(count > 0, "there is no cluster here yet; give --nodes, such as --nodes 5");
         ensure!(
             count >= known,
-            "this cluster has {known} nodes and cannot shrink; leave out --nodes"
+            "this cluster has {known} nodes, and cannot shrink this way; see `halocline node remove`"
         );
         ensure!(
             !earlier.founded || copies == earlier.settings.copy_count(),
@@ -157,8 +160,10 @@ impl Launch<'_> {
         let cluster = Cluster { url: nodes[first].url.clone(), token, nodes };
         cluster.write(self.dir)?;
 
-        let stopped = self.running.iter().filter(|&&runs| !runs).count();
-        let has_majority = stopped <= (cluster.nodes.len().min(VOTERS) - 1) / 2;
+        let members =
+            (0..cluster.nodes.len()).filter(|&it| !Process::new(self.dir, it).is_removed());
+        let stopped = members.clone().filter(|&index| !self.running[index]).count();
+        let has_majority = 2 * stopped < members.count().min(VOTERS);
         let goal = if has_majority { ready::Goal::TakesJobs } else { ready::Goal::Listens };
         ready::wait(self.dir, &cluster, starting, goal).await?;
         Ok(cluster)

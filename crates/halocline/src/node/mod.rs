@@ -6,7 +6,7 @@ mod settings;
 use std::{io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use halocline_core::Digest;
+use halocline_core::{Digest, ErrorKind};
 use halocline_engine::Engine;
 use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
@@ -40,6 +40,9 @@ pub struct Options {
     #[command(flatten)]
     pub settings: Settings,
 }
+
+/// The file that a removed node leaves in its folder, so that `up` does not start it again.
+pub(crate) const REMOVED: &str = "removed";
 
 /// The default memory grows with the threads, so that each has a brick to work on.
 const THREAD_MEMORY_BYTES: u64 = 64 << 20;
@@ -80,7 +83,12 @@ async fn serve(options: &Options, threads: usize) -> Result<()> {
     let catalog = engine.catalog().clone();
     tokio::select! {
         served = halocline_api::serve(engine, gateway, secrets, clients) => Ok(served?),
-        refusal = catalog.refused() => Err(refusal.into()),
+        refusal = catalog.refused() => {
+            if refusal.kind == ErrorKind::Gone {
+                std::fs::write(options.dir.join(REMOVED), &refusal.message)?;
+            }
+            Err(refusal.into())
+        }
     }
 }
 
