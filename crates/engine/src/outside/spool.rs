@@ -64,7 +64,7 @@ impl Spool {
             let spooled = Spooled { extent, hashes: (parcel.hash, check), takers: Vec::new() };
             index.tiles.insert(tile.start(), spooled);
         }
-        drop(index);
+        // Writers of one file would only spin on the kernel's lock, so this one is kept.
         self.platform.disk.create_dir(FOLDER)?;
         Ok(self.platform.disk.open(&self.path, Access::Write)?.write_at(&bytes, start)?)
     }

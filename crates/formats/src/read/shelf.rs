@@ -25,6 +25,8 @@ pub struct Shelf {
     tile: Vec<u64>,
     slot_bytes: u64,
     file: OnceLock<Option<File>>,
+    /// Writers of one file would otherwise spin on the kernel's lock.
+    writing: Mutex<()>,
     slots: Mutex<Slots>,
     places: Mutex<HashMap<Region, Arc<Mutex<Place>>>>,
 }
@@ -50,6 +52,7 @@ impl Shelf {
             tile: grid::join(&vec![1; block.len()], block, size, TILE_BYTES),
             slot_bytes: grid::bytes(block, size),
             file: OnceLock::new(),
+            writing: Mutex::default(),
             slots: Mutex::default(),
             places: Mutex::default(),
         }
@@ -70,6 +73,7 @@ impl Shelf {
         for (offset, tile) in self.tiles(block, block) {
             copy_cells((block, cells), (&tile, &mut tiled[offset as usize..]), self.size);
         }
+        let _turn = self.writing.lock();
         // A slot that cannot be written is not offered again.
         place.slot = file.write_all_at(&tiled, slot).ok().map(|()| slot);
     }
