@@ -103,6 +103,27 @@ def test_every_format_goes_in_and_out_from_python(
     xr.testing.assert_equal(site.exported(kind, f"out/{name}")[name], data["sst"][3:29, 5])
 
 
+@both
+def test_a_month_a_night_and_a_replaced_day_make_one_array(
+    site: Site, kind: str, tmp_path: Path
+) -> None:
+    data, name = sea(times=72), fresh()
+    parts = {"past": data[:40], "month": data[40:71], "night": data[71:], "final": data[57:58] + 1}
+    days = {}
+    for folder, part in parts.items():
+        for path in write_series(tmp_path / folder, part):
+            day = xr.load_dataset(path)["sst"]
+            days[day.time.item()] = day
+    url = site.share(kind, tmp_path)
+    site.client.import_files(name, f"{url}/past/*/*").result()
+    site.client.import_files(name, f"{url}/month/*/*", append_dim="time").result()
+    site.cluster.run("import", f"{url}/night/*/*", name, "--append-dim", "time")
+    array = site.client.import_files(name, f"{url}/final/*/*", region="auto").result()
+    xr.testing.assert_equal(array.to_xarray(), xr.concat(days.values(), "time"))
+    with pytest.raises(halocline.Invalid, match="time"):
+        site.client.import_files(name, f"{url}/night/*/*", append_dim="time")
+
+
 def test_a_repeat_reads_nothing_again(site: Site, tmp_path: Path) -> None:
     write_series(tmp_path, sea(times=20))
     name, pattern = fresh(), f"{site.share('s3', tmp_path)}/**/*.nc"

@@ -1,5 +1,7 @@
 """Many files become the array that xarray makes of them, and files that do not fit are named."""
 
+import os
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -113,6 +115,24 @@ def test_times_that_give_no_dates_are_joined_as_numbers(
     data, name = sea(times=2).assign_coords(time=hours), fresh()
     cluster.run("import", *save(tmp_path, [data[:1], data[1:]]), name)
     np.testing.assert_array_equal(client.open(name).read(), data[::-1])
+
+
+def test_the_same_command_goes_on_after_the_client_is_killed(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    data, name = sea(times=200, lats=200, lons=200), fresh()
+    paths = save(tmp_path, [data[:100], data[100:]])
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    binary = os.environ.get("HALOCLINE_BIN", "halocline")
+    with subprocess.Popen([binary, "--cluster", cluster.dir, "import", *paths, name]) as first:
+        while not any(" ." in note.read_text() for note in tmp_path.glob("halocline/*")):
+            assert first.poll() is None
+        first.kill()
+    assert name not in client
+    assert "Going on with job" in cluster.run("import", *paths, name).stdout
+    assert_equal(client[name].to_xarray().load(), data)
+    assert [job.state for job in client.jobs() if job.output == name] == ["committed"]
+    assert not list(tmp_path.glob("halocline/*"))
 
 
 NOLEAP = xr.date_range("2007-01-01", periods=2, calendar="noleap", use_cftime=True)
