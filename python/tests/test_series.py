@@ -101,6 +101,12 @@ def test_times_that_the_first_units_cannot_hold_stay_exact(load: Load, tmp_path:
     assert_equal(load(paths), joined(paths))
 
 
+def test_durations_in_different_units_are_converted(load: Load, tmp_path: Path) -> None:
+    data = sea(times=2).assign_coords(lead=("time", pd.to_timedelta([24, 1], "h")))
+    found = load(save(tmp_path, [data[0], data[1]]))
+    np.testing.assert_array_equal(found.lead, data.lead)
+
+
 def test_a_model_calendar_is_converted_in_its_own_terms(load: Load, tmp_path: Path) -> None:
     times = xr.date_range("2001-02-27", periods=6, calendar="360_day", use_cftime=True)
     data = sea(times=6).assign_coords(time=times)

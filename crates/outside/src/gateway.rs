@@ -61,9 +61,14 @@ impl Gateway {
         // Only Linux gives each thread a priority of its own.
         let priority = priority.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
         let has_bucket = locations.all.iter().any(|location| location.endpoint.is_some());
-        let runtime = Builder::new_multi_thread()
+        // Only a bucket's connections need threads that are always there.
+        let mut builder =
+            if has_bucket { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        if has_bucket {
+            builder.worker_threads(cores.div_ceil(4)).enable_all();
+        }
+        let runtime = builder
             .thread_name("outside")
-            .worker_threads(if has_bucket { cores.div_ceil(4) } else { 1 })
             .max_blocking_threads(if has_bucket {
                 BUCKET_THREADS.max(2 * cores)
             } else {
@@ -72,7 +77,6 @@ impl Gateway {
             .on_thread_start(move || {
                 _ = priority.map(|it| rustix::process::setpriority_process(None, it))
             })
-            .enable_all()
             .build()?;
         let places = Arc::new(Places::new(locations, runtime.handle())?);
         Ok(Self { places, exports: Arc::default(), threads: Arc::new(Threads(Some(runtime))) })

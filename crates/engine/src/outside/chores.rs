@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use halocline_catalog::Version;
-use halocline_core::{ErrorKind, Peer, Region, Result, error};
+use halocline_core::{Error, ErrorKind, Peer, Region, Result, error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -61,7 +61,10 @@ impl Engine {
             let Some((index, peer)) = chosen else { break };
             let reply = self.peers.while_alive(&peer, self.peers.send(&peer, call.clone(), None));
             let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
-            outcome = timeout(LONGEST, reply).await.map_err(late).flatten();
+            // Its list of locations, or its mounts, may differ from the others'.
+            let named =
+                |cause: Error| Error { message: format!("{cause} (on {})", peer.addr), ..cause };
+            outcome = timeout(LONGEST, reply).await.map_err(late).and_then(|it| it.map_err(named));
             if !outcome.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
                 nodes.lock()[index].0 -= 1;
                 break;

@@ -21,7 +21,12 @@ fn units(coord: &Coord) -> (Option<&str>, Option<&str>) {
 
 /// Whether the same number means the same in both.
 fn is_alike(coord: &Coord, like: &Coord) -> bool {
-    units(coord) == units(like) || !(is_time(&coord.attrs) || is_time(&like.attrs))
+    units(coord) == units(like) || !(counts_time(coord) || counts_time(like))
+}
+
+/// Whether it holds times or durations, whose units a writer chooses afresh for each file.
+pub fn counts_time(coord: &Coord) -> bool {
+    is_time(&coord.attrs) || time_units(coord).is_ok()
 }
 
 fn calendar(coord: &Coord) -> Result<Calendar> {
@@ -29,7 +34,14 @@ fn calendar(coord: &Coord) -> Result<Calendar> {
 }
 
 fn time_units(coord: &Coord) -> Result<TimeUnits> {
-    TimeUnits::parse(units(coord).0.unwrap_or_default(), calendar(coord)?)
+    parse(units(coord).0.unwrap_or_default(), coord)
+}
+
+/// Units for a coordinate like this one. A duration is taken as a time since an arbitrary day.
+fn parse(name: &str, like: &Coord) -> Result<TimeUnits> {
+    let origin =
+        if is_time(&like.attrs) || name.trim().is_empty() { "" } else { " since 2000-1-1" };
+    TimeUnits::parse(&format!("{name}{origin}"), calendar(like)?)
 }
 
 /// A coordinate's own numbers.
@@ -55,6 +67,7 @@ pub fn positions(coord: &Coord, like: &Coord) -> Result<Vec<Position>> {
 /// A coordinate's times, in nanoseconds of the calendar of `like`.
 fn instants(coord: &Coord, like: &Coord) -> Result<Vec<i128>> {
     time_units(like)?;
+    ensure!(is_time(&coord.attrs) == is_time(&like.attrs), Invalid, "only one has dates");
     let (own, from, to) = (time_units(coord)?, calendar(coord)?, calendar(like)?);
     let mut instants: Vec<_> =
         numbers(coord)?.into_iter().map(|(whole, part)| own.instant(whole, part)).collect();
@@ -118,7 +131,7 @@ fn express(instants: &[i128], like: &Coord) -> Result<Coord> {
     let since = given.to_ascii_lowercase().find(" since ").map_or("", |at| &given[at..]);
     let finer = FINER_UNITS.map(|unit| (format!("{unit}{since}"), 1));
     for (name, parts) in [(given.to_owned(), PARTS_OF_A_UNIT)].into_iter().chain(finer) {
-        let units = TimeUnits::parse(&name, calendar(like)?)?;
+        let units = parse(&name, like)?;
         let (origin, step) = (units.instant(0, 0.0), units.instant(1, 0.0) - units.instant(0, 0.0));
         let count = |instant: &i128| {
             let scaled = instant.checked_sub(origin)?.checked_mul(parts)?;

@@ -1,6 +1,6 @@
 //! The coordinates of a series, from those of its files.
 
-use halocline_core::{Coord, CoordValues, Labels, Result, Schema, error};
+use halocline_core::{Coord, CoordValues, Labels, Result, Schema, ensure, error};
 
 use super::{Header, header::hash, order::misfit};
 use crate::cf;
@@ -56,6 +56,12 @@ pub fn interleave(chained: Coord, schema: &Schema, steps: &[usize], dim: &str) -
             (chained.dims.clone(), (0..rows).flat_map(row).collect())
         }
     };
+    let count = match &chained.values {
+        CoordValues::Text(names) => names.len(),
+        CoordValues::Numbers(dtype, bytes) => bytes.len() / dtype.size(),
+    };
+    let fits = count == places.iter().max().map_or(0, |last| last + 1);
+    ensure!(fits, Invalid, "coordinate {:?} cannot be joined along {dim:?}", chained.name);
     let values = match &chained.values {
         CoordValues::Text(names) => {
             CoordValues::Text(places.iter().map(|&place| names[place].clone()).collect())

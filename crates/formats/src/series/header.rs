@@ -161,6 +161,6 @@ pub(super) fn hash(coord: &Coord) -> Digest {
             Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>()))
         }
     };
-    let origin = cf::text(&coord.attrs, "units").filter(|_| cf::is_time(&coord.attrs));
-    Digest::of_value(&(&coord.dims, origin, values))
+    let units = cf::text(&coord.attrs, "units").filter(|_| cf::counts_time(coord));
+    Digest::of_value(&(&coord.dims, units, values))
 }
