@@ -94,7 +94,7 @@ halocline bench day --preset wide --mib-per-node 512 --seed 7
 | Times faster | 27 | 29 | | 26, against one run |
 
 Dask was not tuned to the end here. Only one thread count was tried, and two looks during its first job found the VMs
-idle for about 40% of the time, so a better setting may be up to twice as fast. Its runs were stopped by a time limit
+idle for about 40% of the time. Its runs were stopped by a time limit
 before cummax and smoothing with lz4. Halocline was not run uncompressed.
 
 Halocline's lab day, with 1,000 small jobs at 20 a second and no failures:
@@ -104,10 +104,53 @@ Halocline's lab day, with 1,000 small jobs at 20 a second and no failures:
 | Small jobs' p50, p95 and p99, ms | 32, 58, 76 | 66, 166, 239 | 2.1, 2.9, 3.1 |
 | Whole-array cumsum, mean | 1.50 | 1.81 | 1.21 |
 
-**There is no figure for lab, or for Dask's lab day, on these VMs.** Sharded lab did not finish three runs of cumsum in
-400 s, but that does not count against Dask. A bucket had just been deleted under a stopped run, and a volume server
-then ran out of file descriptors. Time ran out before the day, whose replay has run only at a small size on one machine.
-Next time, restart SeaweedFS between settings.
+Sharded lab did not finish in that sitting, which does not count against Dask: a bucket had been deleted under a stopped
+run, and a volume server then ran out of file descriptors.
+
+### A second sitting: every job, and the day
+
+Ten such VMs, as twelve were not to be had, again with 512 MiB each, and Halocline at `0e68d2a`. SeaweedFS had 120 volumes.
+The scheduler, the master, the filer and the driver shared an eleventh VM of one core, which was 71% idle at the one look
+during a whole-array job. Halocline's floor on wide was 0.59.
+
+```sh
+dask="--codec lz4 --flat --scheduler tcp://HOST:8786 --workers 10"
+python -m peer generate s3://BUCKET wide $dask --time 1280
+python -m peer run s3://BUCKET wide $dask --runs 2 --check-times 96
+python -m peer generate s3://BUCKET lab $dask --sharded --time 131200
+python -m peer run s3://BUCKET lab $dask --sharded --runs 2 --check-times 2400
+halocline bench --preset wide --mib-per-node 512 --direct-floor --seed 7 --keep wide
+halocline bench --shape time=131200,depth=1,lat=64,lon=160 --chunks time=4,lat=32,lon=32 --no-floor --seed 7
+```
+
+| Shape | System | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|---|
+| wide | Dask, 3 threads | 27.51 32.46 | 24.89 22.20 | 25.12 27.61 23.58 | 32.04 29.32 |
+| | 3 threads, and 8 for `zarrs` | | | 30.35 | |
+| | 8 threads, and 16 for `zarrs` | | | 27.61 | |
+| | `--as-typed`, 3 threads | 83.23 | | | |
+| | Halocline | 1.25 0.96 1.06 | 1.46 1.13 0.90 | 0.83 0.82 0.75 | 1.74 1.83 1.96 |
+| | **Times faster** | 28 | 21 | 30 | 17 |
+| lab, 328,000 chunks | Dask, sharded, 3 threads | 28.81 30.30 | 37.86 30.36 | 18.08 17.64 | 25.75 27.37 |
+| | Halocline | 4.51 1.35 1.06 | 1.23 1.15 1.32 | 1.05 0.98 1.19 | 1.55 1.41 1.61 |
+| | **Times faster** | 22 | 28 | 17 | 17 |
+
+**Wrong guess.** We thought that more threads might double Dask's speed, since `zarrs` gets one thread on one core and waits
+for the network in it (`RAYON_NUM_THREADS` sets how many). One run of each setting showed no gain. With 8 threads, three VMs were
+fully busy and the others 19 to 65% idle. Every byte crosses the network, and the output three times.
+
+The day is `halocline bench day --source wide --seed 7 --rate 10 --jobs 600 --save-schedule day.json`, replayed by
+`python -m peer day` on a sharded wide with 8 threads, and 16 for `zarrs`. One run each, and no job failed.
+
+| System | Small jobs alone: p50, p95, p99, ms | Beside cumsum | Mean cumsum alone, s | Beside |
+|---|---|---|---|---|
+| Halocline | 53, 90, 107 | 67, 186, 442 | 1.62 (median 1.34) | 1.59 (median 1.56) |
+| Dask | 284, 570, 781 | 3,678, 7,041, 8,621 | 30.98 | 60.50 (one run) |
+| Times lower | 5.4, 6.3, 7.3 | 55, 38, 20 | | |
+
+**Doubts.** Dask had two runs of most jobs, and only the first three blocks of its scans were checked. The day had 600 small
+jobs, and one setting of Dask. Lab was not run with a file a chunk, nor Halocline without compression. On an ordinary network,
+which does not use the core, Dask would gain far more than Halocline.
 
 ## The lab day on one machine
 
