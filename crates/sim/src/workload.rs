@@ -55,11 +55,16 @@ async fn act(client: &Client<'_>, rng: &mut Rng) {
 
 /// Edits an array a few times, and runs the same steps on each version that results.
 async fn nights(client: &Client<'_>, rng: &mut Rng, mut source: Version, output: &str) {
-    let steps = arrays::steps(rng, &client.ledger.borrow().expected(&source));
+    let mut steps = arrays::steps(rng, &client.ledger.borrow().expected(&source));
     for _ in 0..3 {
         let written = arrays::written(rng, &source.schema.region);
         let Some(job) = client.edit(&source, written).await else { return };
         let Some(next) = follow(client, rng, job).await else { return };
+        // A selection that took a whole axis cuts it once it has grown, and it can no longer wrap.
+        let cells = client.ledger.borrow().expected(&next);
+        if cells.apply(&steps).is_err() {
+            steps = arrays::steps(rng, &cells);
+        }
         source = next;
         if output != source.name
             && let Some(job) = client.derive(&source, &steps, output).await

@@ -81,7 +81,9 @@ impl Lab {
 #[tokio::test]
 async fn after_each_append_a_rerun_computes_under_two_percent() {
     let nights: u64 = env::var("HALOCLINE_TEST_NIGHTS").map_or(4, |count| count.parse().unwrap());
-    let (lab, start) = (Lab::start(LONG_BRICKS).await, 11 * 1024 - 264.min(nights * 3 / 4));
+    // A year of backward scans would take 10 GB if their versions were kept.
+    let lab = Lab::start(&format!("{LONG_BRICKS} --retention 1s")).await;
+    let start = 11 * 1024 - 264.min(nights * 3 / 4);
     let all = archive(start + nights, 1);
     let mut sea = lab.put("sea", days(&all, 0..start)).await;
     assert_eq!(sea.info.brick_shape, [1024, 2, 80]);
