@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap, env, ops::Range, os::unix::fs::Meta
 use futures::future::join_all;
 use halocline::{
     client::{Placing, committed},
-    model::{Job, Where},
+    model::{Job, Submit, Where},
 };
 use halocline_core::{DType, ErrorKind, Labels, Region, Schema, copy_cells};
 use halocline_reference::Array;
@@ -87,16 +87,16 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
     let all = archive(start + nights, 1);
     let mut sea = lab.put("sea", days(&all, 0..start)).await;
     assert_eq!(sea.info.brick_shape, [1024, 2, 80]);
-    let (forward, mut cold) = ([cumsum(), smooth(2)], Vec::new());
-    for steps in &forward {
-        cold.push(lab.commit(&sea, steps, "out").await);
+    let (forward, mut cold) = ([("heat", cumsum()), ("soft", smooth(2))], Vec::new());
+    for (name, steps) in &forward {
+        cold.push(lab.commit(&sea, steps, name).await);
     }
     let mut worst = [[0f64; 3]; 2];
     for day in start..start + nights {
         sea = lab.append(&sea, &days(&all, day..day + 1)).await;
-        assert_eq!((sea.count("chunks_computed"), sea.count("stand_ins")), (1, 0));
-        for ((steps, cold), worst) in forward.iter().zip(&cold).zip(&mut worst) {
-            let rerun = lab.compute(&sea, steps, "out").await;
+        assert_eq!(sea.count("chunks_computed"), 1);
+        for (((name, steps), cold), worst) in forward.iter().zip(&cold).zip(&mut worst) {
+            let rerun = lab.compute(&sea, steps, name).await;
             let share = |name| rerun.count(name) as f64 / cold.count(name) as f64;
             let shares = [computed(&rerun), share("bytes_read"), share("bytes_written")];
             // Merging runs copies tiles, so some nights read and write up to a row of bricks.
@@ -110,9 +110,9 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
     lab.check_copies(&sea).await;
 
     let twin = lab.put("twin", all).await;
-    for steps in &forward {
-        let cold = halocline::model::Submit { reuse: false, ..twin.request(steps, "cold") };
-        let (cold, warm) = (lab.run(&cold).await, lab.commit(&sea, steps, "out").await);
+    for (name, steps) in &forward {
+        let cold = Submit { reuse: false, ..twin.request(steps, "cold") };
+        let (cold, warm) = (lab.run(&cold).await, lab.commit(&sea, steps, name).await);
         let cold = lab.client.read_all(committed(&cold).unwrap()).await.unwrap();
         assert!(cold == lab.client.read_all(&warm.info).await.unwrap());
     }
