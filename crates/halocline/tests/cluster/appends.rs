@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap, env, ops::Range, os::unix::fs::Meta
 use futures::future::join_all;
 use halocline::{
     client::{Placing, committed},
-    model::{Job, Submit, Where},
+    model::{Job, Ranges, Submit, Where},
 };
 use halocline_core::{DType, ErrorKind, Labels, Region, Schema, copy_cells};
 use halocline_reference::Array;
@@ -71,7 +71,9 @@ impl Lab {
     }
 
     async fn replace(&self, of: &Stored, day: u64, new: &Array) -> Stored {
-        let region = Where::Indices([("time".into(), [day, day + new.shape[0]])].into());
+        let written = Region::of_shape(&new.shape).plus(&[day, 0, 0]);
+        let region =
+            Where::Indices(new.dims.iter().cloned().zip(Ranges::from(&written).0).collect());
         let placing = Placing { append_dim: None, region: Some(region) };
         Stored::new(self.edit(&of.info.name, &placing, new).await, overlaid(&of.cells, day, new))
     }
@@ -145,6 +147,12 @@ async fn after_a_replaced_day_only_what_depends_on_it_is_computed() {
     for (steps, days) in &dependants {
         let computed = lab.compute(&mended, steps, "out").await.count("chunks_computed");
         assert!((*days..days + tile).contains(&computed), "{computed} for {steps}");
+    }
+    // The eastern bricks' own cells stay as they are, and only their carries and halos change.
+    let west = Cases::new(3).sea(DType::Float32, [1, 2, 80], [1, 2, 80]);
+    let half = lab.replace(&mended, day + 1, &west).await;
+    for (steps, _) in &dependants {
+        lab.compute(&half, steps, "out").await;
     }
     lab.check(&sea).await;
 }
