@@ -24,6 +24,7 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |
 | [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
 | [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |
+| [Appends and reruns](appends.md) | Brick files share tiles, and each slab has a key |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |

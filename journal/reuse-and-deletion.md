@@ -19,10 +19,10 @@ a right one.
 ## Wrong guesses
 
 - **That reuse need not read the brick.** A flipped bit in an old output went straight into a new commit, which then had
-  two good copies; a test found it. Reuse now checks every tile. That costs a read and a decode, so reuse saves the kernel
+  two good copies; a test found it. Reuse then checked every tile. That costs a read and a decode, so reuse saves the kernel
   and the write, not the read. Through the page cache, a wholly reused 6 GiB job took as long as computing it (1.39 s
   against 1.34). Reading directly was meant to cure that, and gave 1.86, 1.28 and 0.91 s: no clear gain, and not yet
-  profiled. It stays because the cache can hide rot. On fast disks, reuse today saves writes and space, and little time.
+  profiled. Nightly reruns could not afford it, so [reuse now checks only the index](appends.md#other-choices).
 - **That a brick which is present is sound.** When a page and its bricks were damaged together, `verify` stopped at the
   page, and repair fetched the page and declared the shard whole. Any damage now has the whole shard read.
 - **That a chunk is reused if its first brick is.** Chunks cut into pieces were overcounted. Keepers now list the bricks.
