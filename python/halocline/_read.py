@@ -2,7 +2,7 @@
 
 import random
 import sys
-import threading
+from collections import deque
 from http.client import HTTPResponse, IncompleteRead
 from typing import Any
 
@@ -18,6 +18,8 @@ ONE_CALL_BYTES = 4 << 20
 STREAMS = 16
 #: Cells that are not contiguous in the result pass through a buffer of this size.
 BUFFER_BYTES = 4 << 20
+#: Buffers outlive reads, because fresh memory costs more than the copy does.
+_spare: deque[NDArray[np.uint8]] = deque(maxlen=STREAMS)
 
 
 def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
@@ -44,14 +46,6 @@ def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
     return cells if sys.byteorder == "little" else cells.byteswap(inplace=True)
 
 
-class _Scratch(threading.local):
-    def __init__(self) -> None:
-        self.buffer = np.empty(BUFFER_BYTES, np.uint8)
-
-
-_scratch = _Scratch()
-
-
 def _fill(view: NDArray[Any], response: HTTPResponse) -> None:
     if view.flags.c_contiguous:
         rest = view.reshape(-1).data.cast("B")
@@ -61,9 +55,14 @@ def _fill(view: NDArray[Any], response: HTTPResponse) -> None:
                 raise IncompleteRead(b"", len(rest))
             rest = rest[count:]
     elif view.nbytes <= BUFFER_BYTES:
-        passing = _scratch.buffer[: view.nbytes].view(view.dtype).reshape(view.shape)
+        try:
+            buffer = _spare.pop()
+        except IndexError:
+            buffer = np.empty(BUFFER_BYTES, np.uint8)
+        passing = buffer[: view.nbytes].view(view.dtype).reshape(view.shape)
         _fill(passing, response)
         view[...] = passing
+        _spare.append(buffer)
     else:
         half = len(view) // 2
         for piece in (view[:half], view[half:]) if half else view:

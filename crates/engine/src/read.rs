@@ -87,8 +87,8 @@ impl Reading<'_> {
             }
         }
         // The parts of a large read already keep many cores busy.
-        let is_sparse = self.region.cells() < tiles * TILE_CELLS / 4;
-        let longest = if is_sparse { tiles.div_ceil(WINDOW as u64).max(LEAST_RUN) } else { tiles };
+        let is_small = self.region.cells() < tiles.max(WINDOW as u64) * TILE_CELLS / 4;
+        let longest = if is_small { tiles.div_ceil(WINDOW as u64).max(LEAST_RUN) } else { tiles };
         let runs = runs.into_iter().flat_map(|(brick, part, run)| {
             let shorter =
                 move |first: u64| (brick, part.clone(), first..run.end.min(first + longest));
