@@ -60,8 +60,10 @@ def _row(tag: str, texts: list[str]) -> str:
 
 
 def _span(coord: xr.DataArray) -> str:
-    """Its first and last labels, and their units."""
+    """Its first and last labels, or a grid's least and greatest, and their units."""
     values = coord.values.reshape(-1)
+    if coord.ndim > 1 and values.dtype.kind in "iuf":
+        values = np.array([np.fmin.reduce(values), np.fmax.reduce(values)])
     ends = " … ".join(map(_label, values[[0, -1]] if len(values) > 1 else values))
     return f"{ends} {coord.attrs.get('units', '')}".rstrip()
 

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from ._session import in_parallel
+from ._session import PARALLEL_CALLS, in_parallel
 from .errors import Full
 
 T = TypeVar("T")
@@ -28,6 +28,8 @@ USUAL_BAND_BYTES = 1 << 30
 MOST_BAND_BYTES = 8 << 30
 #: Chunks are computed this much at a time.
 BATCH_BYTES = 16 << 20
+#: The most that is held for sending. A larger array has larger parts, and sends fewer at once.
+FLIGHT_BYTES = 256 << 20
 
 
 def chunk_edges(cells: Any) -> Edges | None:
@@ -56,15 +58,17 @@ def each_part(
     """Hands each part's number and cells to `send`, on a few threads. The parts form a grid."""
     axes = zip(*parts, strict=True)
     grid = [sorted({end for span in axis for end in (span.start, span.stop)}) for axis in axes]
+    largest = max((math.prod(map(len, part)) for part in parts), default=1) * dtype.itemsize
+    width = min(FLIGHT_BYTES // largest, PARALLEL_CALLS)
     if not parts or chunks is None or math.prod(map(_repeats, grid, chunks)) <= 2:
-        return in_parallel(lambda number: send(number, compute(parts[number])), range(len(parts)))
+        return in_parallel(lambda n: send(n, compute(parts[n])), range(len(parts)), width)
     numbers = {part: number for number, part in enumerate(parts)}
 
     def spooled(band: Edges) -> list[tuple[int, T]]:
         with tempfile.TemporaryFile() as file:
             spool, batches = _Spool(file, band, dtype), _batches(band, chunks, dtype.itemsize)
             in_parallel(lambda box: spool.add(box, compute(box)), batches)
-            return spool.drain(lambda box, cells: (numbers[box], send(numbers[box], cells)))
+            return spool.drain(lambda box, cells: (numbers[box], send(numbers[box], cells)), width)
 
     results = dict(pair for band in _bands(grid, chunks, dtype.itemsize) for pair in spooled(band))
     return [results[number] for number in range(len(parts))]
@@ -142,7 +146,7 @@ class _Spool:
                         advice = f"set TMPDIR to a disk with {MOST_BAND_BYTES >> 30} GiB free"
                         raise Full(f"cannot use a temporary file ({cause}); {advice}") from None
 
-    def drain(self, take: Callable[[Box, NDArray[Any]], T]) -> list[T]:
+    def drain(self, take: Callable[[Box, NDArray[Any]], T], width: int) -> list[T]:
         def assemble(part: Box) -> T:
             cells = np.empty([len(span) for span in part], self._dtype)
             for box, offset in self._scraps[part]:
@@ -153,4 +157,4 @@ class _Spool:
                 view[...] = np.frombuffer(scrap, self._dtype).reshape(view.shape)
             return take(part, cells)
 
-        return in_parallel(assemble, list(self._scraps))
+        return in_parallel(assemble, list(self._scraps), width)

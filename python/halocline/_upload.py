@@ -2,6 +2,7 @@
 
 import json
 import math
+import sys
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -98,6 +99,10 @@ def _stored_type(cells: Any) -> np.dtype[Any]:
 
 
 def _plain_cells(cells: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
+    dask = sys.modules.get("dask")
+    if dask and dask.is_dask_collection(cells) and not dask.config.get("scheduler", None):
+        # Dask would start a pool for each of our threads, and each of those hoards freed memory.
+        cells = cells.compute(scheduler="synchronous")
     # A lazy source may decode as it is read, as netCDF4's variables do.
     if not np.can_cast(cells.dtype, dtype) or (np.ma.is_masked(cells) and dtype.kind != "f"):
         raise Invalid(f"the values say that they are {dtype}, but are not; put a DataArray")
