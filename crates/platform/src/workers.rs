@@ -1,8 +1,14 @@
 //! Threads for work that must not run on the async runtime.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    time::Duration,
+};
 
-use tokio::sync::oneshot;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 /// A piece of work. Computing tasks should take a millisecond or so.
 pub type Task = Box<dyn FnOnce() + Send>;
@@ -33,6 +39,8 @@ pub trait Workers: Send + Sync + 'static {
     fn spawn_bulk(&self, share: Share, task: Task);
     /// Asks bulk tasks to give way to work that somebody is waiting for. They do so only briefly.
     fn rush(&self) -> Rush;
+    /// How long bulk reading may wait for a rush to end. None without one, or if the disk is quick.
+    fn patience(&self) -> Option<Duration>;
 }
 
 impl dyn Workers {
@@ -45,6 +53,14 @@ impl dyn Workers {
         let (task, result) = with_result(work);
         self.spawn_compute(share, task);
         result
+    }
+
+    /// Waits a while for any rush to end. Call it before a computing task that reads in bulk.
+    pub async fn give_way(&self) {
+        let start = Instant::now();
+        while self.patience().is_some_and(|patience| start.elapsed() < patience) {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// Starts `work` at once, and gives a future of its result.

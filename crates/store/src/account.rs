@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use halocline_platform::Share;
 use parking_lot::Mutex;
 
+use crate::Store;
+
 /// Named counts, such as `bytes_read`. One whose name starts with `most_` is a peak, and not a sum.
 pub type Counts = BTreeMap<String, u64>;
 
@@ -57,5 +59,19 @@ impl Account {
     /// Hands over the counts so far, and starts again.
     pub fn take(&self) -> Counts {
         std::mem::take(&mut self.counts.lock())
+    }
+}
+
+impl Store {
+    /// Runs one turn of work that reads bricks, on a computing thread.
+    pub async fn step<T: Send + 'static>(
+        &self,
+        account: &Account,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if !account.is_small {
+            self.platform.workers.give_way().await;
+        }
+        self.platform.workers.compute(account.share, work).await
     }
 }

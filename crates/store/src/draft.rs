@@ -189,8 +189,7 @@ impl Draft {
     ) -> Result<T> {
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         let store = self.file.store.clone();
-        let step =
-            store.platform.workers.compute(self.account.share, move || (work(&mut packer), packer));
+        let step = store.step(&self.account, move || (work(&mut packer), packer));
         let (result, mut packer) = step.await;
         if !packer.has_room() {
             let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));

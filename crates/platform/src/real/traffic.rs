@@ -30,6 +30,8 @@ const RUSH_MS: i64 = 250;
 /// How many times its usual length a bulk task may wait. So a disk that is quick anyway hardly
 /// pauses, and a flood of small jobs cannot starve a large one.
 const PATIENCE: u32 = 6;
+/// Holding reads back idles the cores too, which is not worth it while bulk tasks take less than this.
+const QUICK: Duration = Duration::from_millis(5);
 const POLL: Duration = Duration::from_micros(500);
 /// Bridges the gaps between a job's submission, its bricks and its commit.
 const LINGER: Duration = Duration::from_micros(1500);
@@ -64,6 +66,12 @@ impl Traffic {
         let mut lock = from_now(libc::F_WRLCK, 1);
         let asked = fcntl(&self.handle, FcntlArg::F_OFD_GETLK(&mut lock));
         asked.is_ok() && i32::from(lock.l_type) != libc::F_UNLCK
+    }
+
+    /// See [`Workers::patience`](crate::Workers::patience).
+    pub fn patience_for_reads(&self) -> Option<Duration> {
+        let usual = *self.usual.lock();
+        (usual > QUICK && self.is_rushed()).then(|| usual * PATIENCE)
     }
 
     /// Does bulk work once the rush is over, or patience has run out.

@@ -63,6 +63,10 @@ impl Workers for Threads {
     fn rush(&self) -> Rush {
         Box::new(self.traffic.rush().ok())
     }
+
+    fn patience(&self) -> Option<Duration> {
+        self.traffic.patience_for_reads()
+    }
 }
 
 struct Pool {

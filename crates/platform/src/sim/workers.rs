@@ -33,6 +33,10 @@ impl Workers for SimWorkers {
         Box::new(())
     }
 
+    fn patience(&self) -> Option<Duration> {
+        None
+    }
+
     fn spawn_io(&self, task: Task) {
         let life = self.life.clone();
         let run = move || {
