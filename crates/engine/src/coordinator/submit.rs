@@ -83,13 +83,13 @@ impl Engine {
             labels,
             reuse,
         };
-        // Asking where the source is while the job is being recorded saves a small job two round trips.
-        let locating = async {
-            let Input::Version { cells, .. } = submission.input else { return None };
-            self.locate_source(cells, &submission).await.ok()
+        let (job, located) = match submission.input {
+            Input::Version { cells, .. } => {
+                let shards = shards_read(&submission);
+                self.catalog.submit_and_locate(submission.clone(), cells, shards).await?
+            }
+            _ => (self.catalog.submit(submission.clone()).await?, None),
         };
-        let (job, located) = futures::join!(self.catalog.submit(submission.clone()), locating);
-        let job = job?;
         self.platform.host.reached("job.submitted");
         self.take_up(job.clone(), located.filter(|_| job.submission == submission));
         Ok(job)
@@ -97,8 +97,7 @@ impl Engine {
 
     /// Where the shards are that a job's first stage reads.
     pub(super) async fn locate_source(&self, cells: StageId, job: &Submission) -> Result<Located> {
-        let shards = job.layout.shards(&job.program.stages[0].reads());
-        self.catalog.locate(cells, Some(shards.into_iter().collect())).await
+        self.catalog.locate(cells, Some(shards_read(job))).await
     }
 
     /// The nodes that can take new shards, sorted by id.
@@ -159,6 +158,10 @@ pub(super) fn check_brick_count(layout: &Layout, schema: &Schema) -> Result<()> 
         "the array would have {bricks} bricks, past the limit of {most}"
     );
     Ok(())
+}
+
+fn shards_read(job: &Submission) -> Vec<u32> {
+    job.layout.shards(&job.program.stages[0].reads()).into_iter().collect()
 }
 
 /// Large bricks have little surface, but every node and core should get several.
