@@ -216,6 +216,10 @@ impl Brick {
     /// Tops up the requests to the disk, joining those for tiles that lie side by side.
     fn prefetch(&mut self) {
         self.tiles_ahead = self.tiles_ahead.saturating_sub(1);
+        // Topping up after every tile would leave nothing to join.
+        if self.tiles_ahead > TILES_AHEAD * 3 / 4 {
+            return;
+        }
         while self.tiles_ahead < TILES_AHEAD
             && let Some(Extent { file, mut bytes }) = self.upcoming.pop_front()
         {

@@ -10,8 +10,8 @@ use std::{
 
 use halocline_core::{Result, error};
 
-use super::stream::Stream;
-use crate::{Access, Disk, File, Space, Workers};
+use super::{stream::Stream, workers::Threads};
+use crate::{Access, Disk, File, Space};
 
 /// A folder that no other node is using.
 pub(super) struct Locked {
@@ -23,7 +23,7 @@ pub(super) struct Locked {
 struct Folder {
     root: PathBuf,
     handle: fs::File,
-    workers: Arc<dyn Workers>,
+    workers: Arc<Threads>,
 }
 
 impl Locked {
@@ -51,7 +51,7 @@ impl Locked {
         Ok(Self { handle: fs::File::open(&root)?, root })
     }
 
-    pub fn disk(self, workers: Arc<dyn Workers>) -> impl Disk {
+    pub fn disk(self, workers: Arc<Threads>) -> impl Disk {
         Folder { root: self.root, handle: self.handle, workers }
     }
 }

@@ -13,12 +13,13 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{DIRECT_ALIGN, File, Workers};
+use super::workers::Threads;
+use crate::{DIRECT_ALIGN, File};
 
 /// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
 
-/// Some bytes of the file, which an I/O thread is reading.
+/// Some bytes of the file, which another thread is reading.
 struct Block {
     range: Range<u64>,
     /// The memory, and where in it the range starts. None if the read failed.
@@ -29,13 +30,13 @@ pub(super) struct Stream {
     /// For whatever was not prefetched, and for the cause of a failure.
     cached: fs::File,
     direct: Arc<fs::File>,
-    workers: Arc<dyn Workers>,
+    workers: Arc<Threads>,
     /// Each with the number of its bytes that are still to be read.
     blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
 }
 
 impl Stream {
-    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<dyn Workers>) -> Self {
+    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<Threads>) -> Self {
         Self { cached, direct: Arc::new(direct), workers, blocks: Mutex::default() }
     }
 
@@ -63,7 +64,8 @@ fn read_aligned(file: &fs::File, range: &Range<u64>) -> Option<(Vec<u8>, usize)>
 impl File for Stream {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         if let Some(block) = self.take(offset..offset + buffer.len() as u64)
-            && let Some((memory, start)) = block.bytes.wait()
+            && let Some((memory, start)) =
+                block.bytes.get().unwrap_or_else(|| self.workers.lend_core(|| block.bytes.wait()))
         {
             let start = start + (offset - block.range.start) as usize;
             buffer.copy_from_slice(&memory[start..][..buffer.len()]);
@@ -81,9 +83,9 @@ impl File for Stream {
         }
         blocks.push_back((block.clone(), unread));
         let file = self.direct.clone();
-        self.workers.spawn_io(Box::new(move || {
+        self.workers.read_ahead(move || {
             block.bytes.get_or_init(|| read_aligned(&file, &block.range));
-        }));
+        });
     }
 
     fn size(&self) -> io::Result<u64> {

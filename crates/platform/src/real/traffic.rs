@@ -31,7 +31,7 @@ const RUSH_MS: i64 = 250;
 /// pauses, and a flood of small jobs cannot starve a large one.
 const PATIENCE: u32 = 6;
 /// Holding reads back idles the cores too, which is not worth it while bulk tasks take less than this.
-const QUICK: Duration = Duration::from_millis(5);
+const QUICK: Duration = Duration::from_millis(8);
 const POLL: Duration = Duration::from_micros(500);
 /// Bridges the gaps between a job's submission, its bricks and its commit.
 const LINGER: Duration = Duration::from_micros(1500);

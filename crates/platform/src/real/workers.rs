@@ -24,6 +24,7 @@ pub(super) struct Threads {
     compute: Arc<Pool>,
     io: Arc<Pool>,
     bulk: Arc<Pool>,
+    ahead: Arc<Pool>,
     traffic: Arc<Traffic>,
 }
 
@@ -32,13 +33,31 @@ impl Threads {
         // Only Linux gives each thread a priority of its own.
         let base = rustix::process::getpriority_process(None).ok();
         let priority = base.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
+        // Enough to keep a disk busy, and few enough that its queue soon drains.
+        let writes = (cores / 4).clamp(2, 8);
         Self {
             compute: Pool::new("compute", cores.max(1), priority),
             io: Pool::new("io", IO_THREADS, None),
-            // Enough to keep a disk busy, and few enough that its queue soon drains.
-            bulk: Pool::new("bulk", (cores / 4).clamp(2, 8), None),
+            bulk: Pool::new("bulk", writes, None),
+            ahead: Pool::new("ahead", 3 * writes, None),
             traffic: Arc::new(traffic),
         }
+    }
+
+    /// Queues a read of bytes that a large job will soon need.
+    pub fn read_ahead(&self, read: impl FnOnce() + Send + 'static) {
+        let traffic = self.traffic.clone();
+        self.ahead.spawn(IO_SHARE, Box::new(move || traffic.after_rush(read)));
+    }
+
+    /// Lets another task have the core while a computing one waits.
+    pub fn lend_core<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let mut state = self.compute.state.lock();
+        state.lent += 1;
+        self.compute.summon(&mut state);
+        let result = MutexGuard::unlocked(&mut state, wait);
+        state.lent -= 1;
+        result
     }
 }
 
@@ -80,18 +99,27 @@ struct Pool {
 struct State {
     queue: FairQueue<Task>,
     threads: usize,
+    /// The tasks that have begun, and those of them that have let another take their place.
+    running: usize,
+    lent: usize,
 }
 
 impl Pool {
     fn new(name: &'static str, most: usize, priority: Option<i32>) -> Arc<Self> {
-        let state = Mutex::new(State { queue: FairQueue::new(), threads: 0 });
+        let state = Mutex::new(State { queue: FairQueue::new(), threads: 0, running: 0, lent: 0 });
         Arc::new(Self { name, most, priority, state, wake: Condvar::new() })
     }
 
     fn spawn(self: &Arc<Self>, share: Share, task: Task) {
         let mut state = self.state.lock();
         state.queue.push(share, task);
-        if self.wake.notify_one() || state.threads == self.most {
+        self.summon(&mut state);
+    }
+
+    /// Wakes or starts a thread, if there is room for another task.
+    fn summon(self: &Arc<Self>, state: &mut State) {
+        let places = self.most + state.lent;
+        if state.running >= places || self.wake.notify_one() || state.threads >= places {
             return;
         }
         let pool = self.clone();
@@ -109,12 +137,16 @@ impl Pool {
         let mut state = self.state.lock();
         let mut expired = false;
         loop {
-            if let Some((share, task)) = state.queue.pop() {
+            if state.running < self.most + state.lent
+                && let Some((share, task)) = state.queue.pop()
+            {
+                state.running += 1;
                 let time = MutexGuard::unlocked(&mut state, || {
                     let start = Instant::now();
                     task();
                     start.elapsed()
                 });
+                state.running -= 1;
                 state.queue.charge(share, time);
                 expired = false;
             } else if expired {
@@ -124,5 +156,22 @@ impl Pool {
                 expired = self.wake.wait_for(&mut state, IDLE).timed_out();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_task_that_waits_for_the_disk_does_not_hold_the_only_core() {
+        let dir = tempfile::tempdir().unwrap();
+        let threads = Arc::new(Threads::new(1, Traffic::new(dir.path()).unwrap()));
+        let (workers, (sender, receiver)) = (threads.clone() as Arc<dyn Workers>, mpsc::channel());
+        let waiting = workers.compute(IO_SHARE, move || threads.lend_core(|| receiver.recv()));
+        workers.compute(IO_SHARE, move || sender.send(7)).await.unwrap();
+        assert_eq!(waiting.await, Ok(7));
     }
 }
