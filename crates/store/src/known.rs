@@ -35,7 +35,7 @@ impl Known {
     }
 
     pub fn with_recipe(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
-        let first = Entry { key: Key { recipe, line: 0 }, ..Entry::default() };
+        let first = Entry { key: Key { recipe, ..Key::default() }, ..Entry::default() };
         let found = self.by_recipe.range((first, FIRST_SHARD)..);
         let found = found.take_while(|(entry, _)| entry.key.recipe == recipe);
         found.max_by_key(|(_, shard)| *shard).copied()

@@ -3,7 +3,7 @@
 //! ```text
 //! shards/JOB.STAGE.SHARD/KEY-HASH     a brick: its tiles, then their index
 //! shards/JOB.STAGE.SHARD/layer-HASH   an earlier brick, some of whose tiles a brick here shares
-//! shards/JOB.STAGE.SHARD/page-HASH    the list of the shard's bricks
+//! shards/JOB.STAGE.SHARD/page-HASH    the list of the shard's bricks, if it has several
 //! totals/JOB                          the bricks' totals that this node made for a job
 //! ```
 //!

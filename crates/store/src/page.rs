@@ -17,6 +17,8 @@ pub struct Key {
     /// The same for this brick in each run of the same steps on an array of the same name. It is
     /// only a hint at where to find slabs to reuse.
     pub line: u64,
+    /// Its place in its array, so that a page of just this brick can be told from its name.
+    pub brick: BrickId,
 }
 
 impl Key {
@@ -25,6 +27,7 @@ impl Key {
         Self {
             recipe: Digest::default(),
             line: Digest::of_value(&(lineage, brick)).number() as u64,
+            brick,
         }
     }
 }
@@ -40,12 +43,16 @@ pub struct Entry {
 
 impl Entry {
     pub(crate) fn file_name(&self) -> String {
-        format!("{}-{:x}-{}", self.key.recipe, self.key.line, self.hash)
+        let Key { recipe, line, brick } = self.key;
+        format!("{brick}-{recipe}-{line:x}-{}", self.hash)
     }
 
     pub(crate) fn from_file_name(name: &str) -> Option<Self> {
-        let [recipe, line, hash] = name.split('-').collect::<Vec<_>>()[..] else { return None };
-        let key = Key { recipe: recipe.parse().ok()?, line: u64::from_str_radix(line, 16).ok()? };
+        let [brick, recipe, line, hash] = name.split('-').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let (brick, line) = (BrickId(brick.parse().ok()?), u64::from_str_radix(line, 16).ok()?);
+        let key = Key { recipe: recipe.parse().ok()?, line, brick };
         Some(Self { key, hash: hash.parse().ok()? })
     }
 }
@@ -55,6 +62,16 @@ impl Entry {
 pub struct Page(pub BTreeMap<BrickId, Entry>);
 
 impl Page {
+    /// The page of a shard that has only this brick.
+    pub(crate) fn of_only(entry: Entry) -> Self {
+        Self([(entry.key.brick, entry)].into())
+    }
+
+    /// Whether a brick's name says all that the page does, so that it needs no file.
+    pub(crate) fn is_implied(&self) -> bool {
+        self.0.values().next().is_some_and(|&entry| *self == Self::of_only(entry))
+    }
+
     /// The hash that a manifest's root records for it.
     pub fn hash(&self) -> Digest {
         Digest::of(&self.encode())

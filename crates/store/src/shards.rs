@@ -140,15 +140,26 @@ impl Store {
 
     /// Reads a page that this node need not have.
     pub fn find_page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
-        let file =
-            self.platform.disk.open(&page_path(shard, hash), Access::Read).map_err(missing)?;
+        let file = match self.platform.disk.open(&page_path(shard, hash), Access::Read) {
+            Ok(file) => file,
+            Err(cause) => return self.implied_page(shard, hash).ok_or_else(|| missing(cause)),
+        };
         let mut bytes = vec![0; file.size()? as usize];
         file.read_at(&mut bytes, 0)?;
         Page::decode(&bytes, hash)
     }
 
+    fn implied_page(&self, shard: ShardId, hash: Digest) -> Option<Page> {
+        let names = self.platform.disk.list(&folder(shard)).ok()?;
+        let entries = names.iter().filter_map(|name| Entry::from_file_name(name));
+        entries.map(Page::of_only).find(|page| page.hash() == hash)
+    }
+
     /// Writes the page of a shard that has all its bricks, and makes every name in it durable.
     pub async fn seal(&self, shard: ShardId, page: &Page, account: &Account) -> Result<()> {
+        if page.is_implied() {
+            return self.sync_names(shard, account).await;
+        }
         let (bytes, hash) = (page.encode(), page.hash());
         let len = bytes.len() as u64;
         // The page is checked by its hash, so it needs no draft, and the three syncs can share a wait.

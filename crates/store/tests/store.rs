@@ -49,7 +49,11 @@ async fn write(store: &Store, shard: ShardId, tiling: &Tiling) -> Entry {
         });
         add.await.unwrap();
     }
-    draft.finish(Key { recipe: KEY, line: 1 }, Digest::default(), ()).await.unwrap().0
+    draft
+        .finish(Key { recipe: KEY, line: 1, brick: BrickId(5) }, Digest::default(), ())
+        .await
+        .unwrap()
+        .0
 }
 
 /// Whether every tile reads back as it was written.
@@ -82,6 +86,23 @@ async fn a_sealed_shard_survives_a_power_cut_and_a_draft_does_not() {
         assert_eq!(store.find(KEY), Some((entry, shard(1))));
         assert!(read(&store, shard(1), entry, &tiling).unwrap());
         assert_eq!(machine.drive().files().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_one_brick_needs_no_file() {
+    for seed in 0..8 {
+        let machine = Machine::new(&Net::new(seed), "a:1");
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        let page = Page([(BrickId(5), write(&store, shard(1), &tiling(10)).await)].into());
+        write(&store, shard(1), &tiling(20)).await;
+        store.seal(shard(1), &page, &account()).await.unwrap();
+        machine.power_cut();
+
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        assert_eq!(machine.drive().files().len(), 2, "the brick and a stray one");
+        assert_eq!(store.page(shard(1), page.hash()).unwrap(), page);
+        assert!(store.page(shard(1), KEY).is_err());
     }
 }
 

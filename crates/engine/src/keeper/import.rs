@@ -39,7 +39,7 @@ impl Run {
             supply.fingerprint(&cells),
         ));
         let _claim = self.claim(recipe).await;
-        let key = Key { recipe, ..Key::default() };
+        let key = Key { recipe, brick, ..Key::default() };
         let (entry, stored_bytes, redone) = match self.reuse_brick(shard, key).await {
             Some((entry, stored_bytes, _)) => (entry, stored_bytes, Some(Vec::new())),
             None => {

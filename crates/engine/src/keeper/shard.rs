@@ -183,7 +183,7 @@ impl Run {
         });
 
         let _claim = self.claim(key).await;
-        let key = Key { recipe: key, line };
+        let key = Key { recipe: key, line, brick };
         let ((entry, stored_bytes, witness), redone) = match self.reuse_brick(shard, key).await {
             Some(found) => (found, Some(Vec::new())),
             None => {
