@@ -12,7 +12,10 @@ pub enum Access {
     Read,
     /// As `Read`, but what is [prefetched](File::prefetch) bypasses the page cache. Reading that
     /// waits for an I/O thread, so do it from a computing one.
-    Stream,
+    Stream {
+        /// Whether its reads give way to a [rush](crate::Workers::rush).
+        is_bulk: bool,
+    },
     /// For reading and writing. It is created if need be.
     Write,
     /// As `Write`, with aligned writes that bypass the page cache where the file system can.

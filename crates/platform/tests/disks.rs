@@ -117,7 +117,7 @@ fn direct_writes(disk: &dyn Disk) {
 fn streams(disk: &dyn Disk) {
     let bytes: Vec<u8> = (0..50_001u32).map(|i| (i % 251) as u8).collect();
     put(disk, "f", &bytes);
-    let file = disk.open("f", Access::Stream).unwrap();
+    let file = disk.open("f", Access::Stream { is_bulk: true }).unwrap();
     for range in [5000..20_000, 7..4100, 45_000..50_001, 49_000..60_000] {
         file.prefetch(range);
     }

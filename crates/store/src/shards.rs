@@ -112,7 +112,7 @@ impl Store {
 
     /// Opens a brick whose tiles are to come from the disk itself.
     pub fn brick_uncached(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
-        self.open_brick(shard, entry, Access::Stream, account)
+        self.open_brick(shard, entry, Access::Stream { is_bulk: !account.is_small }, account)
     }
 
     fn open_brick(

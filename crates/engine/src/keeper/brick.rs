@@ -147,7 +147,7 @@ impl Engine {
         let _memory = self.memory.buffers(PRODUCER_BYTES, account).await;
         let mut more = true;
         while more {
-            let step = self.workers().compute(account.share, move || -> Result<_> {
+            let step = self.store.step(account, move || -> Result<_> {
                 let mut tiles = 0..2 * STEP_TILES;
                 while more && tiles.next().is_some() {
                     more = advance(&mut state)?;

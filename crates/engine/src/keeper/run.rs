@@ -24,7 +24,7 @@ use crate::{
     wire::{Duty, DutyState, Report, RunId, Setup, Spec, Ticket},
 };
 
-/// A stage that writes no more than this on the average keeper goes ahead of others at the disk.
+/// A stage that reads and writes no more than this on the average keeper goes ahead of others at the disk.
 const SMALL_BYTES: u64 = 16 << 20;
 
 pub struct Run {
@@ -81,7 +81,8 @@ impl Run {
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
-        let bytes = stage.output.cells() * stage.output_dtype().size() as u64;
+        let bytes = (stage.output.cells() * stage.output_dtype().size() as u64)
+            .max(stage.reads().cells() * stage.input.size() as u64);
         let is_small = bytes.saturating_mul(engine.catalog.copies().into())
             <= SMALL_BYTES * placement.nodes().len() as u64;
         let account = if is_small { Account::small } else { Account::new };

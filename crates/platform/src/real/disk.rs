@@ -73,8 +73,8 @@ impl Disk for Folder {
         Ok(match access {
             Access::Read | Access::Write => Arc::new(open()?),
             Access::Direct => Arc::new(direct(open()?)?),
-            Access::Stream => {
-                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone()))
+            Access::Stream { is_bulk } => {
+                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone(), is_bulk))
             }
         })
     }

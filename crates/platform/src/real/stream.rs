@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::workers::Threads;
-use crate::{DIRECT_ALIGN, File};
+use crate::{DIRECT_ALIGN, File, Workers};
 
 /// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
@@ -31,13 +31,14 @@ pub(super) struct Stream {
     cached: fs::File,
     direct: Arc<fs::File>,
     workers: Arc<Threads>,
+    is_bulk: bool,
     /// Each with the number of its bytes that are still to be read.
     blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
 }
 
 impl Stream {
-    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<Threads>) -> Self {
-        Self { cached, direct: Arc::new(direct), workers, blocks: Mutex::default() }
+    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<Threads>, is_bulk: bool) -> Self {
+        Self { cached, direct: Arc::new(direct), workers, is_bulk, blocks: Mutex::default() }
     }
 
     fn take(&self, wanted: Range<u64>) -> Option<Arc<Block>> {
@@ -83,9 +84,10 @@ impl File for Stream {
         }
         blocks.push_back((block.clone(), unread));
         let file = self.direct.clone();
-        self.workers.read_ahead(move || {
+        let read = Box::new(move || {
             block.bytes.get_or_init(|| read_aligned(&file, &block.range));
         });
+        if self.is_bulk { self.workers.read_ahead(read) } else { self.workers.spawn_io(read) }
     }
 
     fn size(&self) -> io::Result<u64> {

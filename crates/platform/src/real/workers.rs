@@ -45,7 +45,7 @@ impl Threads {
     }
 
     /// Queues a read of bytes that a large job will soon need.
-    pub fn read_ahead(&self, read: impl FnOnce() + Send + 'static) {
+    pub fn read_ahead(&self, read: Task) {
         let traffic = self.traffic.clone();
         self.ahead.spawn(IO_SHARE, Box::new(move || traffic.after_rush(read)));
     }
