@@ -57,7 +57,11 @@ fn fewest_copies(Version { layout, schema, cells, .. }: &Version, disks: &[Folde
     let copies = |(index, bricks): (u32, Vec<_>)| {
         let folder = format!("shards/{}.{}.{index}", cells.job, cells.index);
         let found = disks.iter().filter_map(|disk| disk.get(&folder));
-        found.filter(|&&(has_page, count)| has_page && count >= bricks.len()).count()
+        // A page of one brick is implied by that brick's name.
+        let needs_page = bricks.len() > 1;
+        found
+            .filter(|&&(has_page, count)| (has_page || !needs_page) && count >= bricks.len())
+            .count()
     };
     layout.deal(&schema.region).into_iter().map(copies).min().expect("a version has shards")
 }

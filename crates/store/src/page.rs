@@ -44,11 +44,12 @@ pub struct Entry {
 impl Entry {
     pub(crate) fn file_name(&self) -> String {
         let Key { recipe, line, brick } = self.key;
-        format!("{brick}-{recipe}-{line:x}-{}", self.hash)
+        format!("{brick}.{recipe}-{line:x}-{}", self.hash)
     }
 
     pub(crate) fn from_file_name(name: &str) -> Option<Self> {
-        let [brick, recipe, line, hash] = name.split('-').collect::<Vec<_>>()[..] else {
+        let (brick, name) = name.split_once('.')?;
+        let [recipe, line, hash] = name.split('-').collect::<Vec<_>>()[..] else {
             return None;
         };
         let (brick, line) = (BrickId(brick.parse().ok()?), u64::from_str_radix(line, 16).ok()?);
