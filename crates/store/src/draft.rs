@@ -148,6 +148,7 @@ impl Draft {
         let file = Arc::new(file.await?);
         account.add("files_created", 1);
         let count = tiling.positions().cells() as usize;
+        let most = count * tile::bound(tiling.largest_tile() as usize * dtype.size());
         let contents = Contents {
             dtype,
             tiling,
@@ -158,7 +159,7 @@ impl Draft {
         let packer = Packer {
             index: Index { contents, extents: vec![Extent::default(); count], layers: Vec::new() },
             compress: store.compress,
-            buffer: store.buffers.take(buffer_bytes()),
+            buffer: store.buffers.take(most.min(buffer_bytes())),
             offset: 0,
             len: 0,
         };
