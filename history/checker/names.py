@@ -103,8 +103,10 @@ def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
         # A retry is given the outcome of whichever attempt arrived first.
         start = ledger.first_sent(call) if "request_id" in call.args else call.start
         if call.op == "list" and call.ok:
-            listed = {array["name"]: array["version"] for array in call.reply}
-            seen = {name: listed.get(name) for name in [*found, *filter(ledger.ours, listed)]}
+            listed = {array["name"]: array["version"] for array in call.reply["arrays"]}
+            end = call.reply["next"]
+            covered = [name for name in found if end is None or name <= end]
+            seen = {name: listed.get(name) for name in [*covered, *filter(ledger.ours, listed)]}
         elif call.op in ("open", "delete", "submit") and "version" not in call.args:
             name = call.args.get("name") or call.args["source"]
             if call.status == 404:

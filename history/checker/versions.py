@@ -38,7 +38,7 @@ def _shown(ledger: Ledger, call: Call) -> Iterator[Violation]:
     """Only a committed job makes a version, which never changes and does not outlive a purge."""
     arrays: list[Json] = []
     if call.op in ("open", "list", "versions"):
-        arrays = [call.reply] if call.op == "open" else call.reply
+        arrays = [call.reply] if call.op == "open" else call.reply["arrays"]
     elif call.op in ("cells", "url"):
         arrays = [call.args]
     for array in (array for array in arrays if ledger.ours(array["name"])):
@@ -53,9 +53,10 @@ def _shown(ledger: Ledger, call: Call) -> Iterator[Violation]:
 
 
 def _listed(ledger: Ledger, call: Call) -> Iterator[Violation]:
-    listed = {key_of(array) for array in call.reply} if call.ok else set()
+    page = call.reply if call.ok else {"arrays": [], "next": None}
+    listed, end = {key_of(array) for array in page["arrays"]}, float(page["next"] or "inf")
     for key, commit in ledger.commits.items():
-        due = key[0] == call.args["name"] and commit.end < call.start
+        due = key[0] == call.args["name"] and key[1] <= end and commit.end < call.start
         if due and key not in listed and not ledger.maybe_purged(key, call.end):
             yield Violation("lost", f"{key} is left out of {call}")
 

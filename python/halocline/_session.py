@@ -5,7 +5,7 @@ import random
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from functools import lru_cache
@@ -87,17 +87,12 @@ class Session:
         for node in self._ranked(()):
             node.close()
 
-    def status(self, *, retry: bool = True) -> Json:
-        """The cluster's status, from which we learn its nodes."""
-        status: Json = self.send("GET", route("status"), None, json.load, retry=retry)
-        urls = [*self._seeds, *(node["url"] for node in status["nodes"])]
-        until = time.monotonic() + SUSPECT_SECONDS
+    def learn(self) -> None:
+        """Learns of some live nodes, and forgets the rest. Each known node is tried only once."""
+        alive = self.send("GET", route("contacts"), None, json.load, retry=False)["urls"]
         with self._lock:
+            urls = [*self._seeds, self.url, *alive]
             self._nodes = {url: self._nodes.get(url) or Node(url, self._token) for url in urls}
-            alive = {node["url"] for node in status["nodes"] if node["alive"]}
-            dead = {node["url"] for node in status["nodes"]} - alive
-            self._suspect_until.update(dict.fromkeys(dead, until))
-        return status
 
     def call(
         self, method: str, target: str, body: Json | None = None, seconds: float = CALL_SECONDS
@@ -106,15 +101,21 @@ class Session:
         if time.monotonic() > self._learn_after:
             self._learn_after = float("inf")
             with suppress(Unavailable):
-                self.status(retry=False)
+                self.learn()
         data = None if body is None else _encode(body)
         return self.send(method, target, data, json.load, seconds=seconds)
 
-    def shuffled(self, urls: Iterable[str] | None = None) -> list[str]:
-        """These nodes, or all, in an order that spreads load."""
-        with self._lock:
-            listed = list(self._nodes if urls is None else urls)
-        return random.SystemRandom().sample(listed, len(listed))
+    def pages(self, *segments: object) -> Iterator[Json]:
+        """The arrays of a list, fetched a page at a time."""
+        page = self.call("GET", route(*segments))
+        yield from page["arrays"]
+        while page["next"] is not None:
+            page = self.call("GET", route(*segments, after=page["next"]))
+            yield from page["arrays"]
+
+    def shuffled(self, urls: Sequence[str]) -> list[str]:
+        """These nodes, in an order that spreads load."""
+        return random.SystemRandom().sample(urls, len(urls))
 
     def send(
         self,
@@ -162,6 +163,8 @@ class Session:
             return max(self._suspect_until.get(node.url, now), now), places.get(node.url, np.inf)
 
         with self._lock:
+            for url in set(prefer).difference(self._nodes):
+                self._nodes[url] = Node(url, self._token)
             return sorted(self._nodes.values(), key=rank)
 
     def _suspect(self, node: Node) -> None:

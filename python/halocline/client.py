@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -19,7 +20,7 @@ from .job import Job
 def connect(
     cluster: str | os.PathLike[str] | None = None, token: str | None = None, timeout: float = 30.0
 ) -> "Client":
-    """Connects to a cluster, and learns its other nodes.
+    """Connects to a cluster, and learns of other nodes.
 
     Args:
         cluster: A folder made by `halocline up`, or any node's URL. Else `HALOCLINE_CLUSTER`.
@@ -39,14 +40,16 @@ def connect(
     if not (token.isascii() and token.isprintable()):
         raise Unauthenticated("the token has characters that no token has; copy it again")
     session = Session(urls, token, timeout)
-    session.status(retry=False)
+    session.learn()
     return Client(session)
 
 
 def _read_cluster_file(path: Path) -> tuple[list[str], str]:
     try:
         cluster = json.loads(path.read_bytes())
-        return [cluster["url"], *(node["url"] for node in cluster["nodes"])], cluster["token"]
+        urls = [node["url"] for node in cluster["nodes"]]
+        # Whichever node takes a job coordinates it, so spread the clients.
+        return random.SystemRandom().sample(urls, len(urls)), cluster["token"]
     except (OSError, ValueError, KeyError, TypeError) as cause:
         raise Invalid(
             f"cannot read {path} ({cause}); start a cluster there with `halocline up`"
@@ -69,7 +72,7 @@ class Client:
         return self.open(name)
 
     def __iter__(self) -> Iterator[str]:
-        return (array.name for array in self.list())
+        return (array["name"] for array in self._session.pages("arrays"))
 
     def __contains__(self, name: str) -> bool:
         try:
@@ -169,7 +172,7 @@ class Client:
 
     def versions(self, name: str) -> list[Array]:
         """The versions of an array that can still be read."""
-        found = self._session.call("GET", route("arrays", name, "versions"))
+        found = self._session.pages("arrays", name, "versions")
         return [Array(self._session, version) for version in found]
 
     def verify(self, name: str) -> dict[str, int]:
@@ -195,7 +198,7 @@ class Client:
 
     def status(self) -> dict[str, Any]:
         """The `nodes`, whether the cluster is `ready`, and the `losses_tolerable`."""
-        return self._session.status()
+        return dict(self._session.call("GET", route("status")))
 
     def create_token(self, user: str) -> str:
         """A new token for `user`. It needs the administrator's token."""
@@ -217,4 +220,4 @@ class Client:
     # Last, because from here on `list` in an annotation would mean this method.
     def list(self) -> list[Array]:
         """The current version of every array."""
-        return [Array(self._session, found) for found in self._session.call("GET", route("arrays"))]
+        return [Array(self._session, found) for found in self._session.pages("arrays")]

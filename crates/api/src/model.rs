@@ -7,6 +7,7 @@ mod cluster;
 mod files;
 mod jobs;
 mod labels;
+mod lists;
 
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, Ranges, UrlRequest, Verification, ZarrUrl,
@@ -18,6 +19,7 @@ pub use jobs::{
     Stats, Submit, Upload, Where,
 };
 pub use labels::{Coord, Labels};
+pub use lists::{Contacts, Page};
 
 use halocline_core::ErrorKind;
 use serde::{Deserialize, Serialize};

@@ -5,6 +5,7 @@ mod cluster;
 mod edit;
 mod files;
 mod jobs;
+mod lists;
 mod nodes;
 mod parts;
 mod submit;
@@ -45,9 +46,10 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(cluster::floor))
         .routes(routes!(nodes::drain, nodes::undo_drain))
         .routes(routes!(nodes::remove_node))
-        .routes(routes!(arrays::list))
+        .routes(routes!(lists::contacts))
+        .routes(routes!(lists::arrays))
         .routes(routes!(arrays::info, arrays::remove))
-        .routes(routes!(arrays::versions))
+        .routes(routes!(lists::versions))
         .routes(routes!(arrays::labels))
         .routes(routes!(arrays::cells))
         .routes(routes!(parts::parts))

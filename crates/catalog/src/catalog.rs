@@ -16,8 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Located, Member, Outcome,
-    Stats, Status, Submission, User, Verdict, Version,
+    Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
+    Outcome, Stats, Status, Submission, User, Verdict, Version,
     cache::Cache,
     codec::decode,
     link::{
@@ -183,14 +183,14 @@ impl Catalog {
         Ok(located)
     }
 
-    /// The current version of every name, in order of name.
-    pub async fn list(&self) -> Result<Vec<Version>> {
-        self.read(Query::List).await
+    /// The current versions of the names that sort after this one, in order of name.
+    pub async fn list(&self, after: &str) -> Result<Listing> {
+        self.read(Query::List { after: after.into() }).await
     }
 
-    /// A name's readable versions, oldest first.
-    pub async fn versions(&self, name: &str) -> Result<Vec<Version>> {
-        self.read(Query::Versions { name: name.into() }).await
+    /// A name's readable versions after this number, oldest first.
+    pub async fn versions(&self, name: &str, after: u64) -> Result<Listing> {
+        self.read(Query::Versions { name: name.into(), after }).await
     }
 
     /// Removes a name, and fails the jobs that are writing it. Its versions stay readable by number

@@ -21,6 +21,7 @@ mod files;
 mod founding;
 mod leader;
 mod link;
+mod listing;
 mod members;
 mod model;
 mod node;
@@ -32,5 +33,6 @@ mod tests;
 
 pub use catalog::Catalog;
 pub use config::Config;
+pub use listing::Listing;
 pub use model::*;
 pub use status::{Backlog, NodeStatus, Phase, Status, USUAL_PACE};

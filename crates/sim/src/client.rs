@@ -281,8 +281,9 @@ impl<'a> Client<'a> {
     pub(crate) async fn versions(&self) -> Vec<Version> {
         let (names, mut all) = (self.ledger.borrow().names(), Vec::new());
         for name in names {
-            let versions =
-                self.insist("a list", async move |engine| engine.catalog().versions(&name).await);
+            let versions = self.insist("a list", async move |engine| {
+                Ok(engine.catalog().versions(&name, 0).await?.versions)
+            });
             all.extend(versions.await.unwrap_or_default());
         }
         all.iter().for_each(|version| self.ledger.borrow_mut().saw_version(version));

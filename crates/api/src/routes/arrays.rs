@@ -23,27 +23,6 @@ pub struct Which {
     pub version: Option<u64>,
 }
 
-/// The current version of every array.
-#[utoipa::path(get, path = "/v1/arrays", responses((status = OK, body = Vec<ArrayInfo>)))]
-pub async fn list(State(api): State<Api>) -> Reply<Json<Vec<ArrayInfo>>> {
-    listing(api.catalog().list().await?).await
-}
-
-/// The versions of an array that can still be read.
-#[utoipa::path(get, path = "/v1/arrays/{name}/versions", params(("name" = String, Path)),
-    responses((status = OK, body = Vec<ArrayInfo>)))]
-pub async fn versions(
-    State(api): State<Api>,
-    Path(name): Path<String>,
-) -> Reply<Json<Vec<ArrayInfo>>> {
-    listing(api.catalog().versions(&name).await?).await
-}
-
-async fn listing(versions: Vec<Version>) -> Reply<Json<Vec<ArrayInfo>>> {
-    let shown = blocking(move || versions.iter().map(present::array).collect::<Result<_>>());
-    Ok(Json(shown.await?))
-}
-
 /// One version of an array, with its attributes.
 #[utoipa::path(get, path = "/v1/arrays/{name}", params(("name" = String, Path), Which),
     responses((status = OK, body = ArrayInfo)))]

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::liveness::Liveness;
 use crate::{
-    Outcome,
+    Listing, Outcome,
     codec::encode,
     consensus::{Replica, Voter},
     link::{
@@ -130,8 +130,10 @@ impl Desk {
             Query::User { token_hash } => encode(&state.user(token_hash)?),
             Query::Open { name, number } => encode(state.open(&name, number)?),
             Query::Locate { cells, shards } => encode(&state.locate(cells, shards.as_deref())?),
-            Query::List => encode(&state.list().collect::<Vec<_>>()),
-            Query::Versions { name } => encode(&state.versions(&name).collect::<Vec<_>>()),
+            Query::List { after } => encode(&Listing::first_of(state.list(&after))),
+            Query::Versions { name, after } => {
+                encode(&Listing::first_of(state.versions(&name, after)))
+            }
             Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
             Query::Job(id) => encode(state.job(id)?),
             Query::Jobs { limit } => encode(&state.jobs().take(limit).collect::<Vec<_>>()),

@@ -52,7 +52,7 @@ impl Desk {
             catalog_losses_tolerable: spare_voters.min().unwrap_or(0),
             groups: state.group_count() as u64,
             backlog,
-            arrays: state.list().count() as u64,
+            arrays: state.array_count() as u64,
             jobs_running: state.running_count() as u64,
             catalog_writes: replica.applied.map_or(0, |last| last.index),
             nodes,

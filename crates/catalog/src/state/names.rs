@@ -1,6 +1,10 @@
 //! Names and their versions.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+    sync::Arc,
+};
 
 use halocline_core::{Digest, Result, StageId, ensure, error};
 use serde::{Deserialize, Serialize};
@@ -88,7 +92,7 @@ impl State {
     }
 
     fn remove(&mut self, name: &str, purge: bool, wall_ms: u64) -> Result<()> {
-        let readable: Vec<StageId> = self.versions(name).map(|version| version.cells).collect();
+        let readable: Vec<StageId> = self.versions(name, 0).map(|version| version.cells).collect();
         let has_work = self.reusable.keys().any(|job| self.jobs[job].submission.output == name);
         let exists = self.current(name).is_some() || purge && (has_work || !readable.is_empty());
         ensure!(exists, NotFound, "there is no array named {name:?}");
@@ -128,15 +132,21 @@ impl State {
         Ok(&self.versions[&cells].version)
     }
 
-    /// The current version of each name, in order of name.
-    pub fn list(&self) -> impl Iterator<Item = &Version> {
-        self.names.values().filter_map(|name| Some(&self.versions[&name.current?].version))
+    pub fn array_count(&self) -> usize {
+        self.names.values().filter(|name| name.current.is_some()).count()
     }
 
-    /// A name's readable versions, oldest first.
-    pub fn versions(&self, name: &str) -> impl Iterator<Item = &Version> {
-        let readable = self.names.get(name).into_iter().flat_map(|name| name.readable.values());
-        readable.map(|cells| &self.versions[cells].version)
+    /// The current version of each name after this one, in order of name.
+    pub fn list(&self, after: &str) -> impl Iterator<Item = &Version> {
+        let names = self.names.range::<str, _>((Excluded(after), Unbounded));
+        names.filter_map(|(_, name)| Some(&self.versions[&name.current?].version))
+    }
+
+    /// A name's readable versions after this number, oldest first.
+    pub fn versions(&self, name: &str, after: u64) -> impl Iterator<Item = &Version> {
+        let name = self.names.get(name).into_iter();
+        let readable = name.flat_map(move |name| name.readable.range((Excluded(after), Unbounded)));
+        readable.map(|(_, cells)| &self.versions[cells].version)
     }
 
     pub fn locate(&self, cells: StageId, wanted: Option<&[u32]>) -> Result<Located> {

@@ -42,7 +42,7 @@ async fn a_commit_happens_once_wherever_the_leader_dies_around_it() {
         });
         let version = rig.create("sst", &ranks[5..]).await;
         assert!(fired.load(Relaxed));
-        assert_eq!(rig.node(ranks[5]).versions("sst").await.unwrap(), [version]);
+        assert_eq!(rig.node(ranks[5]).versions("sst", 0).await.unwrap().versions, [version]);
     }
 }
 

@@ -4,12 +4,14 @@ use halocline_core::{Labels, Result, Step, check_name};
 use reqwest::Method;
 
 use super::{Call, Client, request_id};
-use crate::model::{self, ArrayInfo, ArraySchema, Floor, Plan, UrlRequest, Verification, ZarrUrl};
+use crate::model::{
+    self, ArrayInfo, ArraySchema, Floor, Page, Plan, UrlRequest, Verification, ZarrUrl,
+};
 
 impl Client {
     /// The current version of every array.
     pub async fn arrays(&self) -> Result<Vec<ArrayInfo>> {
-        self.json(Call::get(&["arrays"])).await
+        self.pages(&["arrays"]).await
     }
 
     /// One version of an array, or else the current one.
@@ -22,7 +24,17 @@ impl Client {
     /// An array's readable versions.
     pub async fn versions(&self, name: &str) -> Result<Vec<ArrayInfo>> {
         check_name(name)?;
-        self.json(Call::get(&["arrays", name, "versions"])).await
+        self.pages(&["arrays", name, "versions"]).await
+    }
+
+    async fn pages(&self, path: &[&str]) -> Result<Vec<ArrayInfo>> {
+        let (mut all, mut call) = (Vec::new(), Call::get(path));
+        loop {
+            let Page { arrays, next } = self.json(call).await?;
+            all.extend(arrays);
+            let Some(next) = next else { return Ok(all) };
+            call = Call::get(path).query("after", next);
+        }
     }
 
     /// Removes a name. With `purge`, its versions go at once and their space is freed.

@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::sleep;
 
 use super::{Client, trust};
-use crate::model::{Health, Status};
+use crate::model::{Contacts, Health};
 
 /// The time between pings, and half the time that the first may take.
 const PING: Duration = Duration::from_secs(1);
@@ -106,9 +106,9 @@ impl Client {
 
     /// A failure here is left for the user's own call to report.
     async fn learn_nodes(self) {
-        let answer = self.fail_over(&Call::get(&["status"])).await.unwrap_or_default();
-        if let Ok(status) = serde_json::from_slice::<Status>(&answer) {
-            self.nodes.learn(&status);
+        let answer = self.fail_over(&Call::get(&["contacts"])).await.unwrap_or_default();
+        if let Ok(Contacts { urls }) = serde_json::from_slice(&answer) {
+            self.nodes.learn(&urls);
         }
     }
 

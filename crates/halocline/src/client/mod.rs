@@ -116,7 +116,7 @@ impl Client {
     pub async fn status(&self) -> Result<Status> {
         self.nodes.begin_refresh();
         let status: Status = self.json(Call::get(&["status"])).await?;
-        self.nodes.learn(&status);
+        self.nodes.learn(status.nodes.iter().filter(|node| node.alive).map(|node| &node.url));
         Ok(status)
     }
 

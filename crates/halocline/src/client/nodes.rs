@@ -10,8 +10,6 @@ use halocline_core::{Result, ensure, error};
 use parking_lot::Mutex;
 use reqwest::Url;
 
-use crate::model::Status;
-
 /// How long a failure counts against a node, and how long the list of nodes stays fresh.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -75,9 +73,8 @@ impl Nodes {
         is_stale
     }
 
-    pub fn learn(&self, status: &Status) {
-        let alive = status.nodes.iter().filter(|node| node.alive);
-        self.state.lock().learnt = self.usable(alive.map(|node| &node.url));
+    pub fn learn<'a>(&self, alive: impl IntoIterator<Item = &'a String>) {
+        self.state.lock().learnt = self.usable(alive);
     }
 
     /// The URLs that the cluster gave, less any that would not lead to it from here, shuffled.

@@ -14,6 +14,7 @@ mod full;
 mod growth;
 mod jobs;
 mod lab;
+mod lists;
 mod losses;
 mod scale;
 mod takeover;

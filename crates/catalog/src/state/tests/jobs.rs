@@ -20,7 +20,7 @@ fn a_repeated_submit_or_commit_changes_nothing() {
     assert_eq!(state.start(creation("r", "a")).unwrap(), job);
     let first = state.commit_on(&job, &[[1, 2, 3]]);
     assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), first);
-    assert_eq!(state.versions("a").count(), 1);
+    assert_eq!(state.versions("a", 0).count(), 1);
 
     let others = crate::Submission { user: "bob".into(), ..creation("r", "a") };
     assert_ne!(state.start(others).unwrap().id, job.id);
