@@ -1,0 +1,77 @@
+# Sharing a disk
+
+**Problem.** With 8 nodes on one disk, small jobs' p95 was 26 ms alone and 1,156 ms beside a whole-array cumsum. A disk
+serves requests in order, and a small job makes about twenty, one after another: two catalog writes, a brick, a page and
+their folders, each with its inode and a flush. Every one waited behind sixteen 2 MiB writes.
+
+Figures are from a quiet 32-core VM with one virtual disk (ext4 with `discard` and no journal). Times are milliseconds at
+p50, p95 and p99, and each is one run unless several are listed.
+
+## What the disk does
+
+A probe in C wrote 16 MiB files directly while another thread did a small job's writes. Two runs each.
+
+| Writers × size | MB/s | A new file's sync, median |
+|---|---|---|
+| none | | 0.4, 0.4 |
+| 16 × 2 MiB | 4,381, 2,336 | 24, 59 |
+| the same, in the idle I/O class | 3,243, 2,070 | 10, 20 |
+| 8 × 1 MiB | 2,194, 1,949 | 14, 17 |
+| 8 × 512 KiB | 2,089, 1,724 | 7.4, 9.2 |
+| 8 × 256 KiB | 1,921, 1,520 | 5.4, 6.3 |
+| the same, preallocated | 1,625, 1,579 | 5.2, 6.4 |
+| 8 × 128 KiB | 1,598, 1,358 | 3.4, 3.4 |
+
+- **Smaller writes cannot win.** A queue short enough for twenty waits costs a third of the disk or more. So pacing by delay,
+  which can only choose a row of this table, was not built.
+- **I/O priority** helps only while requests wait in the kernel, and not enough. **Preallocation** did nothing.
+- **Deleting is as bad as writing.** Discards ran at 4 to 12 GB/s, and eight deleters held a sync for up to 120 ms.
+  Truncating in steps of 1 MiB cut that to 5 to 11 ms, at about a third more time. It was left out: after a power cut, a name
+  could return for a file that had been cut short.
+
+## The choice: pause, and do not slow down
+
+Small jobs are in flight for a small part of the time, so bulk work stops for them and otherwise runs as before. A small job then
+waits for the queue to drain once. A keeper with a small stage, or a voter with a log write, declares a *rush*. Nodes in
+sibling folders see it through an advisory lock on their parent (`platform/real/traffic.rs`). Large writes and deletions take
+turns that are shared between users and jobs as cores are, and each waits out a rush for at most six times its usual length.
+
+`wide`, 10 jobs a second, 200 jobs, at 1d861aa. Alone, the small jobs' p95 was 31 to 39.
+
+| Patience | Writes at once | Small jobs | The cumsum, alone and beside (s) |
+|---|---|---|---|
+| none | 2 a node | 257, 358, 429 | 1.86, 1.81 |
+| none | 2 on the machine | 55, 93, 108 | 2.64, 2.35 |
+| **4x** | **2 a node** | **26, 45, 90** | **2.00, 2.10** |
+| 4x | 1 a node | 24, 57, 91 | 2.11, 2.14 |
+| 4x | 4 on the machine | 27, 71, 95 | 2.15, 2.42 |
+| 16x | 1 a node | 24, 35, 55 | 2.33, 2.68 |
+| 16x | 3 on the machine | 21, 34, 46 | 2.43, 2.69 |
+
+A limit for the whole machine slows the large job even alone, and was removed in b9b5e1f.
+
+The first row is already three times better than before, so **the queue of writes was only part of the cause**. Deletions and
+each brick's last write had skipped the limit, a small job's own full buffers had waited for it, and a large job's drafts could
+hold all of a node's buffers. These were changed together, and not timed apart.
+
+## A node's own slow disk, and reads
+
+These runs gave each node an **emulated** disk of 200 MB/s that serves in order, with 256 MiB of input a node and 10 jobs a
+second. No real capped disk was tried.
+
+| Source | Bulk work | Small jobs alone | Beside the cumsum | The cumsum, alone and beside (s) |
+|---|---|---|---|---|
+| cached | never pauses | 20, 35, 61 | 218, 290, 313 | 1.62, 1.64 |
+| cached | writes pause | 19, 63, 72 | 60, 113, 151 | 1.76, 1.93 |
+| from the disk | writes pause | 30, 56, 66 | 167, 602, 687 | 3.13, 3.57 |
+| from the disk | writes and computing turns pause | 27, 55, 66 | 139, 487, 607 | 3.05, 3.75 |
+
+Separate disks drain separately, so a job waits up to three times: for its submission, its bricks and its commit.
+
+Holding back a large job's turns on the cores did little for reads, because each brick had already asked for 32 tiles, and the
+threads that waited for them held every core. So a one-core node now has six reads ahead at the disk, which pause like writes,
+and a thread that waits for one lends its core. Reads that fill the page cache are the kernel's, and only the pause in
+computing restrains them. That pause applies only while bulk tasks take over 8 ms, since it idles cores too. On the shared disk
+at 40 jobs a second, with the threshold at 5 ms, it took the small jobs from 24, 55, 94 to 20, 39, 52.
+
+**Known cost.** Jobs of 1 to 10% are bulk, and pause too. In the second table, their slowest of about four went from 0.7 s to 1.0 to 2.4 s.
