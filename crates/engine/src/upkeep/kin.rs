@@ -28,7 +28,9 @@ impl Restorer<'_> {
     /// Makes sure that the shard has a brick: by a link if possible, else by copying what is new.
     pub async fn restore(&self, entry: Entry) -> Result<()> {
         let &Self { engine, shard, from, account, .. } = self;
+        // A job that woke up late may have written it while the folder was being deleted.
         if engine.store.has(shard, entry)
+            && self.open(shard, entry).await.is_some()
             && (!self.is_suspect || self.open_sound(shard, entry).await.is_some())
         {
             return Ok(());
