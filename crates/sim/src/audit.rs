@@ -22,7 +22,13 @@ pub async fn repaired(client: &Client<'_>) {
 pub async fn settled(client: &Client<'_>) {
     let attempt = async || {
         let status = client.ask(async |engine| engine.catalog().status().await).await?;
-        let is_done = |node: &NodeStatus| matches!(node.phase, Phase::Serving | Phase::Drained);
+        let serving = status.nodes.iter().filter(|node| node.phase == Phase::Serving).count();
+        let is_done = |node: &NodeStatus| match node.phase {
+            Phase::Serving | Phase::Drained => true,
+            // The catalog keeps it while it has too few others.
+            Phase::Draining | Phase::Leaving => serving < 5 && node.voter,
+            Phase::Joining => false,
+        };
         ensure!(
             status.backlog.is_clear && status.nodes.iter().all(is_done),
             Unavailable,

@@ -44,7 +44,9 @@ impl Desk {
             let gone = state.incarnation(NodeId(id)).is_none();
             id != self.link.me.id.0 && (gone || liveness.pulse(NodeId(id)).absence >= LOST_AFTER)
         };
-        let is_draining = |&id: &u64| state.draining().contains(&NodeId(id));
+        // If others have been lost since a drain began, the catalog cannot spare that node.
+        let can_spare = state.staying().nth(self.link.config.least_voters() - 1).is_some();
+        let is_draining = |&id: &u64| can_spare && state.draining().contains(&NodeId(id));
         let is_lost = |id: &u64| is_absent(id) || is_draining(id);
         let (mut lost, sound): (Vec<u64>, Vec<u64>) = voters.iter().copied().partition(is_lost);
         lost.sort_by_key(is_absent);

@@ -72,7 +72,7 @@ impl State {
     }
 
     /// The nodes that are neither retired nor draining.
-    pub(super) fn staying(&self) -> impl Iterator<Item = NodeId> {
+    pub fn staying(&self) -> impl Iterator<Item = NodeId> {
         self.active_nodes().filter(|(_, node)| node.course == Course::Stay).map(|(id, _)| id)
     }
 
