@@ -35,4 +35,4 @@ pub use catalog::Catalog;
 pub use config::Config;
 pub use listing::Listing;
 pub use model::*;
-pub use status::{Backlog, NodeStatus, Phase, Status, USUAL_PACE};
+pub use status::{Backlog, FULL_PACE, NodeStatus, Phase, Status, USUAL_PACE};

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// The [`NodeStatus::pace`] of the median node, and of one that has not been measured.
 pub const USUAL_PACE: u16 = 100;
+/// A node at this pace or better keeps its full share, so noise changes no group.
+pub const FULL_PACE: u16 = 90;
 
 /// The cluster's health.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

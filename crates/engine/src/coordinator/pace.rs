@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use halocline_catalog::FULL_PACE;
 use halocline_core::NodeId;
 
 use crate::wire::Report;
@@ -15,8 +16,6 @@ const LEAST_BRICKS: u64 = 6;
 const LEAST_NODES: usize = 5;
 /// One bad run, such as the one that fills a node's cache, must not count for too much.
 const PACES: std::ops::RangeInclusive<f64> = 40.0..=150.0;
-/// A node at this pace or better keeps its full share, so noise changes no group.
-const FULL_PACE: u16 = 90;
 /// A slow node's places go to the next few round the ring, which keeps groups few.
 const NEIGHBOURS: usize = 11;
 

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use halocline_core::NodeId;
 
 use crate::{
-    GroupId,
+    FULL_PACE, GroupId, USUAL_PACE,
     state::{State, names::Stored},
 };
 
@@ -20,10 +20,14 @@ const DONORS: usize = 4;
 /// A move must narrow a gap of this much of a fair load.
 const LEAST_GAP: f64 = 0.04;
 
-/// The fraction of all data that each staying node should keep.
+/// The fraction of all data that each staying node should keep. A slow one keeps less.
 pub fn share(state: &State) -> impl Fn(NodeId) -> f64 {
-    let nodes = state.staying().count().max(1);
-    move |_| 1.0 / nodes as f64
+    let weight = |node| match state.pace(node) {
+        FULL_PACE.. => f64::from(USUAL_PACE),
+        slow => f64::from(slow),
+    };
+    let total: f64 = state.staying().map(weight).sum();
+    move |node| weight(node) / total
 }
 
 /// Loads as they will be once every move is over and every stray is home.

@@ -97,6 +97,16 @@ fn a_small_cluster_s_groups_are_split_until_its_new_nodes_have_their_share() {
 }
 
 #[test]
+fn a_slow_node_is_the_first_to_give_data_up() {
+    let mut state = cluster(12);
+    state.spread("a", 1);
+    (0..20).for_each(|_| state.note_paces(&[(NodeId(5), 50)]));
+    state.add_nodes(13..=13);
+    state.settle(&[]);
+    assert!(state.places_of(NodeId(5)).len() <= 7);
+}
+
+#[test]
 fn an_uneven_load_alone_moves_nothing() {
     let mut state = cluster(12);
     state.spread("a", 1);
