@@ -12,27 +12,36 @@ use std::{
 
 use fastrand::Rng;
 use futures::{FutureExt, future::join};
+use halocline_catalog::Version;
 use halocline_platform::sim::Machine;
 use halocline_sim::{Client, Cluster, Setup, repaired};
 use parking_lot::Mutex;
 
 use crate::{SECOND, chain, committed, derive, everything, on_reached, play, voters};
 
-fn marked_steps() -> BTreeSet<&'static str> {
+fn marked_steps(work: impl AsyncFn(&Client, &Version)) -> BTreeSet<&'static str> {
     let (cluster, steps) = (Cluster::new(Setup::new(0)), Arc::new(Mutex::new(BTreeSet::new())));
     play(&cluster, async |client, source| {
         let steps = steps.clone();
         on_reached(&cluster, move |_, step| steps.lock().extend([step]));
-        everything(client, &source).await;
+        work(client, &source).await;
     });
     steps.lock().clone()
 }
 
 /// At each step, fells the first node to reach it, for `outage` or until the work is done.
 fn fell_at_each_step(fell: fn(&Machine), outage: Duration) {
-    let steps = marked_steps();
-    assert!(steps.len() >= 18, "{steps:?}");
-    for (seed, target) in steps.into_iter().enumerate() {
+    assert!(fell_during(everything, fell, outage) >= 18);
+}
+
+/// The same for any work. Gives the number of steps that it reaches.
+fn fell_during(
+    work: impl AsyncFn(&Client, &Version),
+    fell: fn(&Machine),
+    outage: Duration,
+) -> usize {
+    let steps = marked_steps(&work);
+    for (seed, target) in steps.iter().copied().enumerate() {
         println!("{target}");
         let (cluster, fired) =
             (Cluster::new(Setup::new(seed as u64)), Arc::new(AtomicBool::new(false)));
@@ -50,9 +59,10 @@ fn fell_at_each_step(fell: fn(&Machine), outage: Duration) {
                 let down = (0..7).filter(|&node| cluster.machines[node].is_down());
                 down.for_each(|node| cluster.boot(node));
             };
-            join(everything(client, &source).map(|()| done.set(true)), revive).await;
+            join(work(client, &source).map(|()| done.set(true)), revive).await;
         });
     }
+    steps.len()
 }
 
 #[test]
@@ -63,6 +73,20 @@ fn a_node_may_crash_at_any_step_and_come_straight_back() {
 #[test]
 fn a_node_may_lose_power_at_any_step() {
     fell_at_each_step(Machine::power_cut, SECOND);
+}
+
+#[test]
+fn a_node_may_lose_power_at_any_step_of_an_edit() {
+    let nights = async |client: &Client<'_>, source: &Version| {
+        let mut version = source.clone();
+        // A replaced day, one that starts a brick, and one that extends it.
+        for day in [50, 64, 65] {
+            let job = client.edit(&version, version.schema.region.with(0, day..day + 1)).await;
+            (version, _) = committed(client, job.unwrap()).await;
+        }
+        assert_eq!(version.number, 4, "each edit commits once");
+    };
+    assert!(fell_during(nights, Machine::power_cut, SECOND) >= 8);
 }
 
 #[test]
