@@ -51,6 +51,12 @@ Cold times are of five jobs, and their spread is wider than any difference betwe
 the unfinished tile is written again each night. Most of a cumsum's bytes are its totals, which each job stores again so that they
 outlive the last. The worst nights are those of the largest merge.
 
+The cluster test `after_each_append_a_rerun_computes_under_two_percent` ran once with all 365 nights, on 11,000 x 2 x 160 cells in
+tiles of 64 days. Forward and backward sums and smoothing equalled the reference every night, and the worst night computed 0.58%.
+
+With the day of two weeks before replaced as well, for 60 nights on 11,240 x 16 x 256 cells, a cumsum computed at most 0.41%.
+It read 3.3% of a cold run's bytes on the first night, and then at most 0.5%, since it leaves a checkpoint where it found the change.
+
 ## Other choices
 
 - **Reuse no longer reads tiles.** A linked brick is the bytes that were synced, and rot in it the day before a commit is no
