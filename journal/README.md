@@ -17,6 +17,8 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [A brick's shape](brick-shape.md) | Long in time, and whole in depth |
 | [Thin outputs](thin-outputs.md) | Left in place |
 | [Kernels](kernels.md), [compression](compression.md) | Vectors across cells, and a codec of our own |
+| [CPU a byte](cpu.md) | Where one core's time goes |
+| [Packed integers](packed.md) | A form of tile, with packings as hints |
 | [Sources larger than memory](cold-reads.md) | Read around the page cache |
 | [Small jobs](small-jobs.md) | Millisecond turns. A shared disk is unsolved |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |

@@ -12,7 +12,7 @@ Commit 7eab3bd has the benchmark with LZ4 (`lz4_flex`) and zstd level 1 in it. T
 16 x 1 x 32 x 128, cut from generated data (30% land, 5% gaps, noise of 0.3) and from each
 operation's output. Each entry is the size as a fraction of raw, then encode / decode in GB/s on
 one core of a busy 3.3 GHz AMD EPYC. Shuffling was not timed, which favours the rivals. The last
-two columns are today's codec, as the best of five runs; the rivals had one run.
+two columns are our first codec, as the best of five runs; the rivals had one run. [Today's](#the-second-version) is faster.
 
 | Data | Shuffle + LZ4 | Shuffle + zstd | zstd | Ours, AVX-512 | Ours, AVX2 |
 |---|---|---|---|---|---|
@@ -47,6 +47,28 @@ Each cell is compared with the last value in its column, usually one time step b
 Keeping the code for short cells out of line mattered: inlined, its set-up ran for every group of
 float32 cells as well.
 
+## The second version
+
+In a node, decoding and encoding were half the user time of a scan. The loop over a group of 64 cells had 110 to 135
+instructions, most of them for its masks, and a block of differences took 20 a vector to pack. Commit a7afcf2 changed this:
+
+- **Masks are a pass of their own**, over eight groups at a time, with the same compress and expand as the cells.
+- **Each width of block has unrolled code**, so shifts are constants. 64-bit words are packed as two halves, which keeps
+  that to 32 variants.
+- **The first try gained nothing.** On this CPU, the zeroing form of `vpexpandd` waits for its register's old value, so
+  every vector waited for the one before: 2.6 ns each in a trial, against 1.2 to 1.5 with the merging form.
+- **An integer's fill value is its tile's outlier** if the sample finds no common value. Before, a tile with gaps but no
+  land had every block widened by them.
+
+| One core, GB/s | Size | Encode / decode, AVX-512 | AVX2 |
+|---|---|---|---|
+| float32, over all tiles of a `wide` map | 0.381 → 0.378 | 15.4 / 19.7 → 25.0 / 29.6 | 11.8 / 15.2 → 17.7 / 18.1 |
+| float64 | 0.487 → 0.485 | 18.6 / 22.2 → 21.6 / 26.8 | 11.4 / 18.2 → 11.8 / 17.0 |
+| int16 | 0.526 → 0.424 | 5.8 / 9.1 → 9.6 / 12.5 | 4.3 / 7.0 → 7.1 / 8.6 |
+
+The earlier encodings of float64 and int16 were timed from the third-level cache, which flatters their gain. One long
+series has rows of one group, and stays at 17 / 19. Skipping groups of land still made no difference that could be measured.
+
 ## On separate machines
 
 A 6 GiB array on 12 one-core VMs, which differ in speed, with the source in the page cache. Commit a7839ef turns compression
@@ -67,7 +89,7 @@ input as halos, where it sends 11% without.
 
 - There is no entropy coder and no dictionary. The first float64 test data were float32 values
   divided by 3, so had few distinct values: zstd reached 0.276, against our 0.487. Unpacked
-  16-bit data will be like that. Noisy int16 is also smaller with any rival.
+  16-bit data are like that, and so have [a form of their own](packed.md). Shuffle and zstd still beat us on int16, by 3%.
 - One outlier widens a block of 512, and floats that change sign differ in their top bit. A tile
   that does not shrink by a sixteenth is stored raw.
-- Only generated data were measured.
+- Only generated data were measured here.

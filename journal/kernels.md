@@ -10,21 +10,24 @@ different CPUs compare hashes.
 Figures are GB/s of float32 input on one core of a 3.3 GHz AMD EPYC with AVX-512, for tiles of
 16 x 1 x 32 x 128 in cache, from `cargo run --release -p halocline-kernels --example kernels`.
 The machine was compiling other things, and single runs differed by up to 40%, so the table has
-the best of five runs on different cores. Nothing was measured on Intel or ARM.
+the best of six runs on different cores. Nothing was measured on Intel or ARM.
 
 | Kernel | Baseline | AVX2 | AVX-512 | AVX-512, totals only |
 |---|---|---|---|---|
-| cumsum, chunks of 32 | 5.3 | 10.4 | 19.6 | 42.8 |
-| cumsum, chunks of 4 | 4.7 | 9.0 | 15.2 | 34.4 |
-| cumsum, chunks of 1 | 3.3 | 6.4 | 9.2 | 18.1 |
-| cumsum, last axis | 2.0 | 6.3 | 8.4 | 18.4 |
-| cumsum, one dimension | 1.6 | 2.3 | 1.6 | 5.7 |
-| cummax | 10.4 | 31.5 | 32.3 | 67.1 |
-| ffill | 18.4 | 44.8 | 56.1 | 135.2 |
-| ffill with a limit | 2.8 | 5.1 | 13.8 | 26.1 |
-| smooth, one pass | 1.8 | 4.1 | 7.4 | |
-| generate | 0.9 | 1.7 | 4.2 | |
-| hash | 43.5 (the library picks AVX2) | 43.3 | 147.1 | |
+| cumsum, chunks of 32 | 6.4 | 11.6 | 21.1 | 46.5 |
+| cumsum, chunks of 4 | 5.4 | 9.8 | 16.7 | 37.7 |
+| cumsum, chunks of 1 | 3.8 | 6.9 | 10.7 | 22.0 |
+| cumsum, last axis | 2.4 | 7.2 | 9.6 | 20.6 |
+| cumsum, one dimension | 1.9 | 2.5 | 1.9 | 6.4 |
+| cummax | 14.5 | 37.1 | 40.4 | 83.1 |
+| ffill | 20.9 | 49.4 | 63.6 | 152.2 |
+| ffill with a limit | 3.1 | 5.8 | 15.8 | 28.7 |
+| smooth, one pass | 5.5 | 10.0 | 18.4 | |
+| smooth, 16 passes | 0.3 | 0.5 | 1.0 | |
+| generate | 0.9 | 1.8 | 4.6 | |
+| hash | 46.3 (the library picks AVX2) | 46.3 | 166.8 | |
+
+[cpu.md](cpu.md) has what they cost in a running node.
 
 ## Scans
 
@@ -66,7 +69,18 @@ saved 6%, which did not pay for the extra plane. Counting neighbours in integers
 the loop is the definition as written, with a true division. Multiplying by a reciprocal was
 rejected on paper: for 5, the product can land on a float32 rounding tie that the quotient misses.
 
-A second loop for float32 came later, and the table is from before it: see [wide.md](wide.md).
+A second loop for float32 passes over land ([wide.md](wide.md)). It reaches 9.5.
+
+**Planes of close values skip float64** (01acabf). If a plane's values lie within 2^22 float32 steps
+of each other, which is 128 K around 290 K, they are whole numbers of one step. One integer sum of
+five codes then gives both the total and the count of the taps, and float32 rounds the mean
+correctly; `smooth/narrow.rs` has the proof. One pass went from 9.5 to 18.4, and from 4.6 to 10.0
+with AVX2. Means stay inside the range, so one check serves every pass. The table's data, like
+salinity or pressure, qualify. **Anomalies, rain and most planes in degrees Celsius do not**, and
+neither does a centre weight other than 1: they keep the float64 loop, and pay for the check.
+
+The plain loop for it ran at 12 to 14. It had about 90 instructions of bounds checks and set-up for
+each row of eight vectors, so the AVX-512 one walks down columns, with one check for the plane.
 
 ## Hashing
 

@@ -13,8 +13,8 @@ writes almost nothing. Like for like it mostly holds on one machine: over the fl
 | Case | Behind | Why |
 |---|---|---|
 | `cumsum` along depth, on separate machines | 16x a scan along time | Bricks were about 8 levels thick, so a total or carry was a quarter of its brick. [Since fixed](brick-shape.md#depth) | Bricks that held every level would need no exchange, but would send more in every scan along time and every smoothing. That was not tried |
-| 16 smoothing passes | about 3x one pass | It is 16 times the arithmetic, and a tile's halo adds 64% |
-| Smoothing 8- and 16-bit integers | 5x to 9x float32 | Each cell becomes 8 bytes, which hardly compress. A cell takes two to three times as long |
+| 16 smoothing passes | 2x to 3x one pass | It is 16 times the arithmetic, and a tile's halo adds 64% |
+| Smoothing 8- and 16-bit integers | 2.4x to 2.7x float32; [5x to 11x before](#a-second-round) | A byte holds two to four times as many cells. After the first pass, means are no longer stored as integers |
 | One long series | 2.5x to 5x a grid, on one core | A single column cannot fill a vector |
 | Transfers | up to 8x the fastest `read()` | Imports write three copies and exports sync their files. A deflated 200 MB chunk is inflated by one thread |
 | A Zarr URL whose chunks are thin | 2x to 4x | Each chunk decodes whole tiles for a slice of them |
@@ -37,6 +37,25 @@ in flight and not 32. Aligning Python's reads to round indices, and a vectorised
 
 **A lane's memory is reused** (b36c14a). Zeroing it was a seventh of the CPU of a scan along depth; the job gained 6% on one core.
 
+## A second round
+
+Five nodes on one 32-core machine that was busy with other work, `--mib 512`, medians of five, with the commits taking turns.
+Before is 7358046. After has the [second codec](compression.md#the-second-version), the [faster mean](kernels.md#smoothing),
+and [means of integers stored as their sums](packed.md#means-of-integers), among other work. Only the large changes are beyond the noise.
+
+| MB/s | cumsum time | cummax time | smooth | 16 passes |
+|---|---|---|---|---|
+| plain | 1399 → 2166 | 4637 → 6016 | 1367 → 1561 | 579 → 833 |
+| time last | 1219 → 1803 | 2175 → 2272 | | |
+| one series | 1470 → 1081 | | | |
+| int8 | 762 → 709 | 1457 → 1270 | 122 → 654 | |
+| int16 | 1305 → 1472 | 4660 → 4654 | 271 → 580 | |
+| int32 | | | 346 → 1358 | |
+| float64 | | | 797 → 642 | |
+
+For one operation, int8 is still 3.1x from the best `cumsum` and 4.7x from the best `cummax`. The codec works in 32-bit
+words, so it takes as long over a cell of one byte as of four.
+
 ## What failed
 
 Best of many runs on a busy 32-core machine, in GB/s on one core.
@@ -45,6 +64,7 @@ Best of many runs on a busy 32-core machine, in GB/s on one core.
 |---|---|
 | Skipping all-blank groups in the codec | 17.7 → 18.2 to encode and 21.2 → 22.0 to decode: not worth a branch |
 | Smoothing with aligned rows, no bounds checks, integer weights or fused adds | Each within 5% of 8.2. Even without the division it gave 8.8 |
+| Transposing whole cache lines at a time, with AVX2 or as 16 x 16 squares with AVX-512 | `cumsum` on the last axis stayed at 8.7, and encoding it went from 9.2 to 4.2 and 8.6 |
 | One series in runs of 64, with vectors around the chain of additions | `cumsum` 1.8 → 2.9, but `ffill` 4.1 → 3.2, and half the speed with short chunks |
 
 ## Five nodes on one machine

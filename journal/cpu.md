@@ -1,0 +1,53 @@
+# CPU a byte
+
+**Problem.** On one-core machines the main job is bound by the core, at 1.7 to 3.1 times the floor. `benchmarks/cpu.py` runs
+one node on one core and reports its CPU time for a GiB. The VM gives no cycle counts, so profiles sample the clock.
+
+## Where the time went
+
+Milliseconds a GiB at 7358046, on `wide`, from one profile on a busy machine. The node keeps the only copy, so it reads every
+rim itself, and smoothing reads and decodes everything twice. Each of three keepers would read a third of the rims.
+
+| | Decode | Compute | Encode | Hash | Other user time | System, of which reading cached files |
+|---|---|---|---|---|---|---|
+| ffill | 87 | 37 | 119 | 21 | 45 | 225, 134 |
+| smooth | 176 | 157 | 111 | 29 | 120 | 487, 274 |
+
+## What changed
+
+- [The codec](compression.md#the-second-version) is half as fast again in cache.
+- **Its output is prefetched** (bbd6665). The 2 MiB write buffer is never in the cache, and packing a block took four times
+  as long in a node as alone. Over twelve runs in turn, user time went from 250 to 214 for `cumsum` and from 188 to 171 for
+  `ffill`. A non-temporal prefetch gave 224 and 185. Non-temporal stores need aligned blocks, and were not tried.
+- [Smoothing](kernels.md#smoothing) is twice as fast on planes of close values.
+- A maximum has one test fewer for each cell: 31 → 38 GB/s.
+
+User + system time in ms a GiB, as means of ten runs taken in turn, on a machine with nearly three times as many threads
+ready as cores. Its neighbours share each core's caches, so all figures are high, and system time includes other changes.
+
+| | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| `wide`, before | 456 + 230 | 360 + 247 | 294 + 194 | 718 + 473 |
+| `wide`, after | 412 + 263 | 302 + 226 | 272 + 188 | 569 + 490 |
+| `lab`, before | 483 + 335 | 390 + 313 | 364 + 303 | 552 + 237 |
+| `lab`, after | 454 + 264 | 328 + 256 | 340 + 243 | 415 + 183 |
+
+## What was not worth it
+
+| Idea | Finding |
+|---|---|
+| Fuse the hash with the codec, or check stored bytes | Both hashes together take 17 to 21 ms. Checking stored bytes would save about 6 |
+| Skip tiles that are all land | Neither `wide` nor `lab` has one. Such a tile is already five bytes |
+| Take `ffill`'s total from a lane's last tile | It serves only lanes with no land at all: 22% of `wide`, and none of `lab` |
+| Decode one column for a rim | Reading the tile costs more than decoding it, and would remain |
+| Store each brick's rim | By the profile, a tenth off smoothing, for 3% more bytes in every array. Not built |
+| A float32 sum that keeps totals in registers for four rows, and skips land | 21 → 25 GB/s alone, and within the noise in a node. A cell passes through a chain of about 45 cycles, which fills the processor's queues. Staging that by hand gave a further fifth in a trial |
+| Tiles of half the size | Within the noise, in six runs |
+| Pool the tiles' small allocations | The allocator takes 5 to 16 ms |
+
+Scanning in place would take a quarter off what the cache must hold. It was not measured: the compiler's loops fall back to
+scalar code when input and output overlap, so it needs a second set of them.
+
+## What is left
+
+Copying a cached source out of the kernel now takes twice as long as decoding it.
