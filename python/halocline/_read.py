@@ -13,8 +13,8 @@ from ._session import Json, Session, in_parallel, route
 
 Box = tuple[range, ...]
 
-#: Up to this size, asking where a box is kept costs more than it saves.
-ONE_CALL_BYTES = 4 << 20
+#: Up to this size, asking where a box is kept and starting threads cost more than they save.
+ONE_CALL_BYTES = 16 << 20
 STREAMS = 16
 #: Cells that are not contiguous in the result pass through a buffer of this size.
 BUFFER_BYTES = 4 << 20
