@@ -252,6 +252,14 @@ def test_zarr_python(copy: Copy, tmp_path: Path, options: Options) -> None:
     assert_alike(copy(tmp_path / "in.zarr"), xr.DataArray(array[:]))
 
 
+@pytest.mark.parametrize("kind", [np.float32, np.float64])
+def test_a_large_packed_map(copy: Copy, tmp_path: Path, kind: type[np.floating]) -> None:
+    cells = np.arange(3 << 16).astype("i2").reshape(384, 512)
+    packing = {"scale_factor": kind(0.01), "add_offset": kind(273.15), "_FillValue": np.int16(-999)}
+    xr.Dataset({"sst": (("y", "x"), cells, packing)}).to_netcdf(tmp_path / "in.nc")
+    assert_alike(copy(tmp_path / "in.nc"), read(tmp_path / "in.nc"))
+
+
 def test_a_data_array_with_no_name(copy: Copy, tmp_path: Path) -> None:
     data = xr.DataArray(np.arange(6.0), {"x": np.arange(6)})
     data.to_zarr(tmp_path / "in.zarr")

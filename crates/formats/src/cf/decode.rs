@@ -15,6 +15,9 @@ use crate::numbers::{cells, with_type};
 pub const PACKING: [&str; 5] =
     ["_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"];
 
+/// The values that 16 bits can have.
+const PATTERNS: usize = 1 << 16;
+
 const SIGNS: [(DType, DType); 4] = [
     (DType::Int8, DType::UInt8),
     (DType::Int16, DType::UInt16),
@@ -112,17 +115,28 @@ impl Decoder {
 
     /// Decodes little-endian cells.
     pub fn decode(&self, stored: Bytes) -> Vec<u8> {
+        let is_many = self.stored.size() == 2 && stored.len() / 2 > 2 * PATTERNS;
         match self.dtype {
             DType::Bool => {
                 let cells = stored.chunks_exact(self.stored.size());
                 cells.map(|cell| u8::from(cell.iter().any(|&byte| byte != 0))).collect()
             }
             _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored.into(),
+            DType::Float32 if is_many => self.look_up::<4>(&stored),
+            _ if is_many => self.look_up::<8>(&stored),
             DType::Float32 => {
                 with_type!(self.stored, T => self.unpack::<T, f32>(&stored, |x| x as f32))
             }
             _ => with_type!(self.stored, T => self.unpack::<T, f64>(&stored, |x| x)),
         }
+    }
+
+    /// Decodes every 16-bit pattern once, to values of `SIZE` bytes, and looks the cells up.
+    fn look_up<const SIZE: usize>(&self, stored: &[u8]) -> Vec<u8> {
+        let table = self.decode((0..=u16::MAX).flat_map(u16::to_le_bytes).collect());
+        let table = &table.as_chunks::<SIZE>().0[..PATTERNS];
+        let cells = stored.as_chunks().0.iter().map(|&cell| usize::from(u16::from_le_bytes(cell)));
+        cells.map(|cell| table[cell]).collect::<Vec<_>>().into_flattened()
     }
 
     fn masks(&self, x: f64) -> bool {
@@ -136,7 +150,7 @@ impl Decoder {
         round: impl Fn(f64) -> U,
     ) -> Vec<u8> {
         let mut values = vec![0; stored.len() / size_of::<T>() * size_of::<U>()];
-        // These change no value, and leave the loop no branch, so it is vectorised.
+        // These change no value, and leave the loop no branch.
         let (scale, offset) = (self.scale.unwrap_or(1.0), self.offset.unwrap_or(-0.0));
         let (fill, missing) = (self.fills.first().copied().unwrap_or(f64::NAN), round(f64::NAN));
         for (to, x) in values.chunks_exact_mut(size_of::<U>()).zip(cells(stored).map(T::as_)) {
