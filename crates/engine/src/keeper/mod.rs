@@ -21,6 +21,7 @@ mod scan;
 mod shard;
 mod slabs;
 mod stencil;
+pub mod trial;
 
 pub use brick::TileByTile;
 pub use runs::Runs;

@@ -59,6 +59,7 @@ pub struct Run {
     pub news: watch::Sender<Report>,
     pub asked: Notify,
     pub stop: CancellationToken,
+    pub files: super::trial::Files,
     started: Instant,
 }
 
@@ -105,6 +106,7 @@ impl Run {
             news: watch::Sender::default(),
             asked: Notify::new(),
             stop: CancellationToken::new(),
+            files: Default::default(),
             started: Instant::now(),
             engine,
             id,
@@ -182,6 +184,11 @@ impl Run {
     /// Every node that keeps some of the stage.
     pub fn nodes(&self) -> Vec<Peer> {
         self.routes.lock().placement.nodes().to_vec()
+    }
+
+    /// The node that has the shared file of carries.
+    pub fn hub(&self) -> Peer {
+        self.routes.lock().placement.nodes()[0].clone()
     }
 
     pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {
