@@ -131,13 +131,6 @@ impl Layout {
         self.minor_axes().all(|axis| positions.0[axis].end <= self.counts[axis])
     }
 
-    /// Makes each chunk one brick of one tile.
-    pub fn of_chunks(schema: &Schema, shards: u32) -> Self {
-        let cuts = schema.chunks.iter().map(|&chunk| Cut { chunk, brick: chunk, tile: chunk });
-        let counts = schema.chunks_of(&schema.region).shape();
-        Self { cuts: cuts.collect(), counts, time_axis: schema.time_axis(), shards }
-    }
-
     /// Axes from the one that varies fastest in brick numbers, leaving out time.
     fn minor_axes(&self) -> impl DoubleEndedIterator<Item = usize> {
         (0..self.cuts.len()).rev().filter(|&axis| axis != self.time_axis)

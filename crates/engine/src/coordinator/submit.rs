@@ -118,9 +118,6 @@ impl Engine {
     }
 
     pub(super) fn choose_layout(&self, schema: &Schema, nodes: usize) -> Layout {
-        if crate::keeper::trial::has("chunks") {
-            return Layout::of_chunks(schema, (nodes * SPACINGS.len()) as u32);
-        }
         let bytes = self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
         Layout::choose(schema, bytes.min(limits::BRICK_BYTES), (nodes * SPACINGS.len()) as u32)
     }

@@ -26,7 +26,6 @@ use super::{
     runs::{Answer, Question},
     scan::{ScanPass, hash},
     shard::{Recipe, Start},
-    trial,
 };
 use crate::{
     Engine,
@@ -52,8 +51,7 @@ fn block(term: Term) -> Option<Subtree> {
         Term::Total(subtree) => subtree,
         Term::Carry(subtree) => subtree.ancestor(subtree.level + 1),
     };
-    let levels = if trial::has("shared") { 32 } else { BLOCK_LEVELS };
-    Some(node.ancestor(node.level.next_multiple_of(levels)))
+    Some(node.ancestor(node.level.next_multiple_of(BLOCK_LEVELS)))
 }
 
 /// The terms that a term combines, the earlier first.
@@ -65,10 +63,6 @@ fn operands(column: &Column, term: Term) -> [Option<Term>; 2] {
     match term {
         Term::Brick(_) => [None, None],
         Term::Total(subtree) => column.children(subtree).map(|child| child.map(total)),
-        Term::Carry(leaf) if trial::has("chain") => {
-            let before = Subtree { index: leaf.index - 1, ..leaf };
-            [column.has_carry(before).then_some(Term::Carry(before)), Some(total(before))]
-        }
         Term::Carry(subtree) => {
             let [parent, sibling] = column.carry_terms(subtree);
             [parent.map(Term::Carry), sibling.map(total)]
@@ -82,13 +76,7 @@ impl Engine {
         GetFace { run, column, term }: GetFace,
     ) -> Result<(PackedFace, Counts)> {
         let run = self.runs.find(run).await?;
-        let face = match run.read_face(column, term).await? {
-            Some(face) => face,
-            None => {
-                let made = run.evaluate(column, term).await?;
-                run.read_face(column, term).await?.unwrap_or(made)
-            }
-        };
+        let face = run.evaluate(column, term).await?;
         let (dtype, compress) = (run.face_dtype(), self.settings.compress);
         let face = self
             .workers()
@@ -175,20 +163,11 @@ impl Run {
     ) -> Result<Face> {
         // A term with one operand is that operand, so go straight to it.
         let mut term = term;
-        while let [Some(only), None] | [None, Some(only)] = operands(column, term)
-            && !(trial::is_naive() && matches!(term, Term::Carry(Subtree { level: 0, .. })))
-        {
+        while let [Some(only), None] | [None, Some(only)] = operands(column, term) {
             term = only;
         }
         let (owners, patience) = match (term, block(term)) {
             (Term::Brick(brick), _) => (self.keepers(brick), PATIENCE),
-            (Term::Carry(leaf), _) if trial::has("chain") => {
-                let before = Subtree { index: leaf.index - 1, ..leaf };
-                (self.keepers(column.last_brick(before)), 100 * PATIENCE)
-            }
-            (_, Some(top)) if Some(top) != here && trial::has("shared") => {
-                (vec![self.hub()], PATIENCE)
-            }
             (_, Some(top)) if Some(top) != here => {
                 let draw = Digest::of_value(&(column.id(), top)).number() as u64;
                 let mut owners = self.keepers(column.pick(top, draw));
@@ -218,22 +197,16 @@ impl Run {
                 return Err(error!(Invalid, "this stage is not a scan"));
             };
             let column = run.column(scan, column);
-            let ask = |terms| run.ask_both(&column, terms, block(term), &run.exchange);
-            let faces = match (term, operands(&column, term)) {
-                (Term::Brick(brick), _) => [Some(run.summarise(scan, brick).await?), None],
-                (_, [earlier, later]) if trial::has("chain") => {
-                    let [earlier, _] = ask([earlier, None]).await?;
-                    [earlier, ask([later, None]).await?[0].take()]
+            let terms = match term {
+                Term::Brick(brick) => return run.summarise(scan, brick).await.map(Answer::Face),
+                _ => operands(&column, term),
+            };
+            match run.ask_both(&column, terms, block(term), &run.exchange).await? {
+                [Some(earlier), Some(later)] => {
+                    Ok(Answer::Face(run.combine(scan, earlier, later).await))
                 }
-                (_, terms) => ask(terms).await?,
-            };
-            let face = match faces {
-                [Some(earlier), Some(later)] => run.combine(scan, earlier, later).await,
-                [Some(only), None] | [None, Some(only)] => only,
-                [None, None] => return Err(error!(Invalid, "the job reads nothing of {term:?}")),
-            };
-            run.write_face(column.id(), term, &face).await?;
-            Ok(Answer::Face(face))
+                _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
+            }
         };
         self.answer(Question::Face { column, term }, make.boxed())
             .map(|answer| match answer? {

@@ -21,7 +21,6 @@ mod scan;
 mod shard;
 mod slabs;
 mod stencil;
-pub mod trial;
 
 pub use brick::TileByTile;
 pub use runs::Runs;

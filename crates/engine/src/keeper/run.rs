@@ -59,7 +59,6 @@ pub struct Run {
     pub news: watch::Sender<Report>,
     pub asked: Notify,
     pub stop: CancellationToken,
-    pub files: super::trial::Files,
     started: Instant,
 }
 
@@ -106,7 +105,6 @@ impl Run {
             news: watch::Sender::default(),
             asked: Notify::new(),
             stop: CancellationToken::new(),
-            files: Default::default(),
             started: Instant::now(),
             engine,
             id,
@@ -184,11 +182,6 @@ impl Run {
     /// Every node that keeps some of the stage.
     pub fn nodes(&self) -> Vec<Peer> {
         self.routes.lock().placement.nodes().to_vec()
-    }
-
-    /// The node that has the shared file of carries.
-    pub fn hub(&self) -> Peer {
-        self.routes.lock().placement.nodes()[0].clone()
     }
 
     pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {
