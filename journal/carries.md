@@ -15,8 +15,8 @@ for a job of about one. The second makes one node hot.
 - Bricks' totals are kept for reuse, in one unsynced file a job on each node. Any fault in it is a miss.
 
 Commit a7839ef has two rivals, each with one carry a *brick*. `objects` syncs each carry to a file of its own and reads it
-back. `hub` has one node evaluate all carries and pass them through one synced file. An object for each *chunk* was not
-built; the 1,536 bricks are the nearest measurement. On 12 one-core VMs, a 6 GiB cumsum in one column, in seconds:
+back. `hub` has one node evaluate all carries and pass them through one synced file. [scale-counts.md](scale-counts.md) has
+them with one carry a *chunk*. On 12 one-core VMs, a 6 GiB cumsum in one column, in seconds:
 
 | Carries | 96 bricks | 1,536 bricks | 96 bricks, disks at 200 MiB/s |
 |---|---|---|---|
