@@ -4,9 +4,8 @@
 //! earlier jobs are copied into each job's description.
 
 use halocline_catalog::Version;
-use halocline_core::{Attrs, Step};
+use halocline_core::Attrs;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::model::Origin;
 
@@ -55,24 +54,7 @@ fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
         return Vec::new();
     };
     let Origin::Derive { source, version, steps } = origin else { return earlier };
-    let calls: String = steps.iter().map(call).collect();
+    let calls: String = steps.iter().map(|step| format!(".{step}")).collect();
     earlier.push(format!("halocline: {name} = {source}@{version}{calls}"));
     earlier
-}
-
-/// A step as a method call, such as `.isel(time=5:50)`.
-fn call(step: &Step) -> String {
-    let step = serde_json::to_value(step).expect("plain data always serialises");
-    let fields = |value: &Value| value.as_object().cloned().into_iter().flatten();
-    let shown = |value: &Value| if value.is_null() { String::new() } else { value.to_string() };
-    let picks = fields(&step["ranges"]).map(|(dim, pick)| match pick {
-        Value::Object(_) => format!("{dim}={}:{}", shown(&pick["start"]), shown(&pick["stop"])),
-        one => format!("{dim}={one}"),
-    });
-    let others = fields(&step).filter_map(|(name, value)| {
-        let is_unset = ["null", "false", "[]"].contains(&&*value.to_string());
-        (!is_unset && name != "op" && name != "ranges").then(|| format!("{name}={value}"))
-    });
-    let arguments: Vec<_> = picks.chain(others).collect();
-    format!(".{}({})", step["op"].as_str().unwrap_or_default(), arguments.join(", "))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use halocline_core::{Schema, Step, ensure, error};
+use halocline_core::{Schema, ensure, error};
 use serde_json::{Value, json};
 
 use super::{Shown, values::Named};
@@ -148,7 +148,7 @@ fn details(array: &ArrayInfo) -> String {
     table(record.map(|(name, value)| [name.into(), value]).into_iter().chain(attrs))
 }
 
-/// How an array is made, much as Python would ask: `sst@1.isel(time=5:50).cummax(dim=time)`.
+/// How an array is made, much as Python would ask: `sst@1.isel(time=5:50).cummax(dim="time")`.
 pub fn origin(origin: &Origin) -> String {
     match origin {
         Origin::Upload => "upload".into(),
@@ -158,28 +158,7 @@ pub fn origin(origin: &Origin) -> String {
         }
         Origin::Generate { seed } => format!("generate(seed={seed})"),
         Origin::Derive { source, version, steps } => {
-            format!("{source}@{version}{}", join(steps.iter().map(call), ""))
+            format!("{source}@{version}{}", join(steps.iter().map(|step| format!(".{step}")), ""))
         }
-    }
-}
-
-fn call(step: &Step) -> String {
-    let step = json!(step);
-    let arguments = step.get("ranges").unwrap_or(&step).as_object().into_iter().flatten();
-    let shown = arguments.filter_map(|(name, value)| {
-        let text = plain(value);
-        (name != "op" && !text.is_empty()).then(|| format!("{name}={text}"))
-    });
-    format!(".{}({})", plain(&step["op"]), join(shown, ", "))
-}
-
-/// An argument's value, or nothing if it is not set.
-fn plain(value: &Value) -> String {
-    match value {
-        Value::Null | Value::Bool(false) => String::new(),
-        Value::String(text) => text.clone(),
-        Value::Array(items) => join(items.iter().map(plain), ","),
-        Value::Object(_) => format!("{}:{}", plain(&value["start"]), plain(&value["stop"])),
-        Value::Bool(true) | Value::Number(_) => value.to_string(),
     }
 }
