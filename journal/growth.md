@@ -81,3 +81,11 @@ seeds, 71 caught a planted move that let go first, and 24 a moving group that to
 | A second seal's failed sync removed a page that the catalog counted (1113 at 07e1ebb) | That is reported as damage |
 | A drained node stayed out of the catalog, which was left with four voters (1632 at 80872fd) | It votes while fewer than five others remain |
 | A coordinator failed its job if its keepers came back just as it gave up. This was read from a log, and not reproduced | It passes the job on |
+
+After those changes, seeds 1,000 to 3,499 ran at f696d70. None lost a copy, and five failed:
+
+| Seeds | Failure |
+|---|---|
+| 1097, 1672, 2247 | With 16 MiB a node and one paused for good, a job never ended. They pass if a keeper's reply gives its memory back before it has left |
+| 2968 | An upload failed while one node was muted. It also passes with that change, perhaps by timing; not traced |
+| 3237 | A repeated request was refused. In a like seed, that was an edit whose base had been purged |
