@@ -8,7 +8,7 @@ use std::{
 use halocline_core::ErrorKind;
 
 use crate::{
-    jobs::{SMALL_BRICKS, cumsum, sea, smooth},
+    jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
     lab::{Lab, eventually},
 };
 
@@ -76,26 +76,34 @@ async fn reads_and_jobs_go_round_damaged_copies() {
     }
 }
 
-#[tokio::test]
-async fn reuse_passes_over_a_broken_copy_and_rot_in_a_linked_one_is_repaired() {
-    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+/// Runs a job, harms each file of its output on node 1, and runs it again.
+async fn rerun_after(lab: &Lab, harm: fn(&Path)) -> Stored {
     let sea = lab.put("sea", sea(1)).await;
     let source_files = lab.files(1);
     lab.compute(&sea, &cumsum(), "first").await;
     let mut files = lab.files(1);
     files.retain(|file| !source_files.contains(file));
     assert!(!files.is_empty());
-    files.iter().for_each(|file| cut_short(file));
-    lab.check_copies(&lab.compute(&sea, &cumsum(), "second").await).await;
+    files.iter().for_each(|file| harm(file));
+    lab.commit(&sea, &cumsum(), "second").await
+}
 
-    // Reuse reads no tile, so rot in one is shared by both versions until something reads it.
-    let mut files = lab.files(1);
-    files.retain(|file| !source_files.contains(file));
-    files.iter().for_each(|file| flip_a_bit(file));
-    let third = lab.compute(&sea, &cumsum(), "third").await;
-    third.check_via(&lab.via(1)).await;
-    eventually("it is repaired", async || lab.verify(&third).await.copies_damaged == 0).await;
-    lab.check_copies(&third).await;
+#[tokio::test]
+async fn reuse_never_commits_a_copy_whose_index_is_damaged() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let second = rerun_after(&lab, cut_short).await;
+    lab.check_copies(&second).await;
+    lab.check(&second).await;
+}
+
+/// Reuse reads no tile, so both versions share the rot until something does.
+#[tokio::test]
+async fn rot_in_a_reused_tile_is_gone_round_and_repaired() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let second = rerun_after(&lab, flip_a_bit).await;
+    second.check_via(&lab.via(1)).await;
+    eventually("it is repaired", async || lab.verify(&second).await.copies_damaged == 0).await;
+    lab.check_copies(&second).await;
 }
 
 #[tokio::test]
