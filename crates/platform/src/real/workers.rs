@@ -1,6 +1,9 @@
 //! Threads that start on demand and end when idle, so that an idle node costs nothing.
+//!
+//! Each pool keeps one, so a machine that will start no more threads only slows its nodes.
 
 use std::{
+    io,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -11,7 +14,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use super::{fair::FairQueue, traffic::Traffic};
 use crate::{Rush, Share, Task, Workers};
 
-const IO_THREADS: usize = 128;
 const IDLE: Duration = Duration::from_secs(10);
 
 /// How far computing yields to the async threads, which answer heartbeats and pings.
@@ -37,7 +39,8 @@ impl Threads {
         let writes = (cores / 4).clamp(2, 8);
         Self {
             compute: Pool::new("compute", cores.max(1), priority),
-            io: Pool::new("io", IO_THREADS, None),
+            // A machine may run a thousand small nodes, and allow 32,768 threads in all.
+            io: Pool::new("io", (8 * cores).clamp(12, 128), None),
             bulk: Pool::new("bulk", writes, None),
             ahead: Pool::new("ahead", 3 * writes, None),
             traffic: Arc::new(traffic),
@@ -107,7 +110,9 @@ struct State {
 impl Pool {
     fn new(name: &'static str, most: usize, priority: Option<i32>) -> Arc<Self> {
         let state = Mutex::new(State { queue: FairQueue::new(), threads: 0, running: 0, lent: 0 });
-        Arc::new(Self { name, most, priority, state, wake: Condvar::new() })
+        let pool = Arc::new(Self { name, most, priority, state, wake: Condvar::new() });
+        pool.grow(&mut pool.state.lock()).expect("a node cannot start without its first threads");
+        pool
     }
 
     fn spawn(self: &Arc<Self>, share: Share, task: Task) {
@@ -122,14 +127,18 @@ impl Pool {
         if state.running >= places || self.wake.notify_one() || state.threads >= places {
             return;
         }
-        let pool = self.clone();
-        match thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
-            Ok(_) => state.threads += 1,
-            Err(cause) => assert!(state.threads > 0, "cannot start a thread: {cause}"),
-        }
+        // If it fails, the threads that there are will come to the task.
+        self.grow(state).ok();
     }
 
-    fn work(&self) {
+    fn grow(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        let pool = self.clone();
+        thread::Builder::new().name(self.name.into()).spawn(move || pool.work())?;
+        state.threads += 1;
+        Ok(())
+    }
+
+    fn work(self: &Arc<Self>) {
         if let Some(priority) = self.priority {
             // Where this is forbidden, pings are merely slower under load.
             _ = rustix::process::setpriority_process(None, priority);
@@ -149,7 +158,7 @@ impl Pool {
                 state.running -= 1;
                 state.queue.charge(share, time);
                 expired = false;
-            } else if expired {
+            } else if expired && (state.threads > 1 || Arc::strong_count(self) == 1) {
                 state.threads -= 1;
                 return;
             } else {
