@@ -3,9 +3,9 @@
 import argparse
 from pathlib import Path
 
-from . import lab, nodes, readers, versions
+from . import jobs, lab, nodes, readers, versions
 
-CROWDS = {"nodes": nodes.run, "readers": readers.run, "versions": versions.run}
+CROWDS = {"jobs": jobs.run, "nodes": nodes.run, "readers": readers.run, "versions": versions.run}
 
 parser = argparse.ArgumentParser(prog="python -m crowd")
 parser.add_argument("binary", type=Path, help="a release build of halocline")

@@ -1,5 +1,6 @@
 """What Linux says that a process uses."""
 
+import os
 import re
 import subprocess
 import time
@@ -19,6 +20,14 @@ def cpu_seconds(pid: int) -> float:
 def memory_mib(pid: int, field: str = "VmRSS") -> float:
     """The resident set, or with `VmHWM` its peak. Both count the program's own, shared pages."""
     return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
+
+
+def threads(pid: int) -> int:
+    return len(os.listdir(f"/proc/{pid}/task"))
+
+
+def sockets(pid: int) -> int:
+    return sum(file.is_socket() for file in Path(f"/proc/{pid}/fd").iterdir())
 
 
 def connections(pid: int) -> dict[str, Counter[str]]:
