@@ -3,12 +3,15 @@
 //! The parts are separate so that no wait can close a circle: a holder of `inputs` may wait for
 //! another node's `buffers`, and a holder of `buffers` for its `replies`, but never the other way.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use halocline_store::Account;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::timeout,
+};
 
 const UNIT_BYTES: u64 = 4096;
 
@@ -18,18 +21,26 @@ pub struct Reservation(#[expect(dead_code, reason = "held for its drop")] OwnedS
 impl Reservation {
     /// Bytes that give this room back when the last of them has been sent.
     pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
-        struct Held {
-            bytes: Bytes,
-            _room: Reservation,
-        }
+        Bytes::from_owner(Held { bytes: bytes.into(), _guard: self })
+    }
 
-        impl AsRef<[u8]> for Held {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
+    /// As [`attach`](Self::attach), but for no longer than `limit`, in case they are never sent.
+    pub(crate) fn attach_for(self, bytes: Bytes, limit: Duration) -> Bytes {
+        let (guard, sent) = oneshot::channel::<()>();
+        tokio::spawn(timeout(limit, sent).map(|_| drop(self)));
+        Bytes::from_owner(Held { bytes, _guard: guard })
+    }
+}
 
-        Bytes::from_owner(Held { bytes: bytes.into(), _room: self })
+/// Bytes, and something that is dropped with them.
+struct Held<Guard> {
+    bytes: Bytes,
+    _guard: Guard,
+}
+
+impl<Guard> AsRef<[u8]> for Held<Guard> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

@@ -1,5 +1,7 @@
 //! Answering other nodes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{NodeId, Result, ensure};
@@ -10,6 +12,9 @@ use crate::{
     transfer::BATCH_BYTES,
     wire::{Call, Message},
 };
+
+/// How long a reply that cannot leave may keep others waiting. Its reader has probably stalled.
+const SENDING_TIME: Duration = Duration::from_millis(500);
 
 impl Handler for Engine {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
@@ -41,7 +46,7 @@ impl Engine {
             Message::GetTiles(call) => {
                 // Kept until the reply has left, or a crowd of readers would fill the outboxes.
                 let room = self.memory.replies.reserve(BATCH_BYTES).await;
-                Ok(room.attach(reply(call, |call| self.serve_tiles(call)).await?))
+                Ok(room.attach_for(reply(call, |call| self.serve_tiles(call)).await?, SENDING_TIME))
             }
             Message::GetContents(call) => reply(call, |call| self.serve_contents(call)).await,
             Message::GetPage(call) => reply(call, |call| self.serve_page(call)).await,

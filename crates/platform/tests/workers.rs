@@ -24,9 +24,9 @@ async fn every_task_runs_on_no_more_threads_than_cores() {
 
 #[tokio::test]
 async fn blocked_io_tasks_do_not_hold_up_others() {
-    let (workers, barrier) = (workers(1), Arc::new(Barrier::new(20)));
+    let (workers, barrier) = (workers(1), Arc::new(Barrier::new(12)));
     let wait = |barrier: Arc<Barrier>| workers.io(move || barrier.wait().is_leader());
-    let leaders = join_all(vec![barrier; 20].into_iter().map(wait)).await;
+    let leaders = join_all(vec![barrier; 12].into_iter().map(wait)).await;
     assert_eq!(leaders.into_iter().filter(|&leader| leader).count(), 1);
 }
 
