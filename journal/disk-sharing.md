@@ -65,6 +65,9 @@ second. No real capped disk was tried.
 | cached | writes pause | 19, 63, 72 | 60, 113, 151 | 1.76, 1.93 |
 | from the disk | writes pause | 30, 56, 66 | 167, 602, 687 | 3.13, 3.57 |
 | from the disk | writes and computing turns pause | 27, 55, 66 | 139, 487, 607 | 3.05, 3.75 |
+| from the disk | reads pause too, as below | 18, 24, 29 | 114, 175, 199 | 3.02, 3.37 |
+
+In the last row the small jobs read through the page cache, and in the two above it they did not.
 
 Separate disks drain separately, so a job waits up to three times: for its submission, its bricks and its commit.
 
@@ -74,4 +77,28 @@ and a thread that waits for one lends its core. Reads that fill the page cache a
 computing restrains them. That pause applies only while bulk tasks take over 8 ms, since it idles cores too. On the shared disk
 at 40 jobs a second, with the threshold at 5 ms, it took the small jobs from 24, 55, 94 to 20, 39, 52.
 
-**Known cost.** Jobs of 1 to 10% are bulk, and pause too. In the second table, their slowest of about four went from 0.7 s to 1.0 to 2.4 s.
+## Before and after
+
+`halocline bench day --preset wide --seed 7` on 8 local nodes, with and without this work and the shorter path in
+[small-jobs.md](small-jobs.md), taken in turn. The runs are short: 170 jobs beside the cumsum, and 80 alone.
+
+| 10 jobs a second | Small jobs alone | Beside the cumsum | The cumsum, alone and beside (s) |
+|---|---|---|---|
+| before | 15, 29, 39 | 455, 998, 1,220 | 1.62, 1.58 |
+| after | 15, 19, 23 | 21, 45, 64 | 1.86, 2.01 |
+| before | 17, 23, 26 | 748, 1,147, 1,328 | 2.07, 2.12 |
+| after | 15, 20, 22 | 23, 43, 65 | 2.37, 2.29 |
+| before | 16, 28, 30 | 502, 1,266, 1,403 | 2.12, 1.93 |
+| after | 15, 21, 23 | 22, 51, 68 | 2.16, 2.48 |
+
+| After, jobs a second | | | |
+|---|---|---|---|
+| 100 (700 jobs) | 16, 25, 29 | 20, 54, 97 | 2.38, 6.26 |
+| 250 (1,200 jobs) | 22, 47, 68 | 45, 317, 402 | 2.23, 6.25 |
+
+**Costs.**
+
+- The cumsum alone was 15%, 14% and 2% slower than in the run before it. The disk drifted by 30% over these runs, so that is
+  neither proved nor ruled out. Fewer requests now wait at the disk, and the probe's deepest queue was its fastest.
+- The large job pays for every rush. It was 29% slower at 40 jobs a second, and 2.6 times at 100.
+- Jobs of 1 to 10% are bulk, and pause too. They gained little: the slowest of about four took 1.1 to 1.2 s, and 1.3 to 1.7 before.
