@@ -108,3 +108,16 @@ impl Memory {
         (OptionFuture::from(large).await, self.buffers.reserve(bytes).await)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_are_never_sent_give_their_room_back_in_time() {
+        let (budget, second) = (Budget::new(UNIT_BYTES), Duration::from_secs(1));
+        let _unsent = budget.reserve(1).await.attach_for("tiles".into(), 2 * second);
+        assert!(timeout(second, budget.reserve(1)).await.is_err());
+        assert!(timeout(2 * second, budget.reserve(1)).await.is_ok());
+    }
+}
