@@ -3,7 +3,7 @@
 //! A busy node may take long over an answer, so slowness and silence are told apart. While a call
 //! waits, the peer is pinged, and it is silent from the first ping that goes unanswered.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -21,6 +21,9 @@ const PING_AFTER: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Silence after which another keeper is asked as well. Asking twice is cheap.
 const HEDGE_AFTER: Duration = Duration::from_millis(300);
+/// If more peers than this have just fallen silent, the fault is not theirs, and hedging only adds load.
+const LONE_SILENCES: usize = 3;
+const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
 /// Silence after which a call fails.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// A call that a live peer leaves unanswered is sent again, at doubling intervals.
@@ -122,7 +125,7 @@ impl Peers {
                 waiting.next().inspect(|&peer| asked.push(self.call(peer, call, Some(account))));
             let overdue = async {
                 match latest.filter(|_| waiting.len() > 0) {
-                    Some(peer) => drop(timeout(patience, self.silence(peer, HEDGE_AFTER)).await),
+                    Some(peer) => drop(timeout(patience, self.lone_silence(peer)).await),
                     None => std::future::pending().await,
                 }
             };
@@ -159,6 +162,21 @@ impl Peers {
         loop {
             sleep(PING_AFTER).await;
             if self.ping(peer).is_some_and(|since| since.elapsed() >= long) {
+                return;
+            }
+        }
+    }
+
+    /// Ends once the peer is silent while most others answer. Many are slow at once when a large job
+    /// opens its connections.
+    async fn lone_silence(&self, peer: &Peer) {
+        loop {
+            self.silence(peer, HEDGE_AFTER).await;
+            let contacts = self.contacts.lock();
+            let silences = contacts.values().filter_map(|contact| contact.silent_since);
+            if silences.filter(|since| JUST_SILENT.contains(&since.elapsed())).count()
+                <= LONE_SILENCES
+            {
                 return;
             }
         }
