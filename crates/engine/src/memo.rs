@@ -1,6 +1,13 @@
 //! Results that are made once, however many ask at a time, and kept while there is room.
+//!
+//! A total high in the tree is needed long after it is made, and costs a whole subtree to make
+//! again. So values stand on shelves, one for each level, and the fullest shelf loses its oldest.
+//! Each level gets half as many new values as the one below, and so keeps them twice as long.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use futures::{
     FutureExt,
@@ -18,16 +25,17 @@ pub type Pending<V> = Shared<BoxFuture<'static, Result<V>>>;
 
 struct Slot<V> {
     value: Pending<V>,
-    /// Its size, once it is made.
-    bytes: u64,
     readers: u64,
 }
 
 struct Table<K, V> {
     values: BTreeMap<K, Slot<V>>,
-    /// The keys of finished values, oldest first.
-    ages: BTreeMap<u64, K>,
-    clock: u64,
+    shelves: BTreeMap<u32, Shelf<K>>,
+}
+
+struct Shelf<K> {
+    /// The keys of finished values with their sizes, oldest first.
+    keys: VecDeque<(K, u64)>,
     bytes: u64,
 }
 
@@ -38,7 +46,7 @@ pub struct Memo<K, V> {
 
 impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> Memo<K, V> {
     pub fn new(capacity: u64) -> Self {
-        let table = Table { values: BTreeMap::new(), ages: BTreeMap::new(), clock: 0, bytes: 0 };
+        let table = Table { values: BTreeMap::new(), shelves: BTreeMap::new() };
         Self { table: Arc::new(Mutex::new(table)), capacity }
     }
 
@@ -46,7 +54,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
     /// even if all who asked give up. A failure is not remembered.
     pub fn get(
         &self,
-        key: K,
+        (key, shelf): (K, u32),
         stop: &CancellationToken,
         make: BoxFuture<'static, Result<V>>,
     ) -> (Pending<V>, u64) {
@@ -61,37 +69,41 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         let task = tokio::spawn(async move {
             let made = stop.run_until_cancelled(make).await.filter(|_| !stop.is_cancelled());
             let made = made.unwrap_or_else(|| Err(stopped()));
-            shared.lock().settle(made_key, made.as_ref().ok().map(V::bytes), capacity);
+            shared.lock().settle(made_key, shelf, made.as_ref().ok().map(V::bytes), capacity);
             made
         });
         let value =
             task.map(move |joined| joined.unwrap_or_else(|_| Err(stopped()))).boxed().shared();
-        table.values.insert(key, Slot { value: value.clone(), bytes: 0, readers: 1 });
+        table.values.insert(key, Slot { value: value.clone(), readers: 1 });
         (value, 1)
     }
 
     /// Forgets the finished values that are not wanted.
     pub fn retain(&self, wanted: impl Fn(&K) -> bool) {
-        let mut table = self.table.lock();
-        let unwanted: Vec<_> = table.ages.extract_if(.., |_, key| !wanted(key)).collect();
-        unwanted.iter().for_each(|(_, key)| table.remove(key));
+        let Table { values, shelves } = &mut *self.table.lock();
+        for shelf in shelves.values_mut() {
+            for (key, _) in shelf.keys.iter().filter(|(key, _)| !wanted(key)) {
+                values.remove(key);
+            }
+            shelf.keys.retain(|(key, _)| wanted(key));
+            shelf.bytes = shelf.keys.iter().map(|(_, bytes)| bytes).sum();
+        }
     }
 }
 
 impl<K: Ord, V> Table<K, V> {
-    fn settle(&mut self, key: K, bytes: Option<u64>, capacity: u64) {
-        let (Some(bytes), Some(slot)) = (bytes, self.values.get_mut(&key)) else {
-            return self.remove(&key);
-        };
-        (slot.bytes, self.bytes, self.clock) = (bytes, self.bytes + bytes, self.clock + 1);
-        self.ages.insert(self.clock, key);
-        while self.bytes > capacity && self.ages.len() > 1 {
-            let (_, oldest) = self.ages.pop_first().expect("there are two or more");
-            self.remove(&oldest);
+    fn settle(&mut self, key: K, shelf: u32, bytes: Option<u64>, capacity: u64) {
+        let Some(bytes) = bytes else { return drop(self.values.remove(&key)) };
+        // Room is made first, so that a value larger than all of it is still kept for a while.
+        while self.shelves.values().map(|shelf| shelf.bytes).sum::<u64>() + bytes > capacity
+            && let Some(fullest) = self.shelves.values_mut().max_by_key(|shelf| shelf.bytes)
+            && let Some((oldest, bytes)) = fullest.keys.pop_front()
+        {
+            fullest.bytes -= bytes;
+            self.values.remove(&oldest);
         }
-    }
-
-    fn remove(&mut self, key: &K) {
-        self.bytes -= self.values.remove(key).map_or(0, |slot| slot.bytes);
+        let shelf = self.shelves.entry(shelf).or_insert(Shelf { keys: VecDeque::new(), bytes: 0 });
+        shelf.keys.push_back((key, bytes));
+        shelf.bytes += bytes;
     }
 }

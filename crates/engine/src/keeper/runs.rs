@@ -28,6 +28,15 @@ pub enum Question {
     Rim(BrickId, u64, u64),
 }
 
+impl Question {
+    fn level(self) -> u32 {
+        match self {
+            Self::Face { term: Term::Total(subtree) | Term::Carry(subtree), .. } => subtree.level,
+            Self::Face { term: Term::Brick(_), .. } | Self::Rim(..) => 0,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub enum Answer {
     Face(Face),
@@ -88,7 +97,8 @@ impl Run {
         question: Question,
         make: BoxFuture<'static, Result<Answer>>,
     ) -> Pending<Answer> {
-        let (answer, readers) = self.engine.runs.memo.get((self.id, question), &self.stop, make);
+        let key = ((self.id, question), question.level());
+        let (answer, readers) = self.engine.runs.memo.get(key, &self.stop, make);
         self.exchange.add("most_readers", readers);
         answer
     }
