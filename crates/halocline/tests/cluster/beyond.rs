@@ -54,12 +54,13 @@ impl Doomed {
     async fn job_fails_and_resumes(
         mut self,
         steps: Value,
-        reach: impl Fn(&Region) -> Region,
+        reach: impl Fn(&Region) -> Vec<Region>,
     ) -> Stored {
         let (lab, sea) = (&mut self.lab, &self.sea);
         let schema = Schema::from(&sea.info.schema);
+        let reached: Vec<_> = self.lost.iter().flat_map(reach).collect();
         let is_blocked =
-            |brick: &&Region| self.lost.iter().any(|lost| reach(lost).intersect(brick).is_some());
+            |brick: &&Region| reached.iter().any(|cells| cells.intersect(brick).is_some());
         let blocked = self.bricks.iter().filter(is_blocked);
         let blocked: BTreeSet<_> =
             blocked.flat_map(|brick| schema.chunks_of(brick).points()).collect();
@@ -99,7 +100,7 @@ async fn zarr_chunk(lab: &Lab, node: usize, sea: &Stored, cell: &[u64]) -> Strin
 
 #[tokio::test]
 async fn a_scan_names_its_unfinished_chunks_and_later_computes_only_those() {
-    let onwards = |lost: &Region| lost.with(0, lost.0[0].start..u64::MAX);
+    let onwards = |lost: &Region| vec![lost.with(0, lost.0[0].start..u64::MAX)];
     let output = Doomed::start().await.job_fails_and_resumes(cumsum(), onwards).await;
     assert!(output.count("totals_reused") > 0);
 }
@@ -108,7 +109,8 @@ async fn a_scan_names_its_unfinished_chunks_and_later_computes_only_those() {
 async fn a_stencil_names_its_unfinished_chunks_and_later_computes_only_those() {
     let steps = json!([{"op": "smooth", "dims": ["lat", "lon"]}]);
     let widen = |cells: &Range<u64>| cells.start.saturating_sub(1)..cells.end + 1;
-    let around = |lost: &Region| lost.with(1, widen(&lost.0[1])).with(2, widen(&lost.0[2]));
+    // One pass reaches the four sides, and not the corners.
+    let around = |lost: &Region| [1, 2].map(|axis| lost.with(axis, widen(&lost.0[axis]))).to_vec();
     Doomed::start().await.job_fails_and_resumes(steps, around).await;
 }
 
