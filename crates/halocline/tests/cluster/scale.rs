@@ -4,11 +4,10 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use futures::future::join_all;
 use halocline::{
-    bench::generate,
     client::{Client, committed, request_id},
     model::{ArrayInfo, Generate, Submit},
 };
-use halocline_core::{DType, Region, Schema};
+use halocline_core::{DType, Region};
 use halocline_reference::Array;
 use serde_json::{Value, json};
 
@@ -220,9 +219,7 @@ async fn many_threads_and_jobs_share_one_gibibyte() {
 #[tokio::test]
 async fn a_long_scan_reads_each_total_once_although_few_fit_in_memory() {
     let lab = Lab::start("--nodes 5 --memory 16MiB --brick-bytes 64KiB").await;
-    let dims = DIMS.map(String::from).into();
-    let schema = Schema::new(dims, DType::Float32, &[384_000, 16, 16], vec![4, 16, 16]).unwrap();
-    let source = generate(&lab.client, "source", &schema, 1).await.unwrap();
+    let source = generate(&lab, [384_000, 16, 16], [4, 16, 16]).await;
     let steps = serde_json::from_value(cumsum()).unwrap();
     let job = lab.run(&Submit { reuse: false, ..Client::request(&source, steps, "sums") }).await;
     committed(&job).unwrap();
