@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history.checker.report import check
 from history.faults.cluster import FaultError, running
-from history.faults.nemesis import KINDS, SLOW_KINDS, Nemesis
+from history.faults.nemesis import KINDS, MOVES, SLOW_KINDS, Nemesis
 from history.log import load
 from history.recorder.run import Load, record
 from history.recorder.wire import Wire
@@ -18,6 +18,7 @@ _LOAD_HELP = {
     "commits": "the load goes on until there have been this many",
     "writers": "clients that upload, submit, cancel and delete",
     "readers": "clients that read",
+    "growers": "clients that append, write regions and rerun jobs",
     "seed": "seeds the requests and the faults",
     "patience": "seconds allowed for repair, and for each step of the quiet phase",
 }
@@ -36,7 +37,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--dir", required=True, type=Path, help="a new folder for it all")
     faults.add_argument("--binary", default=os.environ.get("HALOCLINE_BIN", "halocline"))
     faults.add_argument("--nodes", type=int, default=7)
-    faults.add_argument("--kinds", nargs="+", choices=KINDS + SLOW_KINDS, default=KINDS)
+    faults.add_argument("--kinds", nargs="+", choices=KINDS + MOVES + SLOW_KINDS, default=KINDS)
     for command in (recorder, faults):
         for field in fields(Load):
             text = f"{_LOAD_HELP[field.name]} (default {field.default})"

@@ -8,6 +8,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 Json = dict[str, Any]
 
 NO_REPLY = 0
@@ -42,6 +45,11 @@ class Call:
         return self.status in (NO_REPLY, 503, 507)
 
     @property
+    def edits(self) -> bool:
+        """Whether it asks for an append or a region write."""
+        return "append_dim" in self.args or "region" in self.args
+
+    @property
     def job(self) -> Json | None:
         if not self.ok or self.op not in GIVES_JOB:
             return None
@@ -74,6 +82,12 @@ def load(path: Path) -> list[Call]:
     with path.open() as lines:
         rows: Iterable[Json] = map(json.loads, lines)
         return [Call(**{**row, "cells": base64.b64decode(row["cells"])}) for row in rows]
+
+
+def times_of(labels: Json | None) -> NDArray[np.float64] | None:
+    """The coordinate `t`, which is the only one that the recorder sends."""
+    found = [coord["data"] for coord in (labels or {}).get("coords", []) if coord["name"] == "t"]
+    return np.frombuffer(base64.b64decode(found[0]), "<f8") if found else None
 
 
 def is_whole(status: Json) -> bool:

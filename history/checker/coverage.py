@@ -3,10 +3,11 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from history.checker.edits import edit_behind, reruns_in_peace
 from history.checker.jobs import owed_reuse
 from history.checker.ledger import Ledger, Violation
 from history.checker.oracle import Oracle
-from history.log import NO_REPLY
+from history.log import NO_REPLY, Json
 
 _STEPS = ("isel", "cumsum", "cummax", "cummin", "ffill", "bfill", "smooth")
 _LEAST = {
@@ -24,12 +25,20 @@ _LEAST = {
     "removals": 2,
     "requests: repeated": 5,
     "resubmits: owed reuse": 1,
+    "writes: append committed": 3,
+    "writes: region committed": 1,
+    "writes: committed under load": 3,
+    "writes: append failed": 1,
+    "writes: refused": 1,
+    "reruns: owed reuse": 3,
+    **{f"reruns checked, partly reused: {kind}": 1 for kind in ("forward", "backward", "smooth")},
 }
 
 
 def count(ledger: Ledger, oracle: Oracle) -> Counter[str]:
     counts = Counter(_calls(ledger, oracle))
     counts.update(_jobs(ledger, oracle))
+    counts["reruns: owed reuse"] = sum(1 for _ in reruns_in_peace(ledger))
     counts["removals"] = sum(map(len, ledger.removals.values()))
     counts["requests: repeated"] = sum(len(calls) > 1 for calls in ledger.attempts.values())
     return counts
@@ -45,9 +54,13 @@ def _calls(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
     for call in ledger.calls:
         if call.op == "fault":
             yield f"faults: {call.args['kind']}"
+            if "meanwhile" in call.args:
+                yield f"faults: {call.args['meanwhile']}, during a change of membership"
             continue
         yield f"calls: {call.op}"
         yield f"replies: {'none' if call.status == NO_REPLY else call.status}"
+        if call.edits and call.status == 400:
+            yield "writes: refused"
         if call.ok and call.op in ("cells", "zarr_chunk") and (key := ledger.subject(call)):
             yield f"reads {'checked' if oracle.version(key) else 'with no reference'}: {call.op}"
 
@@ -61,6 +74,13 @@ def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
         if len({seen["coordinator"] for _, seen in ledger.sightings[number]} - {None}) > 1:
             yield "jobs: seen to change coordinator"
         starter = ledger.starters.get(number)
+        if starter and starter.edits:
+            yield f"writes: {'region' if 'region' in starter.args else 'append'} {job['state']}"
+            yield from (
+                ["writes: committed under load"] if job["result"] and not starter.quiet else []
+            )
+        if starter and starter.op == "submit" and "version" not in starter.args:
+            yield "jobs: that chose their source's version"
         if starter and starter.op == "resubmit" and job["result"]:
             owed = owed_reuse(ledger, starter, job)
             yield from ["resubmits: owed reuse"] if owed else []
@@ -75,8 +95,22 @@ def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
             "chains": sum(op not in ("isel", "sel") for op in steps) > 1,
             "of their own name": request.get("source") == key[0],
             "of an earlier output": source and source.job["request"]["kind"] == "derive",
+            "with a dropped dimension": len(commit.job["result"]["dims"]) < 3,
             "sums of 20,000 chunks": steps and commit.job["stats"]["chunks_total"] >= 20_000,
         }
         yield "versions checked"
         yield from (f"versions checked: {trait}" for trait, has in traits.items() if has)
         yield from (f"steps checked: {op}" for op in steps)
+        stats = commit.job["stats"]
+        if (
+            steps
+            and edit_behind(ledger, commit.job)
+            and 0 < stats["chunks_reused"] < stats["chunks_total"]
+        ):
+            yield f"reruns checked, partly reused: {_kind(request['steps'][-1])}"
+
+
+def _kind(step: Json) -> str:
+    if step.get("dim") != "t":
+        return "smooth" if step["op"] == "smooth" else "other"
+    return "backward" if step["op"] == "bfill" or step.get("reverse") else "forward"

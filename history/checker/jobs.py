@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history.checker.ledger import Key, Ledger, Violation, key_of
+from history.checker.ledger import Key, Ledger, Violation, key_of, replaced_by
 from history.checker.oracle import Oracle
 from history.checker.reference import Array
 from history.log import Call, Json
@@ -97,16 +97,14 @@ def _failure(job: Json, output: Array | None) -> Iterator[Violation]:
 
 def _has_cause(ledger: Ledger, oracle: Oracle, starter: Call, job: Json) -> bool:
     """Faults may fail any job, but an overflow or a conflict must have really happened."""
-    kind, name, request = job["error"]["kind"], job["output"], job["request"]
+    kind, name, base = job["error"]["kind"], job["output"], replaced_by(job)
     if kind == "invalid":
         return job["id"] not in oracle.outputs
     if kind != "conflict":
         return kind in ("unavailable", "full", "corrupt")
     since, ended = ledger.first_sent(starter), ledger.ending(job["id"])[0].end
-    if request.get("source") == name and (source := ledger.commits.get((name, request["version"]))):
-        later = (
-            c for key, c in ledger.commits.items() if key[0] == name and key[1] > request["version"]
-        )
+    if base is not None and (source := ledger.commits.get((name, base))):
+        later = (c for key, c in ledger.commits.items() if key[0] == name and key[1] > base)
         if any(commit.start <= ended for commit in later):
             return True
         since = min(since, source.start)

@@ -36,6 +36,20 @@ def key_of(array: Json) -> Key:
     return array["name"], array["version"]
 
 
+def source_of(job: Json) -> Key | None:
+    """The version that a job computes from, or that a write starts from."""
+    request = job["request"]
+    return (
+        (request.get("source", job["output"]), request["version"]) if "version" in request else None
+    )
+
+
+def replaced_by(job: Json) -> int | None:
+    """For a job that writes the name that it reads, the version that must still be current."""
+    source = source_of(job)
+    return source[1] if source and source[0] == job["output"] else None
+
+
 class Ledger:
     def __init__(self, calls: list[Call]) -> None:
         self.calls = sorted(calls, key=lambda call: call.end)

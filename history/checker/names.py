@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from history.checker.ledger import Ledger, Violation
+from history.checker.ledger import Ledger, Violation, replaced_by
 
 
 @dataclass(frozen=True, eq=False)
@@ -91,8 +91,7 @@ def _reachable(
 def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
     found: dict[str, list[Operation]] = defaultdict(list)
     for (name, version), commit in ledger.commits.items():
-        via, request = f"by job {commit.job['id']}", commit.job["request"]
-        replaces = request["version"] if request.get("source") == name else None
+        via, replaces = f"by job {commit.job['id']}", replaced_by(commit.job)
         found[name].append(Operation("commit", commit.start, commit.end, version, via, replaces))
     for name, removals in ledger.removals.items():
         found[name] += [
@@ -107,14 +106,14 @@ def _operations(ledger: Ledger) -> dict[str, list[Operation]]:
             end = call.reply["next"]
             covered = [name for name in found if end is None or name <= end]
             seen = {name: listed.get(name) for name in [*covered, *filter(ledger.ours, listed)]}
-        elif call.op in ("open", "delete", "submit") and "version" not in call.args:
-            name = call.args.get("name") or call.args["source"]
+        elif call.edits or (call.op in ("open", "delete", "submit") and "version" not in call.args):
+            name = call.args.get("name") or call.args.get("source") or call.args["output"]
             if call.status == 404:
                 seen = {name: None}
             elif call.ok and call.op == "open":
                 seen = {name: call.reply["version"]}
             elif call.job:
-                seen = {name: call.job["request"]["version"]}
+                seen = {name: call.job["request"].get("version")}
         for name, number in seen.items():
             via = f"by {call.op} at {call.node}"
             found[name].append(Operation("read", start, call.end, number, via))

@@ -6,9 +6,9 @@ from functools import reduce
 import numpy as np
 
 from history.checker import reference
-from history.checker.ledger import Key, Ledger
+from history.checker.ledger import Key, Ledger, source_of
 from history.checker.reference import Array, Overflow
-from history.log import Call, Json
+from history.log import Call, Json, times_of
 
 
 class Oracle:
@@ -31,8 +31,8 @@ class Oracle:
         return self.outputs.get(commit.job["id"]) if commit else None
 
     def source(self, job: int) -> Array | None:
-        request = self._ledger.jobs[job]["request"]
-        return self.version((request["source"], request["version"]))
+        key = source_of(self._ledger.jobs[job])
+        return self.version(key) if key else None
 
     def _evaluate(self, job: int) -> Array | None:
         call = self._ledger.original(job)
@@ -41,6 +41,9 @@ class Oracle:
         if call.op == "submit":
             source = self.source(job)
             return source and reduce(reference.apply, call.args["steps"], source)
+        if call.edits:
+            base = self.source(job)
+            return base and reference.write(base, call.args, call.cells)
         cells = call.cells if call.op == "upload" else self._generated.get(_recipe(call))
         return _new_array(call.args, cells) if cells else None
 
@@ -63,4 +66,5 @@ def _recipe(call: Call) -> str:
 
 def _new_array(schema: Json, cells: bytes) -> Array:
     values = np.frombuffer(cells, schema["dtype"]).reshape(schema["shape"])
-    return Array(values, schema["dims"], schema["chunks"], [0] * values.ndim)
+    times = times_of(schema.get("labels"))
+    return Array(values, schema["dims"], schema["chunks"], [0] * values.ndim, times)

@@ -1,4 +1,4 @@
-"""docs/operations.md in NumPy, on whole arrays. Only a float sum knows about chunks."""
+"""docs/operations.md and appends.md in NumPy, on whole arrays. Only a float sum sees chunks."""
 
 from dataclasses import dataclass, replace
 from typing import Any
@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from history.log import Json
+from history.log import Json, times_of
 
 Cells = NDArray[Any]
 
@@ -21,6 +21,7 @@ class Array:
     dims: list[str]
     chunks: list[int]
     origin: list[int]
+    times: Cells | None = None
 
 
 def apply(array: Array, step: Json) -> Array:
@@ -31,6 +32,41 @@ def apply(array: Array, step: Json) -> Array:
     if cells.dtype.kind == "f":
         cells = np.where(np.isnan(cells), cells.dtype.type("nan"), cells)
     return replace(array, cells=cells)
+
+
+def place(base: Array, request: Json) -> list[list[int]] | None:
+    """The box that an append or a region write fills, or None if it must be refused."""
+    lengths, dim = base.cells.shape, request.get("append_dim")
+    box = {name: [0, length] for name, length in zip(base.dims, lengths, strict=True)}
+    times = times_of(request.get("labels"))
+    if dim:
+        box[dim] = [box[dim][1], box[dim][1] + request["shape"][base.dims.index(dim)]]
+        if dim == "t" and base.times is not None and (times is None or times[0] <= base.times[-1]):
+            return None
+    elif request["region"] != "auto":
+        box |= request["region"]
+        if any(stop > length for (_, stop), length in zip(box.values(), lengths, strict=True)):
+            return None
+    elif base.times is not None and times is not None:
+        start = int(np.searchsorted(base.times, times[0]))
+        box["t"] = [start, start + len(times)]
+        if not np.array_equal(base.times[start : start + len(times)], times):
+            return None
+    fits = [stop - start for start, stop in box.values()] == request["shape"]
+    return list(box.values()) if fits and request["dtype"] == base.cells.dtype.name else None
+
+
+def write(base: Array, request: Json, sent: bytes) -> Array | None:
+    if (box := place(base, request)) is None:
+        return None
+    growth = [(0, max(stop - n, 0)) for (_, stop), n in zip(box, base.cells.shape, strict=True)]
+    cells, times = np.pad(base.cells, growth), base.times
+    new = np.frombuffer(sent, cells.dtype).reshape(request["shape"])
+    cells[tuple(slice(*side) for side in box)] = new
+    added = times_of(request.get("labels")) if request.get("append_dim") == "t" else None
+    if times is not None and added is not None:
+        times = np.concatenate([times, added])
+    return replace(base, cells=cells, times=times)
 
 
 def tree_sum(terms: Cells, chunk: int, origin: int, reverse: bool) -> Cells:
@@ -52,9 +88,13 @@ def tree_sum(terms: Cells, chunk: int, origin: int, reverse: bool) -> Cells:
 
 
 def _select(array: Array, step: Json) -> Array:
-    box, origin = [], []
+    box: list[slice | int] = []
+    origin = []
     for dim, length, first in zip(array.dims, array.cells.shape, array.origin, strict=True):
         bounds = step["ranges"].get(dim, {})
+        if isinstance(bounds, int):
+            box.append(bounds)
+            continue
         start, stop = bounds.get("start"), bounds.get("stop")
         if bounds and step["op"] == "sel":  # The recorder labels cells with their grid positions.
             labels = first + np.arange(length)
@@ -62,7 +102,10 @@ def _select(array: Array, step: Json) -> Array:
         start, stop, _ = slice(start, stop).indices(length)
         box.append(slice(start, stop))
         origin.append(first + start)
-    return replace(array, cells=array.cells[tuple(box)], origin=origin)
+    kept = [axis for axis, side in enumerate(box) if isinstance(side, slice)]
+    dims, chunks = [array.dims[axis] for axis in kept], [array.chunks[axis] for axis in kept]
+    times = array.times[box[0]] if array.times is not None and "t" in dims else None
+    return Array(array.cells[tuple(box)], dims, chunks, origin, times)
 
 
 def _scan(array: Array, step: Json) -> Cells:

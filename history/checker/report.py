@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from history.checker import coverage, jobs, names, values, versions
+from history.checker import coverage, edits, jobs, names, values, versions
 from history.checker.ledger import Ledger, Violation
 from history.checker.oracle import Oracle
 from history.log import Call
@@ -38,6 +38,7 @@ def check(calls: list[Call]) -> Report:
         *names.check(ledger),
         *versions.check(ledger),
         *jobs.check(ledger, oracle),
+        *edits.check(ledger, oracle),
         *coverage.check(counts),
     ]
     return Report(counts, violations)

@@ -9,7 +9,7 @@ from history.checker import reference
 from history.checker.ledger import Key, Ledger, Violation, key_of
 from history.checker.oracle import Oracle
 from history.checker.reference import Array, Cells
-from history.log import Call, Json
+from history.log import Call, Json, times_of
 
 
 def check(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
@@ -32,12 +32,32 @@ def _reads(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
         if call.op == "zarr_group":
             grid = call.reply["consolidated_metadata"]["metadata"][key[0]]["chunk_grid"]
             zarr_chunks[call.args["path"]] = grid["configuration"]["chunk_shape"]
+        elif call.op == "labels" and (array := oracle.version(key)):
+            yield from _labels(call, array)
+        elif call.op == "parts" and (array := oracle.version(key)):
+            yield from _parts(call, array)
         elif call.op in ("cells", "zarr_chunk") and (array := oracle.version(key)):
             box = _box(call, array, zarr_chunks)
             if difference := _difference(call, box, array.cells[box]):
                 job = ledger.commits[key].job
                 rule = "mixed-read" if _is_mix(ledger, oracle, call, key, box) else "wrong-cells"
                 yield Violation(rule, f"{difference}; job {job['id']} {job['request']}; {call}")
+
+
+def _labels(call: Call, array: Array) -> Iterator[Violation]:
+    got, expected = (None if t is None else t.tolist() for t in (times_of(call.reply), array.times))
+    if got != expected:
+        yield Violation("wrong-labels", f"t is {got}, not {expected}: {call}")
+
+
+def _parts(call: Call, array: Array) -> Iterator[Violation]:
+    """A client that reads each part must get every cell of its box once."""
+    owed = np.zeros(array.cells.shape, int)
+    owed[_box(call, array, {})] = 1
+    for part in call.reply:
+        owed[tuple(slice(*side) for side in part["ranges"])] -= 1
+    if owed.any():
+        yield Violation("wrong-parts", f"{call.reply} do not make up the box: {call}")
 
 
 def _box(call: Call, array: Array, zarr_chunks: dict[str, list[int]]) -> tuple[slice, ...]:

@@ -39,7 +39,7 @@ def _shown(ledger: Ledger, call: Call) -> Iterator[Violation]:
     arrays: list[Json] = []
     if call.op in ("open", "list", "versions"):
         arrays = [call.reply] if call.op == "open" else call.reply["arrays"]
-    elif call.op in ("cells", "url"):
+    elif call.op in ("cells", "url", "labels", "parts"):
         arrays = [call.args]
     for array in (array for array in arrays if ledger.ours(array["name"])):
         key = key_of(array)
@@ -74,6 +74,10 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
     elif call.op in ("part", "finish"):
         if call.status in (400, 409) and job and job["state"] != "running":
             return None
+    elif call.edits and call.status == 400:
+        return None  # Judged in `edits`.
+    elif call.op == "remove" and call.status == 409:
+        return None  # A node that has just been killed may still count as alive.
     elif job and call.status == 404:
         return "lost"
     elif call.status == 404 or (call.op == "submit" and call.status in (400, 410)):

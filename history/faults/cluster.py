@@ -15,6 +15,7 @@ from history.log import Json
 from history.recorder.wire import Wire
 
 _SETTINGS = ["--brick-bytes", "1KiB", "--dead-after", "6s", "--threads", "1"]
+_SPARE_PORTS = 20  # For nodes that are added.
 
 
 class FaultError(Exception):
@@ -48,6 +49,12 @@ class Cluster:
         self.kill(nodes)
         for node in nodes:
             _run("rm", "-r", self.data(node))
+
+    def recycle(self, node: int, seconds: float) -> None:
+        """Waits for a removed node to exit, and empties its folder so that it may join again."""
+        pid = self._manifest()["nodes"][node]["pid"]
+        wait_until(lambda: _state(pid) is None, seconds, f"the removed node {node} to exit")
+        _run("rm", "-r", self.data(node))
 
     def pause(self, nodes: list[int]) -> None:
         self._signal(nodes, signal.SIGSTOP, lambda state: state == "T")
@@ -85,7 +92,14 @@ class Cluster:
 def running(binary: str, folder: Path, nodes: int) -> Iterator[Cluster]:
     cluster = Cluster(binary, folder.resolve())
     try:
-        cluster.command("up", "--nodes", str(nodes), "--port", str(_free_ports(nodes)), *_SETTINGS)
+        cluster.command(
+            "up",
+            "--nodes",
+            str(nodes),
+            "--port",
+            str(_free_ports(nodes + _SPARE_PORTS)),
+            *_SETTINGS,
+        )
         yield cluster
     finally:
         cluster.command("down")

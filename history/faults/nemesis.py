@@ -12,6 +12,8 @@ from history.recorder.session import Session, Shared
 
 KINDS = ("kill", "pause", "erase", "roll-back", "kill-all")
 """Each hurts one node or two, but for `kill-all`, which loses no disk."""
+MOVES = ("add", "drain", "undrain", "remove-dead")
+"""Changes of membership. All but the last are no fault, so one or two nodes fail meanwhile."""
 SLOW_KINDS = ("erase-in-repair", "black-out")
 """The first takes a second disk during the repair of one. The second is beyond the fault model."""
 
@@ -39,8 +41,11 @@ class Nemesis:
             target = _TARGETS[sum(divmod(fired, len(self._kinds))) % len(_TARGETS)]
             nodes = self._victims(session, kind, target)
             start = shared.now()
-            self._strike(session, kind, nodes)
             args = {"kind": kind, "target": target, "nodes": nodes}
+            if kind in MOVES:
+                args |= self._move(session, kind, nodes[0])
+            else:
+                self._strike(session, kind, nodes)
             shared.log.add(Call("fault", args, start, shared.now(), status=200))
             self._await_status(session, self._repaired)
 
@@ -68,6 +73,55 @@ class Nemesis:
                 cluster.kill(nodes)
         time.sleep(_BLACK_OUT_SECONDS if kind == "black-out" else outage)
         cluster.command("up")
+
+    def _move(self, session: Session, kind: str, node: int) -> Json:
+        """Changes the membership, and says what failed meanwhile."""
+        cluster, meanwhile = self._cluster, {}
+        members = self._await_status(session, self._repaired)["nodes"]
+        member = next(m["id"] for m in members if m["alive"] and m["url"] == self._urls[node])
+
+        def phase(status: Json) -> str | None:
+            return next((m["phase"] for m in status["nodes"] if m["id"] == member), None)
+
+        def ask(op: str) -> None:
+            # A node that has been silent for long enough has left already.
+            def done() -> bool:
+                return session.attempt(op, {"node": member}).status in (200, 404)
+
+            wait_until(done, self._load.patience, f"{op} of node {node} to be accepted")
+
+        if kind == "remove-dead":
+            cluster.kill([node])
+        elif kind == "add":
+            cluster.command("up", "--nodes", str(len(self._urls) + 1))
+            self._urls = session.shared.wire.urls = cluster.wire().urls
+            meanwhile = self._strike_in_move(session, spare=None)
+        else:
+            ask("drain")
+            meanwhile = self._strike_in_move(session, spare=node)
+        if kind == "undrain":
+            ask("undrain")
+        elif kind != "add":
+            if kind == "drain":
+                self._await_status(session, lambda status: phase(status) == "drained")
+            ask("remove")
+            self._await_status(session, lambda status: phase(status) is None)
+            cluster.recycle(node, self._load.patience)
+            cluster.command("up")
+        return meanwhile
+
+    def _strike_in_move(self, session: Session, spare: int | None) -> Json:
+        """Had a move left fewer than three copies, the loss of two disks could show it."""
+        soon = session.shared.now() + 5
+        status = self._await_status(
+            session, lambda status: status["groups_moving"] or session.shared.now() > soon
+        )
+        time.sleep(self._rng.uniform(0, 1))
+        kind = self._rng.choice(["erase", "erase", "kill", "pause"])
+        others = [node for node in range(len(self._urls)) if node != spare]
+        nodes = self._rng.sample(others, self._rng.choice([1, 2, 2]))
+        self._strike(session, kind, nodes)
+        return {"meanwhile": kind, "victims": nodes, "groups_moving": status["groups_moving"]}
 
     def _victims(self, session: Session, kind: str, target: str) -> list[int]:
         urls, count = self._rng.sample(self._urls, len(self._urls)), self._rng.choice([1, 2, 2])

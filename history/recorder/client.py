@@ -4,6 +4,8 @@ import math
 import random
 import time
 
+import numpy as np
+
 from history.log import Call, Json
 from history.recorder import inputs
 from history.recorder.memory import Memory
@@ -13,6 +15,9 @@ _LONG = {"dims": inputs.DIMS, "shape": [40_000, 1, 1], "chunks": [2, 1, 1], "dty
 
 
 class Client(Session):
+    grows = False
+    """Whether it works on the archives and their outputs, or on all the rest."""
+
     def __init__(self, shared: Shared, memory: Memory, rng: random.Random) -> None:
         super().__init__(shared, rng)
         self.memory = memory
@@ -32,20 +37,29 @@ class Client(Session):
     def upload(self) -> None:
         self.put(self._output(), inputs.schema(self.rng))
 
-    def put(self, output: str, schema: Json) -> Json | None:
+    def put(self, output: str, schema: Json, labelled: bool = True) -> Json | None:
         cells = inputs.values(self.rng, schema["shape"], schema["dtype"])
-        args = {**schema, "output": output, "labels": inputs.labels(schema["shape"])}
-        opened = self.request("upload", args, cells.tobytes())
-        if opened.job is None:
+        args = {**schema, "output": output}
+        if labelled:  # With indices, so that `sel` needs no table to be checked.
+            args["labels"] = inputs.labels(np.arange(len(cells)))
+        finished = self.send(self.request("upload", args, cells.tobytes()), cells)
+        return self.follow(finished) if finished else None
+
+    def send(self, opened: Call, cells: inputs.Cells) -> Call | None:
+        """Sends an upload's parts, and finishes it."""
+        if opened.job is None or (hashes := self.send_parts(opened, cells)) is None:
             return None
-        job, hashes = opened.job["id"], []
+        return self._unreliably("finish", {"id": opened.job["id"], "hashes": hashes})
+
+    def send_parts(self, opened: Call, cells: inputs.Cells) -> list[str] | None:
+        job, hashes = opened.reply["job"]["id"], []
         for part in opened.reply["parts"]:
             piece = cells[tuple(slice(*bounds) for bounds in part["ranges"])].tobytes()
             sent = self.call("part", {"id": job, "part": part["id"]}, piece)
             if not sent.ok:
                 return None
             hashes.append(sent.reply["hash"])
-        return self.follow(self._unreliably("finish", {"id": job, "hashes": hashes}))
+        return hashes
 
     def generate(self) -> None:
         # Few recipes, so that each is made many times and the results can be compared.
@@ -55,7 +69,7 @@ class Client(Session):
         self.follow(self.request("generate", args))
 
     def derive(self) -> None:
-        if source := self._known_array():
+        if source := self.known_array():
             steps = inputs.steps(self.rng, source)
             self.submit(source, steps, self._output(), reuse=self.rng.random() < 0.8)
 
@@ -93,7 +107,7 @@ class Client(Session):
             self._unreliably("cancel", {"id": self.rng.choice(jobs)["id"]})
 
     def delete(self) -> None:
-        if array := self._known_array():
+        if array := self.known_array():
             purge = self.rng.choice(["true", "false"])
             self.request("delete", {"name": array["name"], "purge": purge})
 
@@ -101,13 +115,13 @@ class Client(Session):
         self._read_current(self.rng.choice(self.memory.contended))
 
     def read_by_version(self) -> None:
-        if array := self._known_array(anytime=True):
-            self.attempt("open", _pin(array))
+        if array := self.known_array(anytime=True):
+            self.attempt("open", pin(array))
             self._read_cells(array)
 
     def read_zarr(self) -> None:
-        array = self._known_array(anytime=self.rng.random() < 0.5)
-        if array is None or not (url := self.attempt("url", _pin(array))).ok:
+        array = self.known_array(anytime=self.rng.random() < 0.5)
+        if array is None or not (url := self.attempt("url", pin(array))).ok:
             return
         name, path = array["name"], url.reply["path"]
         if (group := self.attempt("zarr_group", {"path": path})).ok:
@@ -131,7 +145,7 @@ class Client(Session):
         job = self.await_end(call.job)
         if job["result"]:
             self._read_current(job["output"])
-            self.attempt("cells", _pin(job["result"]))
+            self.attempt("cells", pin(job["result"]))
         return job
 
     def _unreliably(self, op: str, args: Json, cells: bytes = b"") -> Call:
@@ -149,10 +163,10 @@ class Client(Session):
 
     def _read_cells(self, array: Json) -> None:
         part = {"box": inputs.box(self.rng, array["shape"])} if self.rng.random() < 0.8 else {}
-        self.attempt("cells", _pin(array) | part)
+        self.attempt("cells", pin(array) | part)
 
-    def _known_array(self, anytime: bool = False) -> Json | None:
-        arrays = self.memory.all_arrays() if anytime else self.memory.recent_arrays()
+    def known_array(self, anytime: bool = False) -> Json | None:
+        arrays = self.memory.versions(self.grows, recent=not anytime)
         arrays = [array for array in arrays if "-long" not in array["name"]]
         return self.rng.choice(arrays) if arrays else None
 
@@ -164,5 +178,5 @@ class Client(Session):
         return self.rng.choice([0, 0, 1])
 
 
-def _pin(array: Json) -> Json:
+def pin(array: Json) -> Json:
     return {"name": array["name"], "version": array["version"]}

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from history.log import Json
 
+Cells = NDArray[Any]
+
 DIMS = ["t", "y", "x"]
 _DTYPES = ["float64"] * 5 + ["float32"] * 4 + ["int16", "uint8", "int64", "bool"]
 
@@ -22,14 +24,13 @@ def schema(rng: random.Random) -> Json:
     }
 
 
-def labels(shape: list[int]) -> Json:
-    """Labels each cell along `t` with its index, so that `sel` needs no table to be checked."""
-    data = base64.b64encode(np.arange(shape[0], dtype="<f8").tobytes()).decode()
+def labels(times: Cells) -> Json:
+    data = base64.b64encode(times.astype("<f8").tobytes()).decode()
     coord = {"name": "t", "dims": ["t"], "dtype": "float64", "data": data, "attrs": {}}
     return {"attrs": {}, "coords": [coord]}
 
 
-def values(rng: random.Random, shape: list[int], dtype: str) -> NDArray[Any]:
+def values(rng: random.Random, shape: list[int], dtype: str) -> Cells:
     source = np.random.default_rng(rng.getrandbits(64))
     if dtype == "int64":  # Most sums of these overflow, which makes jobs fail.
         return source.integers(-(2**60), 2**61, shape)

@@ -12,6 +12,7 @@ class Memory:
     def __init__(self, prefix: str) -> None:
         self.prefix = prefix
         self.contended = [f"{prefix}-hot{index}" for index in range(4)]
+        self.archives = [f"{prefix}-grown-{kind}" for kind in ("dated", "plain")]
         self.jobs: dict[int, Json] = {}
         self.arrays: dict[tuple[str, int], Json] = {}
         self.unsettled: dict[str, Call] = {}
@@ -39,14 +40,14 @@ class Memory:
                 if array := job["result"]:
                     self.arrays[array["name"], array["version"]] = array
 
-    def recent_arrays(self) -> list[Json]:
+    def versions(self, grown: bool, recent: bool = False) -> list[Json]:
+        """The versions of the archives and their outputs, or else of the other arrays."""
         with self._lock:
-            return list(itertools.islice(reversed(self.arrays.values()), _RECENT))
-
-    def all_arrays(self) -> list[Json]:
-        with self._lock:
-            return list(self.arrays.values())
+            found = (a for a in reversed(self.arrays.values()) if ("-grown" in a["name"]) == grown)
+            return list(itertools.islice(found, _RECENT if recent else None))
 
     def recent_jobs(self) -> list[Json]:
+        """Leaves out those on the archives."""
         with self._lock:
-            return list(itertools.islice(reversed(self.jobs.values()), _RECENT))
+            found = (job for job in reversed(self.jobs.values()) if "-grown" not in job["output"])
+            return list(itertools.islice(found, _RECENT))

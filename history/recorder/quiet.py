@@ -7,7 +7,8 @@ from typing import TypeVar
 
 from history.log import Call, Json, is_whole
 from history.recorder import inputs
-from history.recorder.client import Client
+from history.recorder.client import Client, pin
+from history.recorder.grower import BACKWARD, FORWARD, SMOOTH, Grower
 
 _Item = TypeVar("_Item")
 _THREADS = 8
@@ -27,7 +28,7 @@ def run(client: Client, patience: float) -> None:
         client.call(call.op, call.args, call.cells)
 
     def end(job: Json) -> None:
-        if job["state"] == "running" and job["request"]["kind"] == "upload":
+        if job["state"] == "running" and job["request"]["kind"] in ("upload", "edit"):
             client.call("cancel", {"id": job["id"]})
         # Asking about ended jobs too shows whether the faults have changed their outcomes.
         client.await_end({**job, "state": "running"})
@@ -47,6 +48,7 @@ def run(client: Client, patience: float) -> None:
     each(end, memory.jobs.values())
     each(_await_repair, [client])
     each(_resubmit_in_peace, [client])
+    each(_grow_in_peace, [Grower(shared, memory, client.rng)])
     each(read_name, {job["output"] for job in memory.jobs.values()})
     each(read_version, memory.arrays)
     client.call("list", {})
@@ -77,3 +79,26 @@ def _resubmit_in_peace(client: Client) -> None:
         steps = [{"op": "cumsum", "dim": "t"}]
         if job := client.submit(upload["result"], steps, client.memory.fresh("array"), reuse=True):
             client.follow(client.request("resubmit", {"id": job["id"], "wait": 1}))
+
+
+def _grow_in_peace(grower: Grower) -> None:
+    """Writes that a rerun must notice and profit from, a race, and an append sent twice."""
+    name = grower.memory.fresh("grown")
+    grower.found(name, 100)
+    for steps, write in [
+        (FORWARD, grower.append),
+        (SMOOTH, grower.append),
+        (BACKWARD, grower.patch),
+    ]:
+        if not (before := grower.call("open", {"name": name})).ok:
+            return
+        grower.rerun(name, steps)
+        # A backward sum keeps only what follows the patch, so that stays out of the last bricks.
+        half = {"shape": [50, *before.reply["shape"][1:]]} if steps is BACKWARD else {}
+        grower.finish(write(before.reply | half))
+        grower.rerun(name, steps)
+    if (last := grower.call("open", {"name": name})).ok:
+        for edit in [grower.append(last.reply), grower.append(last.reply)]:
+            if (job := grower.finish(edit)) and job["result"]:
+                grower.call("labels", pin(job["result"]))
+        grower.append(last.reply)

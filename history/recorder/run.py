@@ -13,6 +13,7 @@ from pathlib import Path
 from history.log import Log
 from history.recorder import quiet
 from history.recorder.client import Client
+from history.recorder.grower import Grower
 from history.recorder.memory import Memory
 from history.recorder.session import Shared
 from history.recorder.wire import Wire
@@ -24,6 +25,7 @@ class Load:
     commits: int = 200
     writers: int = 8
     readers: int = 6
+    growers: int = 4
     seed: int = 0
     patience: float = 180
 
@@ -44,6 +46,10 @@ def record(
         tasks = [client().write_until_deadline for _ in range(load.writers)]
         tasks += [client().read_until_deadline for _ in range(load.readers)]
         tasks.append(client().sum_a_long_axis)
+        growers = [
+            Grower(shared, memory, random.Random(f"{load.seed}:{n}")) for n in range(load.growers)
+        ]
+        tasks += [grower.write_until_deadline for grower in growers]
         with ThreadPoolExecutor(len(tasks) + len(alongside)) as pool:
             clients = [pool.submit(task) for task in tasks]
             try:
@@ -60,5 +66,6 @@ def record(
 def _await_enough(shared: Shared, memory: Memory, load: Load) -> None:
     time.sleep(max(load.seconds - shared.now(), 0))
     limit = shared.now() + load.patience
-    while len(memory.arrays) < load.commits and shared.now() < limit:
-        time.sleep(0.1)
+    for grown, least in [(False, load.commits), (True, load.commits // 4)]:
+        while len(memory.versions(grown)) < least and shared.now() < limit:
+            time.sleep(0.1)

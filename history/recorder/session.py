@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlencode
 
@@ -17,6 +17,8 @@ _ROUTES = {
     "open": "GET /v1/arrays/{name}",
     "versions": "GET /v1/arrays/{name}/versions",
     "cells": "GET /v1/arrays/{name}/cells",
+    "labels": "GET /v1/arrays/{name}/labels",
+    "parts": "GET /v1/arrays/{name}/parts",
     "delete": "DELETE /v1/arrays/{name}",
     "verify": "POST /v1/arrays/{name}/verify?version={version}",
     "url": "POST /v1/arrays/{name}/url?version={version}",
@@ -31,6 +33,9 @@ _ROUTES = {
     "jobs": "GET /v1/jobs",
     "job": "GET /v1/jobs/{id}?wait={wait}",
     "cancel": "POST /v1/jobs/{id}/cancel",
+    "drain": "POST /v1/nodes/{node}/drain",
+    "undrain": "DELETE /v1/nodes/{node}/drain",
+    "remove": "DELETE /v1/nodes/{node}",
 }
 _GIVES_CELLS = ("cells", "zarr_chunk")
 _SHUN_SECONDS = 2.0
@@ -76,8 +81,15 @@ class Session:
             job = seen
         return job
 
-    def attempt(self, op: str, args: Json, cells: bytes = b"", hang_up: bool = False) -> Call:
-        shared, node = self.shared, self._pick_node()
+    def attempt(
+        self,
+        op: str,
+        args: Json,
+        cells: bytes = b"",
+        hang_up: bool = False,
+        among: Sequence[str] = (),
+    ) -> Call:
+        shared, node = self.shared, self._pick_node(among)
         method, path, body = _encode(op, args, cells)
         # Under load, impatience is the point: a request that was given up on may still arrive.
         timeout = args.get("wait", 0) + (20 if shared.quiet else 3)
@@ -99,11 +111,11 @@ class Session:
         shared.observe(call)
         return call
 
-    def _pick_node(self) -> str:
+    def _pick_node(self, among: Sequence[str]) -> str:
         shared = self.shared
         since = shared.now() - _SHUN_SECONDS
         heard = [url for url in shared.wire.urls if shared.silent_at.get(url, since) <= since]
-        return self.rng.choice(heard or shared.wire.urls)
+        return self.rng.choice([url for url in heard if url in among] or heard or shared.wire.urls)
 
 
 def _encode(op: str, args: Json, cells: bytes) -> tuple[str, str, bytes | None]:

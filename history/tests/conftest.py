@@ -1,7 +1,20 @@
+import copy
 import os
+import random
 import shutil
+from contextlib import closing
 
 import pytest
+
+from history.faults.cluster import running
+from history.log import Call, Log, load
+from history.recorder import inputs, quiet
+from history.recorder.client import Client
+from history.recorder.memory import Memory
+from history.recorder.session import Shared
+from history.tests.planting import SEA, SMOOTH, SOFT, SUM
+
+SCHEMA = {"dims": inputs.DIMS, "shape": [16, 6, 6], "chunks": [4, 3, 3], "dtype": "float64"}
 
 
 @pytest.fixture(scope="session")
@@ -9,3 +22,30 @@ def binary() -> str:
     found = os.environ.get("HALOCLINE_BIN") or shutil.which("halocline")
     assert found, "set HALOCLINE_BIN, or put halocline on the PATH"
     return found
+
+
+@pytest.fixture(scope="session")
+def recorded(binary: str, tmp_path_factory: pytest.TempPathFactory) -> list[Call]:
+    """Two versions of one array, a sum and a stencil of the second, and a cancelled third.
+
+    The quiet phase adds an array that is appended to and patched, and reruns on it.
+    """
+    folder, memory = tmp_path_factory.mktemp("planted"), Memory("p")
+    with running(binary, folder / "cluster", 5) as cluster, closing(Log(folder / "log")) as log:
+        shared = Shared(cluster.wire(), log, memory.observe, deadline=300, quiet=True)
+        for seed in (1, 2):
+            client = Client(shared, memory, random.Random(seed))
+            client.put(SEA, SCHEMA)
+        source = {"name": SEA, "version": 2}
+        client.submit(source, [{"op": "cumsum", "dim": "t"}], SUM, reuse=True)
+        client.submit(source, [SMOOTH], SOFT, reuse=True)
+        client.request("upload", {**SCHEMA, "output": SEA})
+        client.read_zarr()
+        client.call("parts", {**source, "box": "1:15,0:6,2:5"})
+        quiet.run(client, patience=120)
+    return load(folder / "log")
+
+
+@pytest.fixture
+def calls(recorded: list[Call]) -> list[Call]:
+    return copy.deepcopy(recorded)

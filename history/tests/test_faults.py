@@ -1,6 +1,8 @@
-"""A short run on real processes, with every kind of fault."""
+"""Short runs on real processes, with every kind of fault, and with nodes coming and going."""
 
 from pathlib import Path
+
+import pytest
 
 from history.checker.report import check
 from history.faults.cluster import running
@@ -9,11 +11,14 @@ from history.log import load
 from history.recorder.run import Load, record
 
 
-def test_promises_hold_while_nodes_fail(binary: str, tmp_path: Path) -> None:
-    work = Load(seconds=0, writers=5, readers=2)
+@pytest.mark.parametrize("kinds", [KINDS, ("add", "drain")], ids=["faults", "moves"])
+def test_promises_hold_while_nodes_fail(
+    binary: str, tmp_path: Path, kinds: tuple[str, ...]
+) -> None:
+    work = Load(seconds=0, writers=5, readers=2, growers=2)
     with running(binary, tmp_path / "cluster", nodes=7) as cluster:
-        record(cluster.wire(), tmp_path / "history", work, [Nemesis(cluster, KINDS, work)])
+        record(cluster.wire(), tmp_path / "history", work, [Nemesis(cluster, kinds, work)])
     report = check(load(tmp_path / "history"))
     assert not report.violations, str(report)
-    assert all(report.counts[f"faults: {kind}"] for kind in KINDS)
+    assert all(report.counts[f"faults: {kind}"] for kind in kinds)
     assert report.counts["replies: none"] > 0

@@ -1,75 +1,14 @@
 """The checker can fail: a real history is rewritten to show what each bug would, and is caught."""
 
 import copy
-import random
-from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from history.checker import reference
-from history.checker.ledger import Ledger
-from history.checker.oracle import Oracle
-from history.checker.reference import Array, Cells
 from history.checker.report import check
-from history.faults.cluster import running
-from history.log import Call, Json, Log, load
-from history.recorder import inputs, quiet
-from history.recorder.client import Client
-from history.recorder.memory import Memory
-from history.recorder.session import Shared
-
-SEA, SUM, SOFT = "p-sea", "p-sum", "p-soft"
-SCHEMA = {"dims": inputs.DIMS, "shape": [16, 6, 6], "chunks": [4, 3, 3], "dtype": "float64"}
-SMOOTH = {"op": "smooth", "dims": ["y", "x"]}
-
-
-@pytest.fixture(scope="module")
-def recorded(binary: str, tmp_path_factory: pytest.TempPathFactory) -> list[Call]:
-    """Two versions of one array, a sum and a stencil of the second, and a cancelled third."""
-    folder, memory = tmp_path_factory.mktemp("planted"), Memory("p")
-    with running(binary, folder / "cluster", 5) as cluster, closing(Log(folder / "log")) as log:
-        shared = Shared(cluster.wire(), log, memory.observe, deadline=300, quiet=True)
-        for seed in (1, 2):
-            client = Client(shared, memory, random.Random(seed))
-            client.put(SEA, SCHEMA)
-        source = {"name": SEA, "version": 2}
-        client.submit(source, [{"op": "cumsum", "dim": "t"}], SUM, reuse=True)
-        client.submit(source, [SMOOTH], SOFT, reuse=True)
-        client.request("upload", {**SCHEMA, "output": SEA})
-        client.read_zarr()
-        quiet.run(client, patience=120)
-    return load(folder / "log")
-
-
-@pytest.fixture
-def calls(recorded: list[Call]) -> list[Call]:
-    return copy.deepcopy(recorded)
-
-
-def broken(calls: list[Call]) -> set[str]:
-    return set(check(calls).broken) - {"too-thin"}
-
-
-def version(calls: list[Call], name: str, number: int) -> Array:
-    array = Oracle(Ledger(calls)).version((name, number))
-    assert array
-    return replace(array, cells=array.cells.copy())
-
-
-def last(calls: list[Call], op: str, **args: object) -> Call:
-    return [c for c in calls if c.op == op and c.ok and args.items() <= c.args.items()][-1]
-
-
-def serve(calls: list[Call], name: str, number: int, cells: Cells) -> None:
-    """Changes the last read of a whole version."""
-    last(calls, "cells", name=name, version=number).cells = cells.tobytes()
-
-
-def sightings(calls: list[Call], output: str, state: str) -> list[Json]:
-    jobs = [call.job for call in calls if call.job]
-    return [job for job in jobs if (job["output"], job["state"]) == (output, state)]
+from history.log import Call
+from history.tests.planting import SEA, SMOOTH, SOFT, SUM, broken, last, serve, sightings, version
 
 
 def test_the_true_history_is_only_too_thin(calls: list[Call]) -> None:
@@ -179,3 +118,8 @@ def test_fill_values_for_a_zarr_chunk(calls: list[Call]) -> None:
 def test_a_copy_that_repair_has_missed(calls: list[Call]) -> None:
     last(calls, "verify").reply["copies_good"] -= 1
     assert broken(calls) == {"not-repaired"}
+
+
+def test_parts_that_leave_a_gap(calls: list[Call]) -> None:
+    last(calls, "parts").reply.pop()
+    assert broken(calls) == {"wrong-parts"}
