@@ -3,8 +3,8 @@
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::{self as catalog, User, Version};
 use halocline_core::{
-    DType, ErrorKind, JobId, Labels, Lookup, Op, Program, Region, Result, Schema, Step, check_name,
-    ensure, error, limits,
+    DType, JobId, Labels, Lookup, Op, Program, Region, Result, Schema, Step, check_name, ensure,
+    error, limits,
 };
 use halocline_engine::{Request, Work};
 
@@ -32,24 +32,17 @@ impl Order {
         let Self { user: User { name: user, .. }, request_id, output, reuse } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
-        let submitting = async {
-            let (origin, work) = prepared?;
-            let (user, request_id) = (user.clone(), request_id.clone());
-            let source = match &work {
-                Work::Derive { source, .. } => Some(source),
-                Work::Edit(edit) => Some(&edit.base),
-                Work::Create { .. } => None,
-            };
-            let description = history::description(origin, source);
-            api.engine.submit(Request { request_id, user, output, description, reuse, work }).await
+        let (origin, work) = match prepared {
+            Ok(prepared) => prepared,
+            Err(error) => return api.engine.refuse(&user, &request_id, error).await,
         };
-        match submitting.await {
-            // Another try at this request may have got through already, or may yet arrive.
-            Err(error) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Full) => {
-                api.catalog().refuse(&user, &request_id, error).await
-            }
-            outcome => outcome,
-        }
+        let source = match &work {
+            Work::Derive { source, .. } => Some(source),
+            Work::Edit(edit) => Some(&edit.base),
+            Work::Create { .. } => None,
+        };
+        let description = history::description(origin, source);
+        api.engine.submit(Request { request_id, user, output, description, reuse, work }).await
     }
 }
 

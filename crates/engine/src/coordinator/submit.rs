@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use halocline_catalog::{Input, Job, LabelsRef, Located, Submission, USUAL_PACE, Version};
 use halocline_core::{
-    Digest, Labels, Layout, Op, Peer, Placement, Program, Result, Schema, StageId, check_name,
-    ensure, limits,
+    Digest, Error, ErrorKind, Labels, Layout, Op, Peer, Placement, Program, Result, Schema,
+    StageId, check_name, ensure, limits,
 };
 
 use super::Edit;
@@ -55,8 +55,25 @@ pub enum Work {
 }
 
 impl Engine {
-    /// Records a job, and starts to coordinate it.
+    /// Records a job, and starts to coordinate it. A repeated request gets the first outcome.
     pub async fn submit(&self, request: Request) -> Result<Job> {
+        let (user, request_id) = (request.user.clone(), request.request_id.clone());
+        match self.record(request).await {
+            Err(error) => self.refuse(&user, &request_id, error).await,
+            job => job,
+        }
+    }
+
+    /// Makes a lasting error a request's outcome, unless another try at it has got through.
+    /// One that is still on its way will then be refused too.
+    pub async fn refuse(&self, user: &str, request_id: &str, error: Error) -> Result<Job> {
+        match error.kind {
+            ErrorKind::Unavailable | ErrorKind::Full => Err(error),
+            _ => self.catalog.refuse(user, request_id, error).await,
+        }
+    }
+
+    async fn record(&self, request: Request) -> Result<Job> {
         let Request { request_id, user, output, description, reuse, work } = request;
         check_name(&output)?;
         let (input, program, layout, labels) = match work {
