@@ -22,7 +22,7 @@ a right one.
   two good copies; a test found it. Reuse then checked every tile. That costs a read and a decode, so reuse saves the kernel
   and the write, not the read. Through the page cache, a wholly reused 6 GiB job took as long as computing it (1.39 s
   against 1.34). Reading directly was meant to cure that, and gave 1.86, 1.28 and 0.91 s: no clear gain, and not yet
-  profiled. Nightly reruns could not afford it, so [reuse now checks only the index](appends.md#other-choices).
+  profiled. Nightly reruns could not afford it, so [they alone check only the index](appends.md#other-choices).
 - **That a brick which is present is sound.** When a page and its bricks were damaged together, `verify` stopped at the
   page, and repair fetched the page and declared the shard whole. Any damage now has the whole shard read.
 - **That a chunk is reused if its first brick is.** Chunks cut into pieces were overcounted. Keepers now list the bricks.

@@ -74,6 +74,8 @@ pub struct Version {
     pub created_ms: u64,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
+    /// Whether an append or a region write made it, so that more are likely to follow.
+    pub is_edited: bool,
 }
 
 /// Stored labels. Outputs share their source's.
@@ -105,6 +107,8 @@ pub enum Input {
         number: u64,
         /// Its [`Version::cells`].
         cells: StageId,
+        /// Its [`Version::is_edited`].
+        is_edited: bool,
     },
     /// Nowhere: the job makes a new array on these keepers. Emptied when the job ends.
     Fresh(Placement),
@@ -121,7 +125,7 @@ impl Input {
     /// The name, number and cells of the version that the job reads.
     pub fn version(&self) -> Option<(&str, u64, StageId)> {
         match self {
-            Self::Version { name, number, cells } => Some((name, *number, *cells)),
+            Self::Version { name, number, cells, .. } => Some((name, *number, *cells)),
             Self::Edit { base, .. } => Some((&base.name, base.number, base.cells)),
             Self::Fresh(_) => None,
         }

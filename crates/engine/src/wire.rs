@@ -120,6 +120,8 @@ pub struct RunId {
 pub struct Spec {
     pub user: u64,
     pub reuse: bool,
+    /// Whether the job reads an edited version, and so must cost only what the edit changed.
+    pub is_nightly: bool,
     /// See [`halocline_catalog::Submission::lineage`].
     pub lineage: u64,
     pub stage: Stage,

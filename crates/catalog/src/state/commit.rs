@@ -93,6 +93,7 @@ impl State {
             description: submission.description.clone(),
             created_ms: wall_ms,
             stored_bytes: shards.values().map(|shard| shard.stored_bytes).sum(),
+            is_edited: matches!(submission.input, Input::Edit { .. }),
         };
         let job = self.jobs[&id].clone();
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
@@ -105,8 +106,7 @@ impl State {
         if matches!(job.submission.input, Input::Fresh(_)) {
             self.grow_latecomers(id);
         }
-        let is_edited = matches!(self.jobs[&id].submission.input, Input::Edit { .. });
-        self.publish(Stored { version: version.clone(), shards, is_edited });
+        self.publish(Stored { version: version.clone(), shards });
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }
 

@@ -182,9 +182,7 @@ impl State {
         if (stages > 0 || job.submission.has_totals_apart()) && !job.submission.is_upload() {
             let purpose = match &job.submission.input {
                 _ if !committed => Purpose::Resubmit,
-                Input::Version { cells, .. } if stages == 0 || self.versions[cells].is_edited => {
-                    Purpose::Nightly
-                }
+                Input::Version { is_edited, .. } if stages == 0 || *is_edited => Purpose::Nightly,
                 _ => Purpose::Variant,
             };
             self.reusable.insert(id, Work { since_ms: self.clock_ms, stages, purpose });

@@ -24,8 +24,6 @@ pub(super) struct Name {
 pub(super) struct Stored {
     pub version: Version,
     pub shards: BTreeMap<u32, GroupId>,
-    /// Whether an append or a region write made it, so that more are likely to follow.
-    pub is_edited: bool,
 }
 
 impl State {

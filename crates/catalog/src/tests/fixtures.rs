@@ -36,8 +36,8 @@ pub fn derivation(request_id: &str, source: &Version, output: &str) -> Submissio
     let mut submission = creation(request_id, output);
     let copy = Stage { op: Op::Copy, ..submission.program.stages[0].clone() };
     submission.program.stages = vec![copy; 2];
-    submission.input =
-        Input::Version { name: source.name.clone(), number: source.number, cells: source.cells };
+    let Version { name, number, cells, is_edited, .. } = source.clone();
+    submission.input = Input::Version { name, number, cells, is_edited };
     submission.labels = source.labels.clone();
     submission
 }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use halocline_catalog::Located;
+use halocline_catalog::{Input, Located};
 use halocline_core::{Digest, NodeId, Peer, StageId};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -98,7 +98,9 @@ impl Conductor {
         );
         let (base, placement) = (self.base.clone(), input.placement.clone());
         let lineage = submission.lineage(run.stage.index);
-        let spec = Spec { user, reuse, lineage, stage, layout, source, base, placement };
+        let is_nightly = matches!(submission.input, Input::Version { is_edited: true, .. });
+        let spec =
+            Spec { user, reuse, is_nightly, lineage, stage, layout, source, base, placement };
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),

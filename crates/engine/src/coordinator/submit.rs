@@ -78,9 +78,9 @@ impl Engine {
         check_name(&output)?;
         let (input, program, layout, labels) = match work {
             Work::Derive {
-                source: Version { name, number, cells, layout, labels, .. },
+                source: Version { name, number, cells, layout, labels, is_edited, .. },
                 program,
-            } => (Input::Version { name, number, cells }, program, layout, labels),
+            } => (Input::Version { name, number, cells, is_edited }, program, layout, labels),
             Work::Create { op, schema, labels } => {
                 let (layout, placement) = self.place(&user, &op, schema.clone()).await?;
                 let pieces = self.catalog.put_labels(labels.pieces(&schema)?, &[]).await?;

@@ -35,6 +35,7 @@ pub struct Run {
     pub reads: Region,
     pub layout: Layout,
     pub reuse: bool,
+    is_nightly: bool,
     pub lineage: u64,
     source: Option<StageId>,
     pub patched: Option<Patched>,
@@ -77,7 +78,7 @@ pub struct Source {
 
 impl Run {
     pub fn new(engine: Engine, id: RunId, setup: Setup) -> Result<Self> {
-        let Spec { user, reuse, lineage, stage, layout, source, base, placement } =
+        let Spec { user, reuse, is_nightly, lineage, stage, layout, source, base, placement } =
             postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
@@ -111,6 +112,7 @@ impl Run {
             stage,
             layout,
             reuse,
+            is_nightly,
             lineage,
             source,
             patched: base.map(Patched::from),
@@ -228,6 +230,18 @@ impl Run {
         let link =
             move |store: &Store| store.link(&store.brick(shard, found, &account)?, to, entry);
         self.engine.store.blocking(link).await
+    }
+
+    /// Whether an earlier brick is fit to go into the output, which reading it through shows.
+    ///
+    /// A nightly job cannot afford that. Like its source, its output shares bytes with last night's,
+    /// and leaves them to the scrub.
+    pub async fn may_share(&self, Source { shard, entry }: Source) -> bool {
+        if self.is_nightly {
+            return true;
+        }
+        let _turn = self.apply_turns.acquire().await;
+        self.engine.check_brick(shard, entry, &self.account).await.is_ok()
     }
 
     /// The cells of a brick that the stage reads.

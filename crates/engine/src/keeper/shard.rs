@@ -251,17 +251,17 @@ impl Run {
     }
 
     /// Links in an earlier brick with this recipe. Gives its entry, size and witness.
-    ///
-    /// Only its index is checked. Its tiles are the very bytes that were synced when it was made,
-    /// and like all stored bytes are checked by whatever reads them, and by the scrub.
     pub(super) async fn reuse_brick(
         &self,
         shard: ShardId,
         key: Key,
     ) -> Option<(Entry, u64, Digest)> {
         let (found, from) = self.engine.store.find(key.recipe).filter(|_| self.reuse)?;
-        let entry = Entry { key, ..found };
-        let brick = self.link(Source { shard: from, entry: found }, shard, entry).await.ok()?;
+        let (earlier, entry) = (Source { shard: from, entry: found }, Entry { key, ..found });
+        if !self.may_share(earlier).await {
+            return None;
+        }
+        let brick = self.link(earlier, shard, entry).await.ok()?;
         Some((entry, brick.stored_bytes(), brick.contents().witness))
     }
 }

@@ -83,17 +83,22 @@ impl Run {
         cells: &Region,
         line: u64,
     ) -> Result<Remainder> {
-        let run = self.clone();
+        let (run, forerunner) = (self.clone(), self.forerunner(line));
         let opening = self.engine.store.blocking(move |store: &Store| {
             let source = run.open_now(store, source, &run.account)?;
             let keys = method.slab_keys(source.contents());
             let open = |it: Source| store.brick(it.shard, it.entry, &run.account).ok();
-            Ok((source, method, keys, run.forerunner(line).and_then(open)))
+            Ok((source, method, keys, forerunner.and_then(open)))
         });
         let (source, method, keys, earlier) = opening.await?;
 
         let (time, tiling) = (self.layout.time_axis, self.layout.tiling(cells));
-        let (positions, stale) = (tiling.positions(), stale(&keys, earlier.as_ref()));
+        let (positions, mut stale) = (tiling.positions(), stale(&keys, earlier.as_ref()));
+        if let Some(forerunner) = forerunner.filter(|_| stale.len() < keys.len())
+            && !self.may_share(forerunner).await
+        {
+            stale = 0..keys.len();
+        }
         let first = positions.0[time].start;
         let stale = first + stale.start as u64..first + stale.end as u64;
         let span = tiling.span(time, stale.start).start..tiling.span(time, stale.end - 1).end;

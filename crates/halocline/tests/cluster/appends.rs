@@ -65,7 +65,7 @@ impl Lab {
         self.client.put_at(name, placing, &schema(new), Labels::default(), cells).await.unwrap()
     }
 
-    async fn append(&self, to: &Stored, new: &Array) -> Stored {
+    pub async fn append(&self, to: &Stored, new: &Array) -> Stored {
         let job = self.edit(&to.info.name, &appending(), new).await;
         Stored::new(job, overlaid(&to.cells, to.cells.shape[0], new))
     }

@@ -5,9 +5,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use halocline_core::ErrorKind;
+use halocline_core::{DType, ErrorKind};
+use serde_json::{Value, json};
 
 use crate::{
+    cases::Cases,
     jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
     lab::{Lab, eventually},
 };
@@ -76,34 +78,59 @@ async fn reads_and_jobs_go_round_damaged_copies() {
     }
 }
 
-/// Runs a job, harms each file of its output on node 1, and runs it again.
-async fn rerun_after(lab: &Lab, harm: fn(&Path)) -> Stored {
-    let sea = lab.put("sea", sea(1)).await;
-    let source_files = lab.files(1);
-    lab.compute(&sea, &cumsum(), "first").await;
-    let mut files = lab.files(1);
+/// Runs a job, and harms each file of its output on some nodes.
+async fn spoil_output(lab: &Lab, sea: &Stored, steps: &Value, nodes: &[usize], harm: fn(&Path)) {
+    let files = || Vec::from_iter(nodes.iter().flat_map(|&node| lab.files(node)));
+    let source_files = files();
+    lab.compute(sea, steps, "first").await;
+    let mut files = files();
     files.retain(|file| !source_files.contains(file));
     assert!(!files.is_empty());
     files.iter().for_each(|file| harm(file));
-    lab.commit(&sea, &cumsum(), "second").await
 }
 
 #[tokio::test]
-async fn reuse_never_commits_a_copy_whose_index_is_damaged() {
-    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    let second = rerun_after(&lab, cut_short).await;
+async fn reuse_never_commits_a_damaged_copy() {
+    for harm in [flip_a_bit, cut_short] {
+        let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+        let sea = lab.put("sea", sea(1)).await;
+        spoil_output(&lab, &sea, &cumsum(), &[1], harm).await;
+        let second = lab.commit(&sea, &cumsum(), "second").await;
+        lab.check_copies(&second).await;
+        lab.check(&second).await;
+    }
+}
+
+#[tokio::test]
+async fn reuse_of_part_of_a_brick_never_commits_a_damaged_tile() {
+    let lab = Lab::start("--nodes 5").await;
+    let sea = lab.put("sea", Cases::new(1).sea(DType::Float64, [640, 4, 4], [1, 4, 4])).await;
+    let until = |day: u64| json!([{"op": "isel", "ranges": {"time": {"stop": day}}}, cumsum()[0]]);
+    spoil_output(&lab, &sea, &until(600), &[0, 1, 2, 3, 4], flip_a_bit).await;
+    let second = lab.commit(&sea, &until(601), "second").await;
     lab.check_copies(&second).await;
     lab.check(&second).await;
+    assert!(lab.compute(&sea, &until(602), "third").await.count("chunks_reused") > 500);
 }
 
-/// Reuse reads no tile, so both versions share the rot until something does.
+/// A job on an edited version reads no tile that it reuses, so it shares the rot until something does.
 #[tokio::test]
-async fn rot_in_a_reused_tile_is_gone_round_and_repaired() {
+async fn rot_that_a_nightly_job_shares_is_gone_round_and_repaired() {
     let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    let second = rerun_after(&lab, flip_a_bit).await;
+    let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
+    spoil_output(&lab, &sea, &cumsum(), &[1], flip_a_bit).await;
+    let second = lab.commit(&sea, &cumsum(), "second").await;
     second.check_via(&lab.via(1)).await;
     eventually("it is repaired", async || lab.verify(&second).await.copies_damaged == 0).await;
     lab.check_copies(&second).await;
+}
+
+#[tokio::test]
+async fn a_nightly_job_never_commits_a_copy_whose_index_is_damaged() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
+    spoil_output(&lab, &sea, &cumsum(), &[1], cut_short).await;
+    lab.check_copies(&lab.commit(&sea, &cumsum(), "second").await).await;
 }
 
 #[tokio::test]
