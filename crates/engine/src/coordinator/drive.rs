@@ -113,7 +113,7 @@ impl Conductor {
         };
         let result = driver.run(nodes).await;
         let ordered = driver.conductor.nodes.iter().map(|peer| peer.id);
-        driver.conductor.absent = ordered.filter(|&id| driver.tally.is_down(id)).collect();
+        driver.conductor.absent = ordered.filter(|&id| driver.tally.has_been_absent(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
         result.map_err(|halt| match halt {

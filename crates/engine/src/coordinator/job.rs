@@ -54,7 +54,7 @@ pub struct Conductor {
     pub tickets: u64,
     /// Every node that was given an order.
     pub nodes: BTreeSet<Peer>,
-    /// Those that were not answering when the last run ended. Some may have come back since.
+    /// Those that were not answering while the last run stood still. Some may have come back since.
     pub absent: BTreeSet<NodeId>,
     /// Incarnations that have ended. A node that cannot reach the catalog may not know.
     pub void: BTreeSet<(NodeId, u64)>,

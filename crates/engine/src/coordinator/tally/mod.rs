@@ -47,6 +47,8 @@ struct Shard {
 struct Node {
     peer: Peer,
     is_down: bool,
+    /// When it last answered after a silence.
+    returned: Option<Instant>,
     /// The catalog has refused its receipts. Others can still copy from it.
     is_void: bool,
     incarnation: u64,
@@ -111,6 +113,7 @@ impl Tally {
         self.nodes.entry(peer.id).or_insert_with(|| Node {
             peer: peer.clone(),
             is_down: false,
+            returned: None,
             is_void: false,
             incarnation: 0,
             shards: BTreeSet::new(),
@@ -143,6 +146,12 @@ impl Tally {
         self.nodes.get(&node).is_some_and(|node| node.is_down)
     }
 
+    /// Whether it has been down at any time since the run last made progress.
+    pub fn has_been_absent(&self, node: NodeId) -> bool {
+        let node = self.nodes.get(&node);
+        node.is_some_and(|node| node.is_down || node.returned > Some(self.last_progress))
+    }
+
     pub fn duties(&self, node: NodeId) -> BTreeMap<u32, (Ticket, Duty)> {
         let attempts = self.nodes[&node]
             .shards
@@ -170,6 +179,9 @@ impl Tally {
         let bytes_written = report.counts.get("bytes_written").copied().unwrap_or(0);
         if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
             self.last_progress = now;
+        }
+        if node.is_down {
+            node.returned = Some(now);
         }
         (node.is_down, node.incarnation) = (false, report.incarnation);
         (node.bricks_done, node.bytes_written) = (report.bricks_done, bytes_written);

@@ -153,3 +153,23 @@ impl Tally {
         Halt::Stuck(error, self.open.iter().map(unfinished).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Report;
+
+    #[test]
+    fn a_keeper_that_returns_too_late_to_make_progress_has_been_absent() {
+        let (start, keeper) = (Instant::now(), Peer { id: NodeId(1), addr: "n1:1".into() });
+        let shards = [(0, vec![keeper.clone()], Duty::Compute)];
+        let mut tally = Tally::new(1, (1, 0), shards.into_iter(), start);
+        tally.lose(keeper.id);
+        assert!(tally.report(keeper.id, &Report::default(), start + GIVE_UP_AFTER).is_ok());
+        assert!(!tally.is_down(keeper.id) && tally.has_been_absent(keeper.id));
+
+        let progress = Report { bricks_done: 1, ..Report::default() };
+        assert!(tally.report(keeper.id, &progress, start + 2 * GIVE_UP_AFTER).is_ok());
+        assert!(!tally.has_been_absent(keeper.id));
+    }
+}
