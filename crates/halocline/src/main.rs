@@ -5,5 +5,18 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
+    stop_on_panic();
     halocline::cli::main()
+}
+
+/// A broken invariant stops the node, which the cluster survives. A half-alive node is worse. But a
+/// file that breaks its parser would stop every node in turn, so that fails only its import.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !halocline_formats::files::is_parsing() {
+            std::process::abort();
+        }
+    }));
 }

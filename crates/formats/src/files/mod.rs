@@ -1,6 +1,7 @@
 //! Where files are: on this machine, or wherever else a node may look.
 
 mod local;
+mod panics;
 mod pattern;
 mod pinned;
 
@@ -13,6 +14,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::{Error, ErrorKind};
 pub use local::{LocalFile, LocalFiles, if_there};
+pub use panics::is_parsing;
 pub(crate) use pattern::expand;
 pub(crate) use pinned::{Pinned, Pins};
 

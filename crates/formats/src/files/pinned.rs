@@ -11,7 +11,7 @@ use bytes::Bytes;
 use halocline_core::{Digest, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Entry, Files, Stamp, changed, fault};
+use super::{Blob, Entry, Files, Stamp, changed, fault, panics::contain};
 
 /// The stamp of each file that a variable is made of, by a hash of its path.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,8 +41,9 @@ impl Pinned {
         Arc::new(Self { files, pins, failure: Arc::default() })
     }
 
-    /// The result of some reading, unless a read has failed.
-    pub fn vouch<T>(&self, result: Result<T>) -> Result<T> {
+    /// The result of some parsing, unless a read has failed or the parser has panicked.
+    pub fn vouch<T>(&self, parse: impl FnOnce() -> Result<T>) -> Result<T> {
+        let result = contain(parse);
         self.failure.get().cloned().map_or(result, Err)
     }
 }

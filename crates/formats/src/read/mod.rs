@@ -84,7 +84,7 @@ impl Description {
                 labels: coords::labels(&dataset, variable)?,
             })
         };
-        watched.vouch(read())
+        watched.vouch(read)
     }
 }
 
@@ -129,7 +129,7 @@ impl Address {
             let stored = dataset.file.numbers(variable, decoder.declared)?;
             Ok(Opened { files: files.clone(), decoder, stored })
         };
-        files.vouch(open())
+        files.vouch(open)
     }
 
     /// Refuses to differ from what was seen earlier.
@@ -150,7 +150,7 @@ impl Opened {
 
     /// The decoded cells of a region.
     pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
-        Ok(self.decoder.decode(self.files.vouch(self.stored.read_once(region))?))
+        Ok(self.decoder.decode(self.files.vouch(|| self.stored.read_once(region))?))
     }
 }
 
