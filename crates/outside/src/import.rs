@@ -101,7 +101,7 @@ impl Intake for Planned {
         let (gateway, pass) = (self.gateway.clone(), Arc::new(self.reader.pass()));
         Arc::new(move |region| {
             let pass = pass.clone();
-            gateway.blocking(move |_| pass.read(&region))
+            gateway.blocking(move |_| pass.read(1, &region))
         })
     }
 }

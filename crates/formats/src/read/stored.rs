@@ -1,10 +1,12 @@
 //! Reads regions of stored cells in small steps, decompressing each stored chunk about once.
 
+use std::{panic::resume_unwind, thread};
+
 use bytemuck::Pod;
 use bytes::Bytes;
-use halocline_core::{Region, Result, copy_cells, ensure};
+use halocline_core::{DType, Region, Result, copy_cells, ensure};
 
-use super::shelf::Shelf;
+use super::shelf::{Packings, Shelf};
 use crate::grid;
 
 /// The largest stored chunk. Each reading thread may hold one, decompressed.
@@ -36,12 +38,12 @@ pub struct Stored {
     size: usize,
     fetch: Fetch,
     chunked: Option<Chunked>,
+    shelf: Option<Shelf>,
 }
 
 struct Chunked {
     chunks: Vec<u64>,
     blocks: Vec<u64>,
-    shelf: Shelf,
 }
 
 impl Stored {
@@ -56,17 +58,27 @@ impl Stored {
                 CHUNK_BYTES >> 30
             );
         }
-        Ok(Self::shelved(shape, size, chunks, fetch))
+        Ok(Self::unchecked(shape, size, chunks, fetch))
     }
 
-    /// As [`Self::new`], for chunks that have been checked.
-    pub fn shelved(shape: &[u64], size: usize, chunks: Option<Vec<u64>>, fetch: Fetch) -> Self {
-        let chunked = chunks.map(|chunks| {
-            let blocks = grid::join(&chunks, shape, size, BLOCK_BYTES);
-            let shelf = Shelf::new(&grid::clip(&blocks, shape), size);
-            Chunked { chunks, blocks, shelf }
+    /// For chunks that have been checked. It keeps what a read decompresses and does not want.
+    pub fn shelved(
+        (shape, dtype): (&[u64], DType),
+        chunks: Option<Vec<u64>>,
+        packings: Packings,
+        fetch: Fetch,
+    ) -> Self {
+        let stored = Self::unchecked(shape, dtype.size(), chunks, fetch);
+        let block = stored.chunked.as_ref().map(|chunked| grid::clip(&chunked.blocks, shape));
+        Self { shelf: block.map(|block| Shelf::new(&block, dtype, packings)), ..stored }
+    }
+
+    fn unchecked(shape: &[u64], size: usize, chunks: Option<Vec<u64>>, fetch: Fetch) -> Self {
+        let chunked = chunks.map(|chunks| Chunked {
+            blocks: grid::join(&chunks, shape, size, BLOCK_BYTES),
+            chunks,
         });
-        Self { whole: Region::of_shape(shape), size, fetch, chunked }
+        Self { whole: Region::of_shape(shape), size, fetch, chunked, shelf: None }
     }
 
     /// The shape of a stored chunk.
@@ -81,15 +93,31 @@ impl Stored {
 
     /// The cells of a region.
     pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+        self.read_on(1, region)
+    }
+
+    /// The cells of a region, read on up to this many threads.
+    pub fn read_on(&self, threads: u64, region: &Region) -> Result<Vec<u8>> {
         if let Some(Chunked { blocks, .. }) = &self.chunked
             && grid::cells(&grid::touched(region, blocks).start(), blocks, &self.whole) == *region
         {
             return self.fetch(region).map(Into::into);
         }
         let mut cells = vec![0; grid::bytes(&region.shape(), self.size) as usize];
-        match &self.chunked {
-            Some(chunked) => self.read_blocks(chunked, region, &mut cells)?,
-            None => self.read_rows(region, &mut cells)?,
+        match (&self.chunked, &self.shelf) {
+            (Some(chunked), Some(shelf)) => {
+                // The threads' blocks take no more memory than the region does.
+                let threads = threads.min(region.cells() / grid::bytes(&chunked.blocks, 1));
+                in_slabs(threads, chunked.blocks[0], (region, &mut cells), |slab, cells| {
+                    self.read_blocks((chunked, shelf), slab, cells)
+                })?;
+            }
+            (Some(Chunked { blocks, .. }), None) => {
+                for piece in grid::pieces(region, blocks) {
+                    copy_cells((&piece, &self.fetch(&piece)?), (region, &mut cells), self.size);
+                }
+            }
+            (None, _) => self.read_rows(region, &mut cells)?,
         }
         Ok(cells)
     }
@@ -108,8 +136,12 @@ impl Stored {
         Ok(())
     }
 
-    fn read_blocks(&self, chunked: &Chunked, region: &Region, cells: &mut [u8]) -> Result<()> {
-        let Chunked { chunks, blocks, shelf } = chunked;
+    fn read_blocks(
+        &self,
+        (Chunked { chunks, blocks }, shelf): (&Chunked, &Shelf),
+        region: &Region,
+        cells: &mut [u8],
+    ) -> Result<()> {
         // Neighbouring reads want the same blocks in the same order. Each passes over those that
         // another is decompressing, so they share the work and do not queue for it.
         let mut waiting: Vec<_> = grid::touched(region, blocks).points().collect();
@@ -146,4 +178,28 @@ impl Stored {
         ensure!(found == due, Corrupt, "it is damaged: {due} bytes of cells read as {found}");
         Ok(cells)
     }
+}
+
+/// Cuts a region at multiples of `step` on its first axis, and fills each slab on its own thread.
+fn in_slabs(
+    threads: u64,
+    step: u64,
+    (region, mut cells): (&Region, &mut [u8]),
+    fill: impl Fn(&Region, &mut [u8]) -> Result<()> + Sync,
+) -> Result<()> {
+    if threads <= 1 {
+        return fill(region, cells);
+    }
+    let (steps, fill) = (&region.0[0], &fill);
+    let (first, row) = (steps.start / step * step, cells.len() / region.len(0) as usize);
+    let length = (steps.end - first).div_ceil(threads).next_multiple_of(step);
+    thread::scope(|scope| {
+        let slabs = (first..steps.end).step_by(length as usize).map(|start| {
+            let slab = region.with(0, start.max(steps.start)..(start + length).min(steps.end));
+            let own = cells.split_off_mut(..slab.len(0) as usize * row);
+            scope.spawn(move || fill(&slab, own.expect("the slabs make up the region")))
+        });
+        let slabs: Vec<_> = slabs.collect();
+        slabs.into_iter().try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
 }

@@ -42,8 +42,10 @@ impl Reader {
         let Series { schema, stored_chunks, .. } = &self.series;
         let reader = self.clone();
         let fetch = Box::new(move |region: &Region| reader.read(region).map(Into::into));
-        let (whole, size) = (schema.region.clone(), schema.dtype.size());
-        Pass { stored: Stored::shelved(&whole.shape(), size, stored_chunks.clone(), fetch), whole }
+        let (reader, whole) = (self.clone(), schema.region.clone());
+        let packings = Box::new(move |block: &Region| reader.series.packings(block));
+        let array = (&whole.shape()[..], schema.dtype);
+        Pass { stored: Stored::shelved(array, stored_chunks.clone(), packings, fetch), whole }
     }
 
     fn read(&self, region: &Region) -> Result<Vec<u8>> {
@@ -85,10 +87,10 @@ impl Reader {
 }
 
 impl Pass {
-    /// The decoded cells of a region, little-endian and in C order.
-    pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
+    /// The decoded cells of a region, little-endian and in C order, on up to this many threads.
+    pub fn read(&self, threads: u64, region: &Region) -> Result<Vec<u8>> {
         let inside = self.whole.contains(region) && region.cells() > 0;
         ensure!(inside, Invalid, "{:?} is not a region of {:?}", region.0, self.whole.0);
-        self.stored.read(region)
+        self.stored.read_on(threads, region)
     }
 }

@@ -11,6 +11,9 @@ use rayon::prelude::*;
 use super::{Pass, Reader, Series, Survey};
 use crate::files::{Files, LocalFiles};
 
+/// For each read. Memory lets a client have only a few bricks in hand, too few to use its cores.
+const THREADS: u64 = 4;
+
 /// An open variable. Many threads may read it at a time.
 pub struct Source {
     /// Its decoded type, and its stored chunks if it has any.
@@ -51,6 +54,6 @@ impl Source {
 
     /// The decoded cells of a region, little-endian and in C order.
     pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
-        self.pass.read(region)
+        self.pass.read(THREADS, region)
     }
 }

@@ -2,6 +2,7 @@
 
 mod locate;
 mod netcdf;
+mod panics;
 mod samples;
 mod write;
 mod zarr;

@@ -138,3 +138,25 @@ fn threads_read_narrow_bricks_across_whole_maps() {
         });
     }
 }
+
+#[test]
+fn long_bricks_of_packed_maps_are_read_in_slabs_and_from_the_shelf() {
+    let shape = [45, 200, 900];
+    let (whole, mut file) = (Region::of_shape(&shape), NcFileBuilder::new());
+    let dims = [0, 1, 2].map(|axis| file.add_dimension(format!("d{axis}"), shape[axis]).unwrap());
+    let variable = file.add_variable::<i16>("sst", &dims).unwrap();
+    file.set_variable_chunking(variable, [2, 200, 900]).unwrap();
+    file.add_variable_attribute(variable, "scale_factor", NcAttrValue::Floats(vec![0.01])).unwrap();
+    let stored = |place: u64| (place * 7 % 3001) as i16;
+    file.write_variable(variable, &(0..whole.cells()).map(stored).collect::<Vec<_>>()).unwrap();
+    let (_folder, path) = save(&file, NcWriteFormat::Nc4);
+    let source = Source::open(&path, None).unwrap();
+    // The second band starts within a chunk, and takes the slots that the first has left.
+    for steps in [0..21, 21..45] {
+        for x in [0..333, 333..900] {
+            let brick = Region(vec![steps.clone(), 0..200, x]);
+            let due = brick.points().map(|point| f32::from(stored(whole.place(&point))) * 0.01);
+            assert!(source.read(&brick).unwrap() == bytes(&due.collect::<Vec<_>>()), "{brick:?}");
+        }
+    }
+}

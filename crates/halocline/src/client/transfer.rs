@@ -105,8 +105,9 @@ impl Client {
         S: Fn(&Region) -> Result<Vec<u8>> + Send + Sync + 'static,
     {
         let (id, source, packings, sent) = (upload.job.id, &Arc::new(source), &packings, &sent);
-        // No type is wider than 8 bytes.
-        let width = width(upload.parts.iter().map(|part| Region::from(&part.ranges).cells()), 8);
+        // No type is wider than 8 bytes, and no part is larger than a brick.
+        let bytes = |part: &Part| limits::BRICK_BYTES.min(8 * Region::from(&part.ranges).cells());
+        let width = width(upload.parts.iter().map(bytes), 1);
         let sends =
             stream::iter(upload.parts.into_iter().enumerate()).map(|(place, part)| async move {
                 let (source, region) = (source.clone(), Region::from(&part.ranges));
