@@ -138,7 +138,7 @@ fn every_argument_reaches_the_job() {
     assert_eq!(shell.json(&format!("job {id} --wait"))["state"], "committed");
     assert_eq!(shell.json(&format!("resubmit {id} --no-reuse"))["stats"]["chunks_reused"], 0);
     shell.refuses(&format!("cancel {id}"), "committed already");
-    assert!(shell.text("jobs").contains("sea@1.cummin(dim=lon)"));
+    assert!(shell.text("jobs").contains(r#"sea@1.cummin(dim="lon")"#));
 
     shell.refuses("cummax sea peak --dim tim", "no dimension");
     shell.refuses("cummax sea peak --dim time --isel time=5:5", "empty");
