@@ -55,6 +55,17 @@ def test_an_append_may_follow_any_dimension_or_an_output(client: halocline.Clien
     check(client.put("cut", whole[7], region="auto"), whole[5:])
 
 
+@pytest.mark.parametrize("step", [3, slice(3, 4)])
+def test_a_scalar_that_changes_comes_to_lie_along_the_dimension(
+    client: halocline.Client, step: int | slice
+) -> None:
+    whole = sea(5).assign_coords(depth=5.0, run=("time", ["old", "old", "old", "new", "old"]))
+    client.put("runs", whole[:2].assign_coords(run="old"))
+    check(client.put("runs", whole[2], append_dim="time"), whole[:3].assign_coords(run="old"))
+    check(client.put("runs", whole[step], append_dim="time"), whole[:4])
+    check(client.put("runs", whole[4], append_dim="time"), whole)
+
+
 def test_a_region_is_found_by_label_or_given_by_index(client: halocline.Client) -> None:
     whole = sea()
     client.put("mended", whole)
@@ -126,7 +137,7 @@ def test_nightly_files_are_appended_and_replaced(
 
     assert not load(whole[:2])
     assert not load(whole[2:3], "--append-dim", "time")
-    assert "already has time" in load(whole[2:3], "--append-dim", "time")
+    assert "already has time = 2001-01-03," in load(whole[2:3], "--append-dim", "time")
     assert not load(whole[3], "--append-dim", "time")
     whole[1:3] += 1
     assert not load(whole[1:2], "--region", "auto")

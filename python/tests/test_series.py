@@ -143,7 +143,7 @@ def test_the_same_command_goes_on_after_the_client_is_killed(
 
 NOLEAP = xr.date_range("2007-01-01", periods=2, calendar="noleap", use_cftime=True)
 MISFITS: dict[str, Callable[[xr.DataArray], xr.DataArray]] = {
-    "both have time": lambda data: data[[2, 3]],
+    "both have time = 2006-12-03;": lambda data: data[[2, 3]],
     "overlap at time": lambda data: data[[1, 3]],
     "twice": lambda data: data[[3, 3]],
     "out of order": lambda data: data[[4, 3]],
@@ -176,6 +176,7 @@ def test_other_mistakes_say_what_to_do(cluster: Cluster, tmp_path: Path) -> None
     for step in range(2):
         xr.Dataset({"sst": data[[step]], "ice": data[[step]]}).to_netcdf(tmp_path / f"{step}.nc")
     assert "--variable: sst, ice" in refusal(pattern, "a")
+    assert "give the array's name" in refusal(*tmp_path.glob("*.nc"), "--variable=sst")
     assert "time, lat, lon" in refusal(pattern, "a", "--variable=sst", "--concat-dim=day")
     (tmp_path / "1.nc").write_bytes((tmp_path / "1.nc").read_bytes()[:5000])
     assert "1.nc: it is" in refusal(pattern, "a", "--variable=sst")

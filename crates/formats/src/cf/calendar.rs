@@ -63,6 +63,13 @@ impl Calendar {
         exists.then(|| self.days_before(year) + (1..month).map(length).sum::<i64>() + day - 1)
     }
 
+    /// The year, month and day of a day's number, in the years 1 to 9999. It searches, so it is slow.
+    pub fn date(self, number: i64) -> Option<(i64, i64, i64)> {
+        let year = (1..=9999).rfind(|&year| self.day(year, 1, 1) <= Some(number))?;
+        let mut dates = (1..=12).flat_map(|month| (1..=31).map(move |day| (year, month, day)));
+        dates.find(|&(year, month, day)| self.day(year, month, day) == Some(number))
+    }
+
     fn days_before(self, year: i64) -> i64 {
         let every = |years: i64| (year - 1).div_euclid(years);
         match self {

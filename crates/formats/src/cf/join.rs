@@ -3,7 +3,7 @@
 use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
 use num_traits::AsPrimitive;
 
-use super::{Calendar, TimeUnits, is_time, text};
+use super::{Calendar, TimeUnits, is_time, text, time::write_date};
 use crate::numbers::{cast, cells, common_type, with_type};
 
 /// The units that times fall back on, when they are not round numbers of the first file's.
@@ -45,7 +45,7 @@ fn parse(name: &str, like: &Coord) -> Result<TimeUnits> {
 }
 
 /// A coordinate's own numbers.
-pub fn numbers(coord: &Coord) -> Result<Vec<Position>> {
+fn numbers(coord: &Coord) -> Result<Vec<Position>> {
     let CoordValues::Numbers(dtype, bytes) = &coord.values else {
         return Err(error!(Invalid, "it is text"));
     };
@@ -54,6 +54,25 @@ pub fn numbers(coord: &Coord) -> Result<Vec<Position>> {
         .collect::<Vec<_>>());
     ensure!(split.iter().all(|(_, part)| part.is_finite()), Invalid, "it has missing values");
     Ok(split)
+}
+
+/// One of a coordinate's values as a user would write it: a date, or else a number and its units.
+pub fn label(coord: &Coord, step: usize) -> Result<String> {
+    let value = numbers(coord)?.get(step).copied();
+    let (whole, part) = value.ok_or_else(|| error!(Invalid, "it has no step {step}"))?;
+    let date = || {
+        let units = time_units(coord).ok().filter(|_| is_time(&coord.attrs))?;
+        write_date(units.instant(whole, part), calendar(coord).ok()?)
+    };
+    Ok(date().unwrap_or_else(|| {
+        let value = whole as f64 + part;
+        let value = match &coord.values {
+            _ if part == 0.0 => whole.to_string(),
+            CoordValues::Numbers(DType::Float32, _) => (value as f32).to_string(),
+            _ => value.to_string(),
+        };
+        format!("{value} {}", units(coord).0.unwrap_or_default()).trim_end().to_owned()
+    }))
 }
 
 /// Where a coordinate's values lie, on a scale that it shares with all that can be joined to `like`.

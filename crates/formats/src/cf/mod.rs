@@ -7,7 +7,7 @@ mod time;
 
 pub use calendar::Calendar;
 pub use decode::{Decoder, PACKING, strip_encoding};
-pub use join::{Position, chain, counts_time, numbers, positions};
+pub use join::{Position, chain, counts_time, label, positions};
 pub use time::{Date, TimeUnits, duration, resolution};
 
 use halocline_core::Attrs;

@@ -77,6 +77,25 @@ impl Date {
     }
 }
 
+/// An instant in ISO 8601, leaving out a time of midnight and seconds that are zero.
+pub fn write_date(instant: i128, calendar: Calendar) -> Option<String> {
+    let (year, month, day) = calendar.date(instant.div_euclid(DAY).try_into().ok()?)?;
+    let time = instant.rem_euclid(DAY);
+    let (hour, minute, rest) = (time / HOUR, time % HOUR / MINUTE, time % MINUTE);
+    let clock = match (time, rest) {
+        (0, _) => String::new(),
+        (_, 0) => format!("T{hour:02}:{minute:02}"),
+        _ => {
+            let seconds = format!("{:02}.{:09}", rest / SECOND, rest % SECOND);
+            format!(
+                "T{hour:02}:{minute:02}:{}",
+                seconds.trim_end_matches('0').trim_end_matches('.')
+            )
+        }
+    };
+    Some(format!("{year:04}-{month:02}-{day:02}{clock}"))
+}
+
 /// What the numbers of a time coordinate mean.
 #[derive(Clone, Copy, Debug)]
 pub struct TimeUnits {

@@ -10,6 +10,7 @@ use halocline_core::{
 };
 
 use self::bound::{Bound, Number};
+use crate::cf;
 
 type Found = Pick<usize, Range<usize>>;
 
@@ -20,14 +21,21 @@ pub fn locate(
     dim: &str,
     lookup: Lookup,
 ) -> Result<Pick<u64, Range<u64>>> {
-    schema.axis(dim)?;
+    let axis = schema.axis(dim)?;
     let coord = labels.coords.iter().find(|coord| coord.name == dim && coord.dims == [dim]);
     let coord = coord
         .ok_or_else(|| error!(Invalid, "dimension {dim:?} has no coordinate; select by index"))?;
     match find(coord, lookup) {
         Ok(Pick::One(index)) => Ok(Pick::One(index as u64)),
         Ok(Pick::Range(found)) => Ok(Pick::Range(found.start as u64..found.end as u64)),
-        Err(cause) => Err(error!(Invalid, "cannot select on {dim:?}: {cause}")),
+        Err(cause) => {
+            let last = schema.region.len(axis) as usize - 1;
+            let extent = match [0, last].map(|step| cf::label(coord, step)) {
+                [Ok(first), Ok(last)] => format!(" ({first} to {last})"),
+                _ => String::new(),
+            };
+            Err(error!(Invalid, "cannot select on {dim:?}{extent}: {cause}"))
+        }
     }
 }
 

@@ -45,6 +45,13 @@ impl Labelled<'_> {
         let steps = [has[axis], gets[axis]].map(|steps| steps as usize);
         let extend = |coord: &Coord| {
             let name = &coord.name;
+            let spread;
+            let coord = if new.varies(coord, dim) {
+                spread = interleave(coord.clone(), self.schema, &steps[..1], dim)?;
+                &spread
+            } else {
+                coord
+            };
             if !coord.dims.iter().any(|own| own == dim) {
                 return new.check_agrees(coord).map(|()| coord.clone());
             }
@@ -128,6 +135,13 @@ impl Labelled<'_> {
         check_units(own, due).map_err(|cause| error!(Invalid, "the new cells do not fit: {cause}"))
     }
 
+    /// Whether a scalar coordinate does not describe these cells, and so must come to lie along `dim`.
+    fn varies(self, scalar: &Coord, dim: &str) -> bool {
+        let differs =
+            |own: &Coord| own.dims == [dim] || own.dims.is_empty() && !same_values(scalar, own);
+        scalar.dims.is_empty() && self.coord(&scalar.name).is_some_and(differs)
+    }
+
     /// Refuses to differ from a coordinate of the grid. One that is left out cannot differ.
     fn check_agrees(self, due: &Coord) -> Result<()> {
         let own = self.coord(&due.name).filter(|own| !own.dims.is_empty() && !due.dims.is_empty());
@@ -167,7 +181,7 @@ fn check_follows(index: &Coord, old: usize) -> Result<()> {
     Err(match places[..old].contains(&places[step]) {
         true => error!(
             Invalid,
-            "it already has {label}, so nothing was added; to replace that, write to a region"
+            "it already has {label}, so nothing was added; to replace that, use region auto"
         ),
         false => error!(Invalid, "{label} does not come after {last}"),
     })
@@ -189,6 +203,10 @@ fn find(all: &Coord, some: &Coord) -> Result<Range<u64>> {
     };
     found.ok_or_else(|| {
         let first = show(some, 0).unwrap_or_else(|_| format!("the first {:?}", some.name));
-        error!(Invalid, "it does not have the new labels once and side by side, from {first} on; append those that are new")
+        error!(
+            Invalid,
+            "it does not have the new labels once and side by side, from {first} on; \
+             append those that are new, and write those that lie apart one at a time"
+        )
     })
 }

@@ -73,10 +73,7 @@ fn label(header: &Header, dim: &str, step: usize) -> Result<String> {
 
 /// One of a coordinate's values, for a message.
 pub fn show(index: &Coord, step: usize) -> Result<String> {
-    let (whole, part) = cf::numbers(index)?[step];
-    let value = if part == 0.0 { whole.to_string() } else { (whole as f64 + part).to_string() };
-    let units = cf::text(&index.attrs, "units").unwrap_or_default();
-    Ok(format!("{} = {value} {units}", index.name).trim_end().to_owned())
+    Ok(format!("{} = {}", index.name, cf::label(index, step)?))
 }
 
 fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {

@@ -93,6 +93,22 @@ fn partial_dates_cover_their_period_in_every_calendar() {
 }
 
 #[test]
+fn a_refusal_gives_the_coordinates_ends_as_they_are_written() {
+    for (units, calendar, ends) in [
+        ("days since 1582-10-01", "standard", "(1582-10-01 to 1588-04-01)"),
+        ("hours since 1900-02-30 12:00", "360_day", "(1900-02-30T12:00 to 1900-05-23T19:00)"),
+        (
+            "ms since 2000-12-31 23:59:59",
+            "noleap",
+            "(2000-12-31T23:59:59 to 2001-01-01T00:00:00.999)",
+        ),
+        ("days since 0000-01-01", "standard", "(0 days since 0000-01-01 to 1999 days since"),
+    ] {
+        assert_refused(steps(units, calendar)("2999-01", ""), &[ends]);
+    }
+}
+
+#[test]
 fn the_standard_calendar_skips_ten_days_in_1582() {
     let sel = steps("days since 1582-10-01", "Gregorian");
     assert_eq!(sel("1582-10-04", "1582-10-15"), Ok(3..5));

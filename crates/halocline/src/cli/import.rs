@@ -1,6 +1,10 @@
 //! `import`.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use halocline_core::{Digest, Region, check_name};
@@ -42,7 +46,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
-        check_name(&self.name)?;
+        self.check_name()?;
         let urls: Vec<_> =
             self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
         let job = match urls.len() {
@@ -63,6 +67,16 @@ impl Arguments {
             ));
         }
         Ok(())
+    }
+
+    /// Where the name is forgotten, a shell's `*.nc` makes it the last file's, which would go unread.
+    fn check_name(&self) -> Result<()> {
+        let name = Path::new(&self.name);
+        let is_alike = |path: &PathBuf| path != name && path.extension() == name.extension();
+        if name.extension().is_some() && name.exists() && self.paths.iter().all(is_alike) {
+            bail!("{} is a file; give the array's name after the files", self.name);
+        }
+        Ok(check_name(&self.name)?)
     }
 
     async fn on_nodes(self, sources: Vec<String>, client: &Client, out: Output) -> Result<Job> {

@@ -41,7 +41,7 @@ impl NetcdfExport {
     /// Whether a path ends as those of NetCDF files do.
     pub fn suits(path: &Path) -> bool {
         let ending = path.extension().unwrap_or_default();
-        ["nc", "cdf", "netcdf"].iter().any(|known| ending.eq_ignore_ascii_case(known))
+        ["nc", "nc3", "nc4", "cdf", "netcdf"].iter().any(|known| ending.eq_ignore_ascii_case(known))
     }
 
     /// Starts a file. With `overwrite`, it will replace a NetCDF file at `path`, and nothing else.
