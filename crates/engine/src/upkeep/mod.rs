@@ -64,30 +64,39 @@ struct Known {
     discards: Option<u64>,
 }
 
+/// Changes whenever this node's groups need a thorough pass.
+fn state_of_groups(duties: &Duties) -> (u64, u64) {
+    (duties.incarnation, duties.groups_clock)
+}
+
 impl Engine {
     pub(crate) async fn keep_up(self) {
         let mut duties = self.catalog.duties();
         let (mut ledger, mut known) = (Ledger::default(), Known::default());
-        let mut thorough_at = Instant::now();
+        let (mut thorough_at, mut thorough_for) = (Instant::now(), None);
         while let Ok(Some(seen)) = duties.wait_for(Option::is_some).await.map(|it| it.clone()) {
-            if known.discards.is_none() {
-                thorough_at = Instant::now();
+            // What ended the wait proves nothing: a change of groups may come just behind other news.
+            let groups = Some(state_of_groups(&seen));
+            if known.discards.is_none()
+                || groups != thorough_for
+                || thorough_at.elapsed() > THOROUGH_EVERY
+            {
+                (known.discards, thorough_at, thorough_for) = (None, Instant::now(), groups);
             }
             let is_done = self
                 .tidy(&mut ledger, &mut known, seen.discards)
                 .await
                 .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
             sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
-            let groups_need_work =
-                is_done != Ok(true) || self.await_news(&seen, known.held.len()).await;
-            if groups_need_work || thorough_at.elapsed() > THOROUGH_EVERY {
-                known.discards = None;
+            match is_done {
+                Ok(true) => self.await_news(&seen, known.held.len()).await,
+                _ => known.discards = None,
             }
         }
     }
 
-    /// Waits for a reason to make another pass, and says whether this node's groups have changed.
-    async fn await_news(&self, seen: &Duties, shards: usize) -> bool {
+    /// Waits for a reason to make another pass.
+    async fn await_news(&self, seen: &Duties, shards: usize) {
         let differs = async |part: fn(&Duties) -> (u64, u64)| {
             let is_new = |now: &Option<Duties>| now.as_ref().map(part) != Some(part(seen));
             self.catalog.duties().wait_for(is_new).await.is_ok()
@@ -105,8 +114,8 @@ impl Engine {
         };
         tokio::select! {
             biased;
-            _ = differs(|it| (it.incarnation, it.groups_clock)) => true,
-            () = leftovers => false,
+            _ = differs(state_of_groups) => {}
+            () = leftovers => {}
         }
     }
 
