@@ -126,10 +126,20 @@ class Cluster:
         self.dir = folder / "cluster"
         self.locations = folder / "locations.toml"
         self.locations.write_text(f'[[location]]\nurl = "file://{folder}"\nwrite = true\n')
+        #: The most MiB that the last command had. It is never less than this program's own.
+        self.client_peak = 0.0
 
     def run(self, *arguments: object) -> Any:
         command = [os.environ.get("HALOCLINE_BIN", "halocline"), "--json", "--cluster", self.dir]
-        return json.loads(subprocess.check_output(list(map(str, [*command, *arguments]))))
+        words = list(map(str, [*command, *arguments]))
+        with subprocess.Popen(words, stdout=subprocess.PIPE) as client:
+            assert client.stdout
+            output = client.stdout.read()
+            _, status, usage = os.wait4(client.pid, 0)
+        if status:
+            raise subprocess.CalledProcessError(os.waitstatus_to_exitcode(status), words)
+        self.client_peak = usage.ru_maxrss / 1024
+        return json.loads(output)
 
     def usage(self) -> tuple[float, float]:
         """The CPU seconds of all nodes, and the most MiB that any has had."""
@@ -143,7 +153,8 @@ class Cluster:
         before, results = self.usage()[0], []
         seconds = timed(lambda: results.append(self.run(*arguments)))
         cpu, peak = self.usage()
-        print(f"{what}: {seconds:.2f} s; nodes' CPU {cpu - before:.1f} s, peak {peak:.0f} MiB")
+        print(f"{what}: {seconds:.2f} s; nodes' CPU {cpu - before:.1f} s", end="; ")
+        print(f"peak MiB: a node {peak:.0f}, the client {self.client_peak:.0f}")
         return results[0]
 
 
@@ -181,7 +192,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="where the files are kept between runs")
     parser.add_argument("--days", type=int, default=2048, help=f"a multiple of {STEPS}")
     parser.add_argument("--up", default="--nodes 8", help="flags for `halocline up`")
-    parser.add_argument("--only-import", action="store_true", help="only import on the nodes")
+    parser.add_argument("--only-import", action="store_true", help="leave out the exports")
     options = parser.parse_args()
     folder = options.folder.resolve()
     (folder / "days").mkdir(parents=True, exist_ok=True)
@@ -198,8 +209,8 @@ def main() -> None:
         imports(cluster, folder, paths)
         if not options.only_import:
             exports(cluster, folder)
-            cluster.run("rm", "sst", "--purge")
-            cluster.measure("import by the client", "import", folder / "days" / "*.nc", "sst")
+        cluster.run("rm", "sst", "--purge")
+        cluster.measure("import by the client", "import", folder / "days" / "*.nc", "sst")
     finally:
         cluster.run("down")
         shutil.rmtree(cluster.dir)
