@@ -9,7 +9,12 @@ use parking_lot::Mutex;
 use reqwest::{Method, Url};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Client, arrays::about, blocking, transfer::width};
+use super::{
+    Client,
+    arrays::about,
+    blocking,
+    transfer::{joined, width},
+};
 use crate::model::{ArrayInfo, Part, Ranges};
 
 /// Up to this size, asking where a box is kept costs more than it saves.
@@ -92,8 +97,7 @@ impl Client {
                 blocking(move || (shared.2)(&part, &cells)).await
             }))
         });
-        let ended = transfers.buffer_unordered(width);
-        ended.map(|outcome| outcome.expect("a transfer does not panic")).try_collect().await
+        transfers.map(joined).buffer_unordered(width).try_collect().await
     }
 
     async fn read_part(&self, array: &ArrayInfo, part: &Region, via: Vec<Url>) -> Result<Bytes> {

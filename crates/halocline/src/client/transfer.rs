@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Labels, Packing, Region, Result, Schema, copy_cells, ensure, limits};
 use reqwest::Method;
+use tokio::task::JoinError;
 
 use super::{Call, Client, Placing, request_id};
 use crate::model::{FinishUpload, Job, NewUpload, Part, PartReceipt, Upload};
@@ -165,6 +166,30 @@ pub(super) fn width(cells: impl Iterator<Item = u64>, size: usize) -> usize {
 
 /// Runs work that blocks or computes, off the threads that pass messages.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let outcome = tokio::task::spawn_blocking(work).await;
-    outcome.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic()))
+    joined(tokio::task::spawn_blocking(work)).await
+}
+
+/// A task's result, or its panic. A runtime that shuts down cancels the task, and soon its waiter.
+pub(super) async fn joined<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    match task.await.map_err(JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_cancelled)) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn work_that_a_shutdown_cancels_is_no_panic() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        let _inside = handle.enter();
+        assert_eq!(blocking(|| 7).now_or_never(), None);
+    }
 }
