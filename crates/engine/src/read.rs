@@ -4,9 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Located, Version};
-use halocline_core::{
-    BrickId, Digest, Region, Result, TILE_CELLS, copy_cells, ensure, error, limits,
-};
+use halocline_core::{BrickId, Digest, Region, Result, copy_cells, ensure, error, limits};
 use halocline_store::{Account, Buffer};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -86,9 +84,7 @@ impl Reading<'_> {
                 runs.push((brick, part.clone(), run));
             }
         }
-        // The parts of a large read already keep many cores busy.
-        let is_small = self.region.cells() < tiles.max(WINDOW as u64) * TILE_CELLS / 4;
-        let longest = if is_small { tiles.div_ceil(WINDOW as u64).max(LEAST_RUN) } else { tiles };
+        let longest = tiles.div_ceil(WINDOW as u64).max(LEAST_RUN);
         let runs = runs.into_iter().flat_map(|(brick, part, run)| {
             let shorter =
                 move |first: u64| (brick, part.clone(), first..run.end.min(first + longest));
