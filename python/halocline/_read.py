@@ -34,7 +34,7 @@ def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
         ranges = tuple(range(*axis) for axis in part["ranges"])
         pairs = zip(ranges, box, strict=True)
         view = cells[tuple(slice(a.start - b.start, a.stop - b.start) for a, b in pairs)]
-        prefer = session.shuffled(part["keepers"])
+        prefer = draw.sample(part["keepers"], len(part["keepers"]))
         session.send("GET", target("cells", ranges), None, lambda r: _fill(view, r), prefer=prefer)
 
     if cells.nbytes <= ONE_CALL_BYTES:
@@ -42,7 +42,8 @@ def read(session: Session, array: Json, box: Box) -> NDArray[Any]:
     else:
         parts = session.call("GET", target("parts", box))
         # Neighbours share a keeper.
-        in_parallel(fetch, random.Random().sample(parts, len(parts)), STREAMS)
+        draw = random.Random()
+        in_parallel(fetch, draw.sample(parts, len(parts)), STREAMS)
     return cells if sys.byteorder == "little" else cells.byteswap(inplace=True)
 
 

@@ -6,7 +6,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import lru_cache
 from http import HTTPStatus
@@ -53,7 +53,7 @@ def in_parallel(
     pool = ThreadPoolExecutor(threads, thread_name_prefix="halocline")
     try:
         futures = [pool.submit(work, item) for item in items]
-        for future in as_completed(futures):
+        for future in wait(futures, return_when=FIRST_EXCEPTION).done:
             future.result()
         return [future.result() for future in futures]
     finally:
