@@ -2,20 +2,17 @@
 
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from history.log import Json
 from history.recorder.wire import Wire
 
 _SETTINGS = ["--brick-bytes", "1KiB", "--dead-after", "6s", "--threads", "1"]
-_SPARE_PORTS = 20  # For nodes that are added.
 
 
 class FaultError(Exception):
@@ -92,27 +89,10 @@ class Cluster:
 def running(binary: str, folder: Path, nodes: int) -> Iterator[Cluster]:
     cluster = Cluster(binary, folder.resolve())
     try:
-        cluster.command(
-            "up",
-            "--nodes",
-            str(nodes),
-            "--port",
-            str(_free_ports(nodes + _SPARE_PORTS)),
-            *_SETTINGS,
-        )
+        cluster.command("up", "--nodes", str(nodes), *_SETTINGS)
         yield cluster
     finally:
         cluster.command("down")
-
-
-def _free_ports(count: int) -> int:
-    """Below those that `up` and the kernel hand out, so none is taken while its node is down."""
-    for first in random.sample(range(10_000, 19_000, count), 50):
-        with suppress(OSError):
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-    raise FaultError(f"found no {count} free ports in a row")
 
 
 def _run(*argv: str | Path) -> None:
