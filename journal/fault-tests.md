@@ -79,3 +79,35 @@ Someone who had written none of them read the changes to the simulator's checks,
 
 The history check accepts any job's failure as `unavailable`, `full` or `corrupt`, as promise 5 does. Only the simulator
 demands a reason for those.
+
+## The second review
+
+Appends, moves and the work on speed changed many tests. Again someone who had written none of the changes read them (7358046 to fb74cb8).
+
+**One promise had been weakened.** To make nightly reruns cheap, all reuse stopped reading tiles, and
+`reuse_never_commits_a_damaged_copy` was changed to ask only for a later repair. A job whose earlier output had rotted then committed
+as few sound copies as were left, even none, where it used to compute them again. That is the second bug in the table above.
+With the check taken out again, the restored tests find 77 good copies of 96, and 0 of 3.
+
+| Option | Why not, or why |
+|---|---|
+| Leave it, and say so | A resubmitted or repeated job would gain its speed from a skipped checksum. |
+| Read every reused tile | A rerun after one appended day would read three copies of thirty years. |
+| **Read them, unless the job's source was made by an append or a region write** | Every job that could be run before appends existed has its promise back. Such a source shares unread bytes with its last version anyway. |
+
+The cost is that other reuse is again about as slow as computing. That includes a nightly job on another nightly job's output.
+The exception is stated in [the guarantees](../docs/guarantees.md#what-else-a-client-can-rely-on).
+
+| Change | Verdict |
+|---|---|
+| Reuse of a rotten tile | **Too loose; restored**, and extended to files cut short and to reuse of part of a brick. The looser test now runs only on an appended array |
+| The simulator's count of copies needs no page for a shard of one brick | Right: the brick's name gives the page, which is still checked against the catalog's hash. A store test cuts the power after such a seal |
+| The audit lets a node stay draining | Narrow enough: only a voter, only while fewer than five others serve, and only with nothing left to move. The audit still demands that two more losses can be taken |
+| A seed draws how many lines a coordinator keeps | Stricter: half the seeds now send orders through relays, and the others run as before |
+| The workload edits arrays, and draws new steps if an append makes the old ones invalid | Stricter. An edit must obey the rule against lost updates, and fail only for the reasons that an upload or a rewrite may |
+| Reads go straight to keepers | As strict. That begins at 4 MiB, and the tests that read through one chosen node use less |
+| A lost brick blocks no corner neighbour of one smoothing pass | Stricter: the list of unfinished chunks must still be exact, and is shorter |
+| The held-back snapshot is recognised anywhere in a request, not at its end | As strict. The test still asserts that three were held back |
+| The test of 300 idle nodes became one of 400 | Stricter: 140 calls a second, where it allowed 550 |
+| 12 blocked I/O tasks must not hold up each other, where it was 20 | Looser, since a one-core node now has fewer threads. It guards speed, and no promise |
+| The other changes to the catalog's, the store's and the scale tests | New arguments and added assertions |

@@ -87,5 +87,5 @@ After those changes, seeds 1,000 to 3,499 ran at f696d70. None lost a copy, and 
 | Seeds | Failure |
 |---|---|
 | 1097, 1672, 2247 | With 16 MiB a node and one paused for good, a job never ended. They pass if a keeper's reply gives its memory back before it has left |
-| 2968 | An upload failed while one node was muted. It also passes with that change, perhaps by timing; not traced |
+| 2968 | An upload failed while one node was muted. It also passes with that change, but only by timing: [its cause](simulation.md#bugs-found) was another |
 | 3237 | A repeated request was refused. In a like seed, that was an edit whose base had been purged |

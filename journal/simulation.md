@@ -52,6 +52,13 @@ None gave a wrong cell or lost a committed version.
 | A leader that had lost half its links kept its quorum. Nodes that could not reach it could not rejoin, and a job failed, naming them | Their calls are relayed by another node |
 | A node that lost power within 2 s of joining knew only its seeds, and so no node to relay through | It saves the voters as soon as they change |
 | After a power cut, one keeper's rotten copy failed a job as `Corrupt` while a good copy's keeper was rejoining | Damage gets the same patience as absence |
+| Replies that waited for a paused reader held all of a small keeper's memory for replies, so jobs never ended (1097, 1672 and 2247 at f696d70) | A reply holds it for half a second at most |
+| A muted coordinator's keepers came back 0.7 s before it gave up. They had finished long before, so their reports were no progress, and it failed an upload whose parts were all safe (2968) | It passes the job on if any node was absent while the run stood still |
+| A repeated edit was refused because its base had been purged since the first try (3237). The HTTP routes did look for the first outcome, but the simulator goes round them | That rule moved into the engine |
+
+The muted coordinator was the second try at one bug. The first fix, made from a log alone, looked at who was absent at the
+instant of giving up. Counting a node's return as progress would also do, but then one that comes and goes could keep a hopeless job
+alive for ever, and a job is passed on at most 16 times. [Moves](growth.md#what-the-simulator-found) have their own list of bugs.
 
 We chose relaying over having the leader step down. The leader cannot tell a node that it cannot reach from a dead one,
 and the next leader's links may be no better. A node greets the leader, then greets it through the voters, and keeps the
