@@ -43,10 +43,14 @@ async fn act(client: &Client<'_>, rng: &mut Rng) {
             }
         }
         _ => {
-            let job = if rng.bool() {
-                client.generate(name, rng.u64(..20)).await
-            } else {
-                client.upload(name, arrays::noise(rng)).await
+            let job = match rng.u8(..5) {
+                0 | 1 => client.generate(name, rng.u64(..20)).await,
+                2 | 3 => client.upload(name, arrays::noise(rng)).await,
+                _ => {
+                    let array = arrays::noise(rng);
+                    let grain = Vec::from_iter(array.shape.iter().map(|&len| rng.u64(1..=len)));
+                    client.import(name, array, &grain).await
+                }
             };
             follow(client, rng, job).await;
         }
