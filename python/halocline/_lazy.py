@@ -44,7 +44,7 @@ def _identity(array: Json) -> str:
 
 def _preferred_chunks(array: Json, key: Key) -> dict[str, tuple[int, ...]]:
     """The array's own chunks, joined until they span its tiles and are worth a task."""
-    axes = zip(key.items(), array["chunks"], array["tiles"], array["grid_origin"], strict=True)
+    axes = zip(key.items(), array["chunks"], array["tile_shape"], array["grid_origin"], strict=True)
     grid = {
         dim: (chunk * -(-tile // chunk), range(origin + at.start, origin + at.stop))
         for (dim, at), chunk, tile, origin in axes

@@ -41,15 +41,15 @@ pub fn origin(description: &str) -> Result<Origin> {
 
 /// A version, without its attributes.
 pub fn array(version: &Version) -> Result<ArrayInfo> {
+    let cuts = version.schema.squeeze(&version.layout.cuts);
     Ok(ArrayInfo {
         name: version.name.clone(),
         version: version.number,
         schema: (&version.schema).into(),
-        tiles: version.schema.squeeze(&version.layout.cuts).iter().map(|cut| cut.tile).collect(),
         bytes: version.schema.bytes(),
         stored_bytes: version.stored_bytes,
-        brick_shape: version.layout.cuts.iter().map(|cut| cut.brick).collect(),
-        tile_shape: version.layout.cuts.iter().map(|cut| cut.tile).collect(),
+        brick_shape: cuts.iter().map(|cut| cut.brick).collect(),
+        tile_shape: cuts.iter().map(|cut| cut.tile).collect(),
         user: version.user.clone(),
         created_ms: version.created_ms,
         made_by: origin(&version.description)?,

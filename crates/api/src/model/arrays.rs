@@ -61,8 +61,6 @@ pub struct ArrayInfo {
     /// What it is.
     #[serde(flatten)]
     pub schema: ArraySchema,
-    /// The tile length on each axis. A read decodes every tile that it touches, whole.
-    pub tiles: Vec<u64>,
     /// The size of its cells, uncompressed.
     pub bytes: u64,
     /// The size of one copy on disk.

@@ -86,11 +86,17 @@ async fn export(
     match format {
         Format::Zarr => {
             let store = ZarrExport::create(path, &array.name, &schema, &labels, overwrite)?;
-            export.fill(store.parts(&array.tiles), store, ZarrExport::write).await?.finish()?;
+            export
+                .fill(store.parts(&array.tile_shape), store, ZarrExport::write)
+                .await?
+                .finish()?;
         }
         Format::Netcdf => {
             let file = NetcdfExport::create(path, &array.name, &schema, &labels, overwrite)?;
-            export.fill(file.parts(&array.tiles), file, NetcdfExport::write).await?.finish()?;
+            export
+                .fill(file.parts(&array.tile_shape), file, NetcdfExport::write)
+                .await?
+                .finish()?;
         }
     }
     Ok(())
