@@ -4,12 +4,15 @@ One file for each design decision: the problem, the options with their numbers, 
 Figures here belong to the commits that they name. The current ones are in [docs/performance.md](../docs/performance.md).
 
 The tag `first-version` is **d5ac753**, the first commit that was run through the whole job. Later speed is measured
-against it. The losing sides of the trade-offs are in a7839ef, and the rival codecs in 7eab3bd.
+against it. The losing sides of the trade-offs are in a7839ef, the rival codecs in 7eab3bd, and the naive carries in 66ef5c0.
 
 | Decision | Chosen |
 |---|---|
 | [Protecting an output](protection.md) | Three keepers each compute it |
 | [A fourth copy](fourth-copy.md) | No |
+| [Slow nodes](pace.md) | They get less of a new array |
+| [Orders to many nodes](squads.md) | Through at most 32 relays |
+| [Crowds of nodes, clients and versions](crowds.md) | Heartbeats at a fixed total rate, and lists in pages |
 | [The tree's shape](tree.md) | An owner for each block of three levels |
 | [Where carries are kept](carries.md) | In memory, with one file of totals a job |
 | [The exchange](exchange.md) | Pulled, and hedged on silence |
@@ -20,13 +23,18 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [CPU a byte](cpu.md) | Where one core's time goes |
 | [Packed integers](packed.md) | A form of tile, with packings as hints |
 | [Sources larger than memory](cold-reads.md) | Read around the page cache |
-| [Small jobs](small-jobs.md) | Millisecond turns. A shared disk is unsolved |
+| [Small jobs](small-jobs.md) | Millisecond turns, and few round trips |
+| [Sharing a disk](disk-sharing.md) | Bulk work pauses for small jobs |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |
 | [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
 | [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |
 | [Appends and reruns](appends.md) | Brick files share tiles, and each slab has a key |
+| [Imports and exports](imports.md) | Each file is read once, and keepers pull their tiles |
+| [Reads](reads.md) | Large ones go straight to the keepers |
+| [Dropped dimensions](dropped-dimensions.md) | A hidden axis of one cell |
+| [xarray](xarray.md) | An engine, pinned to one version |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |
@@ -34,5 +42,7 @@ against it. The losing sides of the trade-offs are in a7839ef, and the rival cod
 | [Fault tests](fault-tests.md) | Real processes |
 | [Simulation](simulation.md) | The real catalog and engine, from seeds |
 | [History check](history-check.md) | What clients saw, against each promise |
+| [Counts](scale-counts.md) | What a job costs as chunks multiply, and the naive designs |
+| [Large runs](large-runs.md) | 24, 253 and 300 machines |
 | [Untuned shapes](wide.md) | Every operation, type and axis |
 | [Peers](peers.md) | Dask, on one machine and on twelve |

@@ -29,3 +29,15 @@ them with one carry a *chunk*. On 12 one-core VMs, a 6 GiB cumsum in one column,
 **Wrong guess.** We expected a file for each carry to lose clearly. It did not, since these disks sync in under a
 millisecond and there are few bricks. What avoids the storm is making the brick the unit, more than keeping carries off the disk.
 The shared file does lose, by 65%, once the column is long.
+
+## A long column
+
+The cache first dropped its oldest value. But the total of a column's first quarter is made a quarter of the way through the job and
+needed half way, so in a long job it was gone, and its whole subtree was read again. The lab's nodes have 6,000 bricks each and room for
+750 totals, and no benchmark had more than 240. A trial with a brick for each chunk showed it, by never finishing.
+
+Dropping the lowest level first would lose each brick's own carry before its three keepers had asked. So there is a shelf for each level, and
+the fullest loses its oldest. With 8,000 bricks on 5 local nodes of 16 MiB, totals computed fell from 14,143 to 7,999. The time did not
+change there (8.9 and 9.1 s), as small files set it.
+
+A keeper that falls far behind the others still asks for carries that have been dropped, and each costs it a small subtree. That was not measured.

@@ -25,6 +25,9 @@ eight jobs ran, which put the two at 63% and 71%, and then a second was made. Se
 | cummax | 1.14 0.98 1.40 1.07 | 0.89 0.74 0.79 0.85 |
 | smooth | 2.18 2.23 2.04 2.38 | 1.94 1.76 1.70 1.61 |
 
+On 253 VMs with no busy loop, after twelve jobs had put the slowest at 70%, it gained nothing. Cumsum took 2.77, 1.74 and 1.70 s dealt evenly,
+and 1.86, 2.03 and 2.15 by pace. Smoothing took 4.10, 2.87 and 2.79, against 2.57, 2.78 and 3.16. The first even runs also opened connections.
+
 **Choice.** By pace: 20 to 30% where some nodes are always slow. Stored arrays are never moved for it, since a VM's luck changes faster than
 terabytes can follow.
 

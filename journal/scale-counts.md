@@ -98,8 +98,8 @@ Counts are of the last run, in which the last two rows also had stand-ins. With 
 The designs are truly naive when the chunk is the unit, which the trial gets by making each chunk a brick. With one copy on the
 same VMs, the chain took **28 s, in 20,000 rounds and 200,048 files**. That flatters it, as it sent only 589 messages: each
 column seems to have stayed on one node. Objects and the shared file **had not finished when they were stopped, 170 s after they began to
-generate the source. Nor had the tree**, so this does not rank them. The cause was not traced. With 20,000 bricks a node, totals
-may have left the cache before their last reader came, and each of those clusters shared its VMs with the earlier ones.
+generate the source. Nor had the tree**, so this does not rank them. Looking for the cause found a real fault in the [cache of totals](carries.md#a-long-column), but
+that run was not repeated, and each of those clusters shared its VMs with the earlier ones.
 
 All four did finish on 10,000 chunks, 1,000 along time, with three copies on a busy machine, where the files of cells set the time:
 

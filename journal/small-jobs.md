@@ -9,8 +9,8 @@ a whole-array job.
 **Disks.** On one machine it was not. The first cure, a limit of two to eight large writes on each node, was reasoned and not
 measured, and did not work: p95 was still 1,156 ms. [disk-sharing.md](disk-sharing.md) has the one that did.
 
-**A dead keeper** takes the median from 41 to 159 ms. A stand-in is chosen only at the coordinator's next 100 ms tick, and
-could be chosen as soon as the shard's first receipt comes.
+**A dead keeper** takes the median from 41 to 159 ms. A stand-in was chosen only at the coordinator's next 100 ms tick. Choosing it
+as the first receipt comes gave 26 and 77 ms, on other VMs and with a shorter path. The p95 is still 5.7 times its idle value, as the copy crosses the network.
 
 **Round trips.** On one-core VMs a round trip is 2 to 7 ms and a sync 0.6 ms, so a tiny job's 33 ms was nearly all network:
 the client 1, opening the name 2, submitting 2, locating the source 2, the order 1, and the commit 2.
