@@ -22,7 +22,7 @@ and 1,000 were not tried. Seconds, for all three runs:
   That job still takes about a second longer than the next, and connections close after a minute, so a quiet lab will often pay it.
 - **The tail grew, and the middle did not.** The median node took the same time on 300 as on 12, but for smoothing. The slowest took 2.3 to 2.6 times
   that. The floor's slowest node took 2.2 times its median too.
-- **Faults cost less.** Three lost nodes are 1% of 300, and their 36 shards go to 36 stand-ins.
+- **Faults cost less.** Three lost nodes are 1% of 300, and their 36 shards are copied once each, whatever the size.
 - **The spread check was slower than on 24**, where 25 s covered everything. It was not profiled. A pencil through time touches about 80 shards.
 
 **Wrong guesses.** We expected the coordinator or the leader to be the busiest machine. Those were ordinary keepers, and two of them were among the
