@@ -244,17 +244,8 @@ impl PackedFace {
     /// Lanes are read as cells of `dtype`, which affects only how well they shrink.
     pub fn pack(face: &Face, dtype: DType, compress: bool) -> Self {
         let pack = |lane: &Bytes| {
-            let mut encoded = vec![0; tile::bound(lane.len())];
             let is_worth_it = compress && lane.len() >= 4096;
-            let len = tile::encode(
-                dtype,
-                &[(lane.len() / dtype.size()) as u64],
-                lane,
-                is_worth_it,
-                &mut encoded,
-            );
-            encoded.truncate(len);
-            encoded.into()
+            encode(dtype, &[(lane.len() / dtype.size()) as u64], lane, is_worth_it, &[])
         };
         let lanes = face.lanes.iter().map(pack).collect();
         Self(Face { lanes, ..*face }, face.lanes.iter().map(Bytes::len).collect())
@@ -298,11 +289,8 @@ impl Parcel {
         compress: bool,
         packings: &[Packing],
     ) -> Self {
-        let mut encoded = vec![0; tile::bound(cells.len())];
-        let len =
-            tile::encode_with(dtype, &region.shape(), cells, compress, packings, &mut encoded);
-        encoded.truncate(len);
-        Self { hash: tile::hash(cells), encoded: encoded.into() }
+        let encoded = encode(dtype, &region.shape(), cells, compress, packings);
+        Self { hash: tile::hash(cells), encoded }
     }
 
     pub fn unpack(&self, dtype: DType, region: &Region, cells: &mut Buffer) -> Result<()> {
@@ -315,4 +303,11 @@ impl Parcel {
         );
         Ok(())
     }
+}
+
+fn encode(dtype: DType, shape: &[u64], cells: &[u8], compress: bool, hints: &[Packing]) -> Bytes {
+    let mut encoded = vec![0; tile::bound(cells.len())];
+    let len = tile::encode_with(dtype, shape, cells, compress, hints, &mut encoded);
+    encoded.truncate(len);
+    encoded.into()
 }
