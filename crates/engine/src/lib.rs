@@ -12,6 +12,7 @@ mod budget;
 mod coordinator;
 mod floor;
 mod keeper;
+mod lag;
 mod memo;
 mod node;
 mod outside;

@@ -1,7 +1,8 @@
 //! Calling other nodes: noticing which are silent, and hedging around them.
 //!
 //! A busy node may take long over an answer, so slowness and silence are told apart. While a call
-//! waits, the peer is pinged, and it is silent from the first ping that goes unanswered.
+//! waits, the peer is pinged, and it is silent from the first ping that goes unanswered. Every
+//! timeout here is stretched by the [`Lag`].
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -9,20 +10,23 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
 use halocline_core::{NodeId, Peer, Result, error};
-use halocline_platform::Network;
+use halocline_platform::{Channel, Network};
 use halocline_store::Account;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::wire::{Call, Message, Ping};
+use crate::{
+    lag::{LONE_FAULTS, Lag},
+    wire::{Call, Message, Ping},
+};
 
 /// A peer that has not been heard from for this long is pinged.
 const PING_AFTER: Duration = Duration::from_millis(200);
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
+const PING_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A late answer to a ping still shows that the peer is alive, and how late things are.
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// Silence after which another keeper is asked as well. Asking twice is cheap.
 const HEDGE_AFTER: Duration = Duration::from_millis(300);
-/// If more peers than this have just fallen silent, the fault is not theirs, and hedging only adds load.
-const LONE_SILENCES: usize = 3;
 const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
 /// Silence after which a call fails.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
@@ -34,7 +38,8 @@ const SENDS: usize = 7;
 struct Contact {
     heard: Option<Instant>,
     silent_since: Option<Instant>,
-    pinging: bool,
+    /// When the last ping left, if it is still open.
+    pinged: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -42,11 +47,25 @@ pub struct Peers {
     network: Arc<dyn Network>,
     catalog: Catalog,
     contacts: Arc<Mutex<BTreeMap<NodeId, Contact>>>,
+    lag: Arc<Mutex<Lag>>,
 }
 
 impl Peers {
     pub fn new(network: Arc<dyn Network>, catalog: Catalog) -> Self {
-        Self { network, catalog, contacts: Arc::default() }
+        Self { network, catalog, contacts: Arc::default(), lag: Arc::default() }
+    }
+
+    fn stretch(&self, plain: Duration) -> Duration {
+        self.lag.lock().stretch(plain)
+    }
+
+    /// Sleeps for this long, and for longer while everything is late.
+    pub async fn wait(&self, plain: Duration) {
+        let start = Instant::now();
+        sleep(plain).await;
+        while start.elapsed() < self.stretch(plain) {
+            sleep(plain).await;
+        }
     }
 
     /// Sends a call once. It may never be answered.
@@ -56,9 +75,19 @@ impl Peers {
         call: C,
         account: Option<&Account>,
     ) -> Result<C::Reply> {
+        self.send_on(C::CHANNEL, peer, call, account).await
+    }
+
+    async fn send_on<C: Call>(
+        &self,
+        channel: Channel,
+        peer: &Peer,
+        call: C,
+        account: Option<&Account>,
+    ) -> Result<C::Reply> {
         let request = Bytes::from(postcard::to_stdvec(&(peer.id, Into::<Message>::into(call)))?);
         let sent = request.len();
-        let bytes = self.network.call(&peer.addr, C::CHANNEL, request).await?;
+        let bytes = self.network.call(&peer.addr, channel, request).await?;
         if let Some(account) = account.filter(|_| peer.id != self.catalog.me().id) {
             account.add("messages", 1);
             account.add("bytes_sent", (sent + bytes.len()) as u64);
@@ -77,10 +106,19 @@ impl Peers {
         peer: &Peer,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.while_alive_on(Channel::Control, peer, reply).await
+    }
+
+    async fn while_alive_on<T>(
+        &self,
+        channel: Channel,
+        peer: &Peer,
+        reply: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         tokio::select! {
             biased;
             reply = reply => reply,
-            () = self.silence(peer, GIVE_UP_AFTER) => Err(error!(Unavailable, "node {} is not answering", peer.addr)),
+            () = self.silence_on(channel, peer, GIVE_UP_AFTER) => Err(error!(Unavailable, "node {} is not answering", peer.addr)),
         }
     }
 
@@ -95,8 +133,10 @@ impl Peers {
             let mut sent = FuturesUnordered::new();
             for round in 0..SENDS {
                 sent.push(self.send(peer, call.clone(), account));
-                if let Ok(Some(reply)) = timeout(RESEND_AFTER * (1 << round), sent.next()).await {
-                    return reply;
+                tokio::select! {
+                    biased;
+                    Some(reply) = sent.next() => return reply,
+                    () = self.wait(RESEND_AFTER * (1 << round)) => {}
                 }
             }
             Err(error!(
@@ -104,7 +144,7 @@ impl Peers {
                 "node {} is alive, and has not answered for minutes", peer.addr
             ))
         };
-        self.while_alive(peer, resending).await
+        self.while_alive_on(C::CHANNEL, peer, resending).await
     }
 
     /// The first good answer from peers that would all give the same one. The next is asked when
@@ -125,7 +165,11 @@ impl Peers {
                 waiting.next().inspect(|&peer| asked.push(self.call(peer, call, Some(account))));
             let overdue = async {
                 match latest.filter(|_| waiting.len() > 0) {
-                    Some(peer) => drop(timeout(patience, self.lone_silence(peer)).await),
+                    Some(peer) => tokio::select! {
+                        biased;
+                        () = self.lone_silence(C::CHANNEL, peer) => {}
+                        () = self.wait(patience) => {}
+                    },
                     None => std::future::pending().await,
                 }
             };
@@ -148,20 +192,24 @@ impl Peers {
         let is_doubted = member.is_ok_and(|at| !members[at].alive);
         let (heard, silent_since) =
             self.contacts.lock().get(&peer.id).map_or((None, None), |c| (c.heard, c.silent_since));
-        let is_silent = silent_since.is_some_and(|since| since.elapsed() >= long)
+        let is_silent = silent_since.is_some_and(|since| since.elapsed() >= self.stretch(long))
             || (is_doubted && heard.is_none_or(|heard| heard.elapsed() > GIVE_UP_AFTER));
         if is_silent {
             // Otherwise a peer that nobody asks could never clear its name.
-            self.ping(peer);
+            self.ping(Channel::Control, peer);
         }
         is_silent
     }
 
     /// Ends once the peer has been silent this long, and has had one more chance.
     pub async fn silence(&self, peer: &Peer, long: Duration) {
+        self.silence_on(Channel::Control, peer, long).await;
+    }
+
+    async fn silence_on(&self, channel: Channel, peer: &Peer, long: Duration) {
         loop {
-            sleep(PING_AFTER).await;
-            if self.ping(peer).is_some_and(|since| since.elapsed() >= long) {
+            sleep(self.stretch(PING_AFTER)).await;
+            if self.ping(channel, peer).is_some_and(|since| since.elapsed() >= self.stretch(long)) {
                 return;
             }
         }
@@ -169,30 +217,45 @@ impl Peers {
 
     /// Ends once the peer is silent while most others answer. Many are slow at once when a large job
     /// opens its connections.
-    async fn lone_silence(&self, peer: &Peer) {
+    async fn lone_silence(&self, channel: Channel, peer: &Peer) {
         loop {
-            self.silence(peer, HEDGE_AFTER).await;
+            self.silence_on(channel, peer, HEDGE_AFTER).await;
+            let lately = JUST_SILENT.start..self.stretch(JUST_SILENT.end);
             let contacts = self.contacts.lock();
             let silences = contacts.values().filter_map(|contact| contact.silent_since);
-            if silences.filter(|since| JUST_SILENT.contains(&since.elapsed())).count()
-                <= LONE_SILENCES
-            {
+            if silences.filter(|since| lately.contains(&since.elapsed())).count() <= LONE_FAULTS {
                 return;
             }
         }
     }
 
     /// Pings the peer if that is due, and says since when it has been silent.
-    fn ping(&self, peer: &Peer) -> Option<Instant> {
+    ///
+    /// The first ping takes the channel of the call that waits, whose connection is already open.
+    /// Any more take the one that bulk data cannot delay.
+    fn ping(&self, channel: Channel, peer: &Peer) -> Option<Instant> {
+        let is_past = |last: Option<Instant>, pause| {
+            last.is_none_or(|last| last.elapsed() >= self.stretch(pause))
+        };
         let mut contacts = self.contacts.lock();
         let contact = contacts.entry(peer.id).or_default();
-        if !contact.pinging && contact.heard.is_none_or(|heard| heard.elapsed() >= PING_AFTER) {
-            contact.pinging = true;
-            contact.silent_since.get_or_insert_with(Instant::now);
-            let (peers, peer) = (self.clone(), peer.clone());
+        if is_past(contact.heard, PING_AFTER) && is_past(contact.pinged, PING_AGAIN_AFTER) {
+            let channel = if contact.silent_since.is_none() { channel } else { Channel::Control };
+            let (peers, peer, now) = (self.clone(), peer.clone(), Instant::now());
+            contact.pinged = Some(now);
+            contact.silent_since.get_or_insert(now);
             tokio::spawn(async move {
-                drop(timeout(PING_TIMEOUT, peers.send(&peer, Ping {}, None)).await);
-                peers.contacts.lock().entry(peer.id).or_default().pinging = false;
+                let answer = peers.send_on(channel, &peer, Ping {}, None);
+                if let Ok(Ok(())) = timeout(PING_TIMEOUT, answer).await {
+                    peers.lag.lock().note(peer.id, now.elapsed());
+                }
+                peers
+                    .contacts
+                    .lock()
+                    .entry(peer.id)
+                    .or_default()
+                    .pinged
+                    .take_if(|last| *last == now);
             });
         }
         contact.silent_since
