@@ -9,13 +9,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use fastrand::Rng;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_engine::Engine;
+use halocline_core::{ErrorKind, Op};
+use halocline_engine::{Edit, Engine, Request, Work};
 use halocline_platform::{Channel, Handler, sim::NetFaults};
-use halocline_sim::{Cluster, Setup};
+use halocline_sim::{Client, Cluster, Setup, repaired};
 use parking_lot::Mutex;
 
-use crate::{SECOND, cumsum, derive, everything, on_reached, play};
+use crate::{SECOND, committed, cumsum, derive, everything, noise, on_reached, play};
 
 /// Answers as the engine would, and lets a test see or change each reply.
 struct Tap<F>(Engine, F);
@@ -124,5 +126,32 @@ fn deletion_spares_a_job_that_is_newer_than_its_snapshot() {
         assert!(committed > 0);
         let loss = cluster.within(5 * SECOND, cluster.until(|| copies() < committed)).await;
         assert!(loss.is_none(), "a committed copy was deleted");
+    });
+}
+
+#[test]
+fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
+    let cluster = Cluster::new(Setup::new(0));
+    let client = Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(&client).await;
+        let (base, _) = committed(&client, client.upload("a", noise(2)).await).await;
+        let (written, schema) = (base.schema.region.with(0, 0..1), base.schema.clone());
+        let edit = Edit { op: Op::Upload, base, written, schema, labels: None };
+        let submit = async |request_id: &str| {
+            let request = Request {
+                request_id: request_id.into(),
+                user: "ann".into(),
+                output: "a".into(),
+                description: String::new(),
+                reuse: false,
+                work: Work::Edit(Box::new(edit.clone())),
+            };
+            cluster.ask(0, async |engine| Ok(engine.submit(request).await?.id)).await
+        };
+        let first = submit("first").await.unwrap();
+        client.remove("a", true).await;
+        assert_eq!(submit("first").await, Ok(first));
+        assert_eq!(submit("second").await.unwrap_err().kind, ErrorKind::Gone);
     });
 }
