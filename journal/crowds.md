@@ -50,9 +50,7 @@ say nothing about speed. Samples of 0.6 to 0.7% of each output matched the refer
 
 Scans took six rounds at both sizes, and healthy jobs had no stand-ins.
 
-**With 1,000 processes this failed.** The machine was saturated, and the client gave up before the first result. Each node has
-a thirtieth of a core there. We suspect that pings and hedges, which allow 0.2 to 0.3 s, feed on the delay that they cause, as
-the hedges at 300 nodes hint. That is not confirmed. A job of 1 GB that only generates cells does finish on 1,000.
+**With 1,000 processes this failed** at first: pings and hedges fed on the delay that they caused. See [overload](overload.md).
 
 An earlier attempt also lost 222 nodes. Each could start 128 I/O threads, the kernel allowed 32,768 in all, and a node aborted if
 a pool was empty when it was refused one. Pools now keep a thread, and no node was seen with more than 24.
