@@ -10,7 +10,8 @@ bricks.
 So a chunk that is only partly wanted is decompressed once, cut into tiles of 32 KiB and written to an unnamed
 temporary file. Its slot is reused once every cell has been read. The page cache does the work of a memory cache where
 there is room. A thread passes over chunks that another is decompressing and returns to them last; otherwise
-neighbouring bricks, which want the same chunks in the same order, would take turns.
+neighbouring bricks, which want the same chunks in the same order, would take turns. The tiles have since been
+[compressed](imports.md#the-clients-shelf); the figures here are from before that.
 
 128 maps of 720 × 1440 float32 (531 MB), read as bricks of 128³ by 8 threads. These are single runs on a shared 32-core
 machine that was compiling, at a load of 5 for the first column and up to 25 for the second.

@@ -8,10 +8,10 @@ A daily file is one compressed map. A brick is about 1,024 steps of 128 × 128 c
 | Option | Inflations of each map | What it costs | |
 |---|---|---|---|
 | Each keeper reads its own bricks | 216 | 24 minutes of CPU for 1,024 days, where one inflation takes 6.8 s | Arithmetic. [files.md](files.md) measured 17.2 s against 0.47 s without the three copies |
-| One client reads, shelves and uploads | 1 | 4 GB of temporary file, and every cell uncompressed through one machine. 13 to 15 s for 1,024 days | Built. Kept for files that only the client can see |
+| One client reads, shelves and uploads | 1 | A compressed temporary copy, and every cell uncompressed through one machine. 3.0 s for 1,024 days | Built. Kept for files that only the client can see |
 | Store the maps as bricks, then rearrange | 1 | A second stage that writes and syncs all again, and encodes each cell four times | Not built |
 | Keepers hold a band of bricks open, and take maps in step | 1 | 5 MB for each open brick: 216 drafts in a band, and 119,000 for a 1 km grid. One slow node stops all | Not built |
-| **One node reads a lot, and spools its tiles** | 1 | One unsynced write of a compressed copy. 2.9 to 5.8 s for 1,024 days | Built |
+| **One node reads a lot, and spools its tiles** | 1 | One unsynced write of a compressed copy. 1.8 s for 1,024 days | Built |
 
 The way out is that a *tile* is short in time, 16 steps or so, though a brick is long. Sixteen maps are 63 MiB, and hold
 whole tiles for every brick of their band. So a *lot* is the tiles that start in one box of whole stored chunks. The node
@@ -22,39 +22,60 @@ what a reader keeps itself.
 A lot is a pure function of the plan, like a carry or a halo. So the usual fail-over covers a dead reader, the coordinator
 treats an import as it does `generate`, and its one new line sends an array of the same schema to the same nodes. The list
 of files lies in the catalog beside the labels, and an order carries only its hashes. A brick's key hashes the state of
-its own files, not the plan, so a repeat took 0.3 s and a replaced file costs one band.
+its own files, not the plan, so a replaced file costs one band, and a repeat reads no cells from the files. It takes
+1.2 s for 1,024 days, since reused tiles are checked again; without that it took 0.08 s.
 
 ## Measurements
 
-`benchmarks/archive.py`, with all nodes on one 32-core machine and one disk. **Other work kept the machine at a load of
-50 to 90**, so these are single runs that favour the floor, which needs no core. 1,024 files are 0.77 GB, hold 4.25 GB of
-cells, and are stored as 0.69 GB a copy.
+`benchmarks/archive.py FOLDER --days N` at 7dcd04e: eight nodes and the client on one quiet 32-core AMD EPYC machine, with one
+disk. Each figure is the median of three runs, with their range, and each ratio is taken within a run. Headers are included, and
+the files are in the page cache. 1,024 files are 0.77 GB, hold 4.25 GB of cells, and are stored as 0.69 GB a copy.
 
-| Seconds | 1,024 days, 8 nodes | Again, unpacking by table | 1,600 days, 5 nodes of 4 threads |
+| Import | 480 days | 1,024 days | 4,800 days |
 |---|---|---|---|
-| Import on the nodes, headers included | 2.90 | 5.82 | 6.61 |
-| Direct writes of three copies | 1.85 | 1.58 | 3.25 |
-| Ratio | 1.6 | 3.7 | 2.0 |
-| CPU of all nodes, and of zlib alone | 45 and 6.8 | 36 and 5.8 | 47 and 11 |
-| Export on the nodes | 3.99 | 4.76 | |
-| Export by the client | 3.03 | 12.1 | |
-| Direct writes of the export's 2.15 GB | 2.04 | 1.86 | |
-| zarr-python copies the store, at best | 12.0 | 16.4 | |
-| zarr-python writes it from memory, at best | 8.9 | 10.4 | |
+| Direct writes of three copies, s | 0.55 (0.44 to 0.57) | 1.05 (0.94 to 1.23) | 8.04 (7.29 to 8.91) |
+| On the nodes, s | 0.88 (0.84 to 0.95) | 1.83 (1.65 to 1.93) | 7.59 (6.90 to 7.84) |
+| Ratio | 1.67 (1.60 to 1.91) | 1.74 (1.57 to 1.76) | 0.95 (0.85 to 0.98) |
+| By the client, s | 1.67 (1.57 to 1.77) | 2.98 (2.91 to 3.11) | 13.4 (12.4 to 13.9) |
+| Ratio | 2.9 (2.9 to 4.0) | 3.0 (2.4 to 3.1) | 1.70 (1.50 to 1.73) |
 
-The import is bound by the cores here. zlib alone gives one core about 700 MB/s of cells, which is 340 MB/s of the three
-stored copies; the whole import gives it about 60 MB/s of those. A node whose disk and link are faster than that for each
-core will not reach their floor. Of the CPU, a third is the async threads passing one small tile to a message, and a tenth
+The aim was 1.5. Only the largest import on the nodes meets it, and that is because the floor is slower there: the disk took 2 GB
+at 2.0 GB/s, and 10 GB at 1.2 GB/s. The import keeps about one pace, and is bound by the cores: 40 s of CPU for 1,024 days,
+of which zlib needs 5.9. A third is the async threads passing one small tile to a message, and a tenth
 is the kernel clearing fresh pages. Asking for a lot's tiles together would cut the first, but would lay a brick's
-file out across the order in which a scan reads it.
+file out across the order in which a scan reads it. The client's remaining cost is probably that it sends 4.25 GB of plain cells.
+Sending encoded tiles was not tried.
 
-| Peak MiB | Input | Tenfold |
+| Export of 1,024 days, 2.15 GB | Seconds | Times faster than the copy, and the write |
 |---|---|---|
-| The largest of 5 nodes, 160 and 1,600 days | 258 | 390 |
-| The client, 100 and 1,000 days | 724 | 444 |
+| On the nodes | 1.52 (1.42 to 1.55) | 5.5 and 3.5 |
+| By the client | 2.33 (2.32 to 2.38) | 3.6 and 2.3 |
+| Direct writes | 0.75 (0.72 to 0.81) | |
+| zarr-python 3.1.6 copies the store, with 8 callers | 8.43 (7.47 to 8.91) | |
+| It writes the store from memory, with 8 callers | 5.31 (5.23 to 5.34) | |
 
-The small import ends before a node's budgets, 512 MiB in all, have filled. 11,000 tiny files took 2.0 s by the client, 1.0 s on
+| Peak MiB, with `--only-import` | 48 days | 480 days | 4,800 days |
+|---|---|---|---|
+| The largest node, importing | 288 (269 to 298) | 423 (417 to 425) | 450 (442 to 472) |
+| The largest node, once the client has imported too | 413 (386 to 431) | 644 (621 to 672) | 485 (483 to 486) |
+| The client, importing | 546 (522 to 554) | 867 (817 to 869) | 1,208 (1,201 to 1,239) |
+
+A small import ends before a node's budgets have filled; after that a tenfold input adds 6%. With `--memory 64MiB`, the largest of five
+nodes had 150, 188 and 203 MiB for 10, 100 and 1,000 days, in single runs. The client is not shown to be level. Its parts in flight
+are bounded, at 512 MiB, but its bricks are full only from 1,024 days. It peaked at 1,580 to 1,737 MiB in the runs of 1,024 days.
+
+In single runs on a busy machine, 11,000 tiny files took 2.0 s by the client, 1.0 s on
 five nodes from a folder, and 6.3 s from MinIO on loopback, most of it for headers.
+
+## The client's shelf
+
+The client first took 6.7 s (6.1 to 8.9) for 1,024 days, and kept only about two cores busy. In a profile, 40% of its CPU was the
+kernel clearing fresh pages, while it wrote 4 GB to one temporary file, one thread at a time. It also took every cell for 8
+bytes, so only four bricks were in flight, and only four threads inflated.
+
+5bb2949 stores the shelf's tiles with the cluster's own codec, packed, and spreads them over eight files. Eight bricks are in
+flight, and each is read in four slabs. That took 3.1 s (3.0 to 3.2), in alternate runs with the old code. The changes were not
+timed apart. The price is memory: the client had peaked at 444 to 724 MiB.
 
 ## What surprised us
 
@@ -82,7 +103,16 @@ and makes a repeat harmless. The price is that there is no `--overwrite` on the 
 `object_store`'s local store follows links out of its folder, so folders go through `cap-std`. Its S3 client asks the
 instance's metadata address unless it is given credentials, so it always is, even for a public bucket.
 
-## Left undone
+## A parser that panics
 
-The parsers run inside the node, which stops on a panic. 3,000 more damaged NetCDF files caused none, but a file that did
-would stop each node that tried it. A process of their own would contain that.
+The parsers run inside the node, which stops on a panic. 3,000 damaged NetCDF files caused none, but a file that did
+would have stopped each node that tried it.
+
+| Option | Contains | Cost |
+|---|---|---|
+| A process for the parsers | Everything | Every cell and every read of a bucket crosses a pipe. Not built |
+| Unwind everywhere | Panics | A node with a broken invariant would live on, half working |
+| **Unwind, with a hook that aborts unless the thread is parsing** | A parser's panics | None seen: imports on the nodes took 1.66 s with it, and 1.80 s without |
+
+All parsing already went through `Pinned::vouch`, so the panic is caught there and becomes an error that names the file. No file is known
+to cause one, so the test panics beneath the libraries, at each of their reads in turn. A stack overflow or a failed allocation still stops the node.
