@@ -44,6 +44,16 @@ One run each. 1,000 processes on a quiet 32-core machine, with the `lab` array. 
 
 The machine's host took more CPU away during the first run (70 s against 2), so trust the counts more than the seconds.
 
+All of `python -m crowd BINARY jobs 1000` now passes (5a24139), in 165 s and 1,422 CPU s. Samples were 0.6 to 0.7% of each output.
+
+| | Seconds | Messages | Hedges | Stand-ins |
+|---|---|---|---|---|
+| `cumsum`, on new connections | 15.7 | 72,419 | 361 | 0 |
+| `ffill` | 10.9 | 56,273 | 339 | 0 |
+| `cummax` | 17.0 | 61,524 | 997 | 0 |
+| `smooth` | 14.2 | 84,842 | 191 | 0 |
+| `cumsum`, two nodes killed and one stopped | 20.2 | 75,181 | 438 | 36 |
+
 A quicker model is 150 processes pinned to two cores of a busy machine, with a tenth of the array. Here *before* is an older
 build, which did not yet hold hedges back.
 
@@ -59,4 +69,5 @@ build, which did not yet hold hedges back.
 - A real stall is noticed up to 16 times later while the cluster is overloaded, and for up to 16 s afterwards.
 - Distance looks like load: with round trips of 0.2 s, timeouts double.
 - An order's own time limit, a run's lease of 20 s and the 3 s that a request waits for its run's order do not stretch. Nor do the catalog's timeouts.
+- The busiest of 1,000 nodes still holds about 1,200 sockets.
 - The effect on separate machines has not been measured.
