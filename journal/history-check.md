@@ -61,3 +61,45 @@ The first run, at 7d1f112, failed:
 
 The same faults and seed passed at 3aab398, with the two doomed nodes left out of the URLs and 300 s for each quiet step, not 180:
 2,500 commits, 148 of them with stand-ins, and 12,198 reads checked. A run at 0f60924 that emptied two disks instead passed too.
+
+## Appends, reruns and membership
+
+Versions came to share bricks, reruns to reuse parts of them, and data to move under running jobs. The record had none of that.
+
+- **New clients beside the old.** Four *growers* work on two archives with their own random streams, so the old mix is as it was.
+- **An archive without dates.** With dates a second append is refused, which would hide a retry that ran twice.
+- **A write is a compare-and-swap.** It names the version that it started from, so the rule for a job that writes its own source
+  also finds a lost append, and its cells are that version's plus those sent.
+- **No read between a commit and the next submit.** The old clients opened the name first, which could refresh a node's cache.
+- **Two disks are erased while data moves.** `status` reporting three copies is only the product's word.
+- **The quiet phase does one of each** (a race, a refusal, three reruns), so that the least counts do not depend on luck.
+
+| Commit | Seed | Nodes | Faults and moves | Commits | Result |
+|---|---|---|---|---|---|
+| 4bc33e2 | 1, 2 | 7 | 6 and 7 | 1,083 and 1,428 | Passed (short trials) |
+| 4bc33e2 | 1 | 7 | 12 | 4,157 | Passed |
+| 4bc33e2 | 2 | 40 | 19 | 2,934 | Passed. 187 uploads lay on over 32 nodes, where squads begin, and 143 jobs read them |
+| 4bc33e2 | 3 | 8 | | | **Failed**: a drain did not end |
+| ef794de | 4 | 7 | 13 | 4,963 | Passed |
+| ef794de | 5 | 6 | 8 | 4,506 | **Failed**: repair outlasted its 180 s |
+| b048be5 | 3 | 8 | 9 | 2,251 | Passed |
+| b048be5 | 6 | 7 | 9 | 2,339 | **Failed** `unexpected-error` twice. The same record passes a corrected rule |
+| b048be5 | 7 | 40 | 13 | 1,830 | **Failed** `no-reuse` three times. 115 uploads lay on over 32 nodes, and 59 jobs read them |
+
+No round had a wrong cell, and none that reached its quiet phase had a lost commit or a stale version.
+
+The first seed 3 was the driver's mistake. It chose its own ports, and another cluster on the machine took two while their nodes were down.
+Clients were refused there, and left three uploads open, which hold up a drain. Cancelling them on the kept disks ended it at once, and
+the four reads that had seemed impossible were of commits whose replies had been lost in the same way. `up` now chooses the ports.
+
+Seed 5 ran at a load average of up to 850 on 32 cores. Repair went from 56 MB to 11 MB without stalling, and no read was wrong, but
+the round had no quiet phase and was not repeated. Up to 35 groups were moving meanwhile, since repair goes before moves only within each node.
+
+In seed 6, two writes were refused as `gone` while a purge of their array overlapped the call. That is true, and a submit by name may
+be told the same, so the new rule was too strict. It now allows this, and only with such a purge.
+
+Seed 7's failure stands. Three resubmitted `generate` jobs reused nothing. Each time a drain had begun since the first try, which ran
+during or just after a pause. `generate` reuses only on the same nodes, and they were probably placed elsewhere. The rule was not relaxed.
+
+Also seen: `status` does not say which job holds up a drain, and after a pause with an upload open two nodes logged damage, though no
+byte had been harmed.

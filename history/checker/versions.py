@@ -76,6 +76,11 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
             return None
     elif call.edits and call.status == 400:
         return None  # Judged in `edits`.
+    elif call.edits and call.status == 410:
+        # The version that it had just chosen to start from must have been purged under it.
+        sent, removals = ledger.first_sent(call), ledger.removals[call.args["output"]]
+        if any(r.purge and r.start <= call.end and r.end >= sent for r in removals):
+            return None
     elif call.op == "remove" and call.status == 409:
         return None  # A node that has just been killed may still count as alive.
     elif job and call.status == 404:

@@ -104,6 +104,11 @@ def test_a_sound_append_that_is_refused(calls: list[Call]) -> None:
     assert broken(calls) == {"unexpected-error"}
 
 
+def test_a_write_whose_base_is_gone_with_no_purge(calls: list[Call]) -> None:
+    next(call for call in calls if call.edits and call.status == 400).status = 410
+    assert broken(calls) == {"unexpected-error"}
+
+
 def test_a_sound_rerun_that_is_refused(calls: list[Call], name: str) -> None:
     refused = copy.deepcopy(last(calls, "submit", source=name))
     refused.status, refused.args["request_id"] = 400, "p-another"
