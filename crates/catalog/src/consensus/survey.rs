@@ -24,9 +24,10 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// The end of the newest log.
+    /// The end of the newest log that a voter holds. A learner, or a leader that has just unseated
+    /// itself, may have more, but no commit counted on that, and it cannot campaign to hand it on.
     pub fn last(&self) -> Option<Position> {
-        self.reports.values().filter_map(|report| report.last).max()
+        self.voters().iter().filter_map(|voter| self.reports.get(&voter.id)?.last).max()
     }
 
     fn membership(&self) -> Option<&Membership> {
