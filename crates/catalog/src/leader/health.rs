@@ -24,7 +24,8 @@ impl Desk {
             let beat = liveness.pulse(id).beat.unwrap_or_default();
             NodeStatus {
                 peer: state.peer(id),
-                alive: liveness.live(id).is_some(),
+                // A new leader answers before it has had its own heartbeat.
+                alive: id == self.link.me.id || liveness.live(id).is_some(),
                 voter: voters.contains(&id),
                 leader: id == self.link.me.id,
                 phase: state.phase(id, replica.membership.get_node(&id.0).is_some()),
