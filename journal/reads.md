@@ -9,7 +9,7 @@ were encoded again in between. The Rust client then joined the slabs on one thre
 |---|---|
 | A node cuts the box along bricks and tiles, and names each part's keepers | Each tile is decoded once, and crosses the network once. The cutting is written once, and clients need not know layouts |
 | A node decodes its own tiles straight into the reply | No message to itself. If that fails or takes 3 s, it asks the others |
-| A small or sparse read is cut into runs of as few as two tiles, 32 at a time | It decodes far more than it returns, so cores are what it lacks |
+| A read is cut into runs of as few as two tiles, 32 at a time | A small or sparse one decodes far more than it returns, so cores are what it lacks |
 | The leader confirms the version while the cells are read | A purge is still seen at once |
 | Python fills a buffer with one `MSG_WAITALL` call | With Python's own timeouts, every arrival cost two system calls and two waits for the GIL |
 | Rust fills the result from many threads, in locked stripes | Touching fresh memory is most of the client's work |
@@ -35,6 +35,54 @@ three runs, as Python / Rust. zarr-python 3.5.0 reads a local folder with the be
 
 Reading from keepers did nothing for Python's whole arrays, which pointed at the client. `MSG_WAITALL`, the overlapped
 confirmation, shorter runs for small boxes, and one call for up to 16 MiB came after these figures.
+
+**Where a whole read's time goes.** With those four changes (bb7b2b6), one thing was varied at a time on the quiet VM, with
+Python 3.11. Each figure is the median of 3 reads of the 2 GB of cubes, or of 40 of the 8 MB, in milliseconds. Each column
+is one start of the cluster. The VM's TCP is BBR, which paces even on loopback, so Reno was tried too.
+
+| Read | Variation | BBR | Reno |
+|---|---|---|---|
+| 2 GB | Rust | 512 | 439 |
+| | Python: 16 streams, and a buffer of 4 MiB | 638 | 523 |
+| | 8 streams / 32 | 580 / 568 | 570 / 563 |
+| | A buffer of 256 KiB / 1 MiB / 8 MiB | 1,473 / 726 / 530 | 1,542 / 783 / 509 |
+| | Into memory that is already touched | 568 | 551 |
+| | Without huge pages | 544 | 573 |
+| | Bytes received 1 MiB at a time, and dropped | 554 | 539 |
+| | Nodes' allocators never return memory | | 535 |
+| | Runs as short as two tiles | | 546 |
+| 8 MB | Rust | 8.2 | 7.4 |
+| | Python, in one call | 9.7 | 8.9 |
+| | Eight parts from keepers, on new threads / kept ones | 17.7 / 13.1 | 14.5 / 10.3 |
+| | Four slabs from one node, on kept threads | 6.6 | 5.3 |
+| | One call, and runs as short as two tiles | | 7.4 |
+
+Page faults, the last copy and the number of connections were the suspects, and removing each gained nothing clear. Buffers small
+enough for a core's cache lost badly. Every piece gives up the GIL twice, and time followed the number of pieces. So a part
+now neither wakes the calling thread nor asks the kernel for random numbers. That cut a read's context switches from
+4,100 and 5,600 to 3,300 and 3,500, counted on a busy machine. Every read is now cut into short runs, which also removed a rule.
+
+Slabs were not adopted. They gain 2 ms, still lose to zarr-python, and need a pool of threads that outlives calls and forks.
+Parts of 16 or 32 MiB would mean fewer calls, but hold more of a node's memory, and were not timed on a quiet machine.
+
+**On a busy machine.** All these changes together (9ee9ebe) were timed only on a 32-core VM that other work kept at a load
+of up to 120 or so. This is `benchmarks/reads.py` with Python 3.13 and zarr-python 3.5.0: milliseconds, the median and range of three
+runs. It cannot be compared with the quiet figures above. The target is still missed, except for histories of large arrays.
+
+| Array | Read | Python | Rust | zarr-python | With `zarrs` |
+|---|---|---|---|---|---|
+| 8 MB | whole | 17 (15 to 18) | 27 (26 to 34) | 4.3 (1.9 to 5.0) | 5.0 (3.1 to 5.1) |
+| | map | 3.1 (3.0 to 4.2) | 3.1 (2.0 to 3.4) | 0.3 (0.3 to 0.4) | 0.3 (0.2 to 0.4) |
+| | history | 2.8 (2.6 to 3.7) | 3.1 (2.5 to 3.4) | 1.6 (1.6 to 4.2) | 0.7 (0.7 to 1.3) |
+| | box | 4.9 (3.8 to 5.8) | 5.8 (4.2 to 8.6) | 0.7 (0.7 to 1.3) | 3.3 (2.6 to 5.3) |
+| 2 GB cubes | whole | 1,178 (704 to 1,310) | 1,404 (759 to 1,567) | 1,953 (1,426 to 2,396) | 542 (141 to 1,054) |
+| | map | 12 (5.4 to 19) | 14 (5.7 to 17) | 5.8 (3.8 to 15) | 2.6 (2.1 to 4.3) |
+| | history | 7.0 (3.9 to 11) | 6.0 (3.5 to 15) | 30 (27 to 41) | 3.8 (2.8 to 4.9) |
+| | box | 6.0 (3.8 to 7.5) | 6.0 (3.9 to 9.5) | 4.0 (1.7 to 4.5) | 3.5 (2.8 to 3.8) |
+| 2 GB maps | whole (two runs) | 1,469 (1,295 to 1,642) | 1,938 (1,222 to 2,655) | 1,113 (855 to 1,370) | 202 (182 to 222) |
+| | map (two runs) | 11 (9.6 to 13) | 13 (9.1 to 16) | 1.3 (1.2 to 1.5) | 0.9 (0.7 to 1.2) |
+| | history (two runs) | 7.0 (4.6 to 9.4) | 6.8 (5.1 to 8.4) | 162 (153 to 171) | 47 (36 to 57) |
+| | box (two runs) | 5.5 (5.2 to 5.8) | 5.4 (5.4 to 5.5) | 20 (6.4 to 34) | 4.8 (3.7 to 5.8) |
 
 **A wrong guess.** A point's history was thought to be slow because requests carry 16 tiles however small. Runs already
 grew for thin tiles. The cost is that one cell's history decodes and hashes every 256 KiB tile along it, and few ran at once.
