@@ -103,3 +103,6 @@ during or just after a pause. `generate` reuses only on the same nodes, and they
 
 Also seen: `status` does not say which job holds up a drain, and after a pause with an upload open two nodes logged damage, though no
 byte had been harmed.
+
+At 7b10004, with appends and reruns in the load, nine VMs passed 250 s of the faults listed [above](#on-separate-machines), but for the paused leader: 3,560 commits, 177 of them with
+stand-ins, and 15,082 reads checked. No node was drained in that run.
