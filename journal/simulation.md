@@ -55,6 +55,7 @@ None gave a wrong cell or lost a committed version.
 | Replies that waited for a paused reader held all of a small keeper's memory for replies, so jobs never ended (1097, 1672 and 2247 at f696d70) | A reply holds it for half a second at most |
 | A muted coordinator's keepers came back 0.7 s before it gave up. They had finished long before, so their reports were no progress, and it failed an upload whose parts were all safe (2968) | It passes the job on if any node was absent while the run stood still |
 | A repeated edit was refused because its base had been purged since the first try (3237). The HTTP routes did look for the first outcome, but the simulator goes round them | That rule moved into the engine |
+| A draining leader wrote the entry that unseated it, and every node lost power before another had it. The voters would vote only for a log with that entry, whose one holder could not campaign, so **the catalog never had a leader again** (4833 at b048be5) | A restarted voter's floor comes from voters' logs alone. No commit can have counted on any other |
 
 The muted coordinator was the second try at one bug. The first fix, made from a log alone, looked at who was absent at the
 instant of giving up. Counting a node's return as progress would also do, but then one that comes and goes could keep a hopeless job
@@ -73,6 +74,12 @@ so such a voter reports that it is not taking part, and `status` does not count 
 | 0f60924 | 0 to 2,499 | 1: the rotten copy |
 | 232cde7 | 0 to 9,999 | 0 |
 | b668135 | 0 to 9,999 | 0 |
+| e4a1003 with 5900daf's change: appends, drains and removals too | 0 to 3,999 | 0 |
+| Shortly before fb74cb8, with 7dcd04e's imports | 0 to 5,999 | 1: the leader that unseated itself |
+| b048be5 | 0 to 2,794 | 0, but 4833 still failed |
+| 7b10004 | 0 to 2,606, and 4833 | 0 |
+
+No scripted case holds the fix for the leader that unseated itself, and its seed will drift as the code changes.
 
 ## Can it fail?
 
