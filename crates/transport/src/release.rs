@@ -8,7 +8,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Raised when a node could not follow an older one's messages, or would compute other bits.
-pub const PROTOCOL: u32 = 1;
+pub const PROTOCOL: u32 = 2;
 
 /// What every name for the TLS handshake between nodes starts with.
 pub(crate) const FAMILY: &str = "halocline/";
