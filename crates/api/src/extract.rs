@@ -9,7 +9,10 @@ use halocline_core::{ensure, error, limits};
 use halocline_engine::Reservation;
 use serde::de::DeserializeOwned;
 
-use crate::{Api, blocking, body, failure::Reply, model::Failure};
+use crate::{
+    Api, blocking, body,
+    failure::{Failure, Reply},
+};
 
 /// Room for the largest labels, in base64.
 pub const LARGE_JSON: u64 = limits::LABEL_BYTES as u64 * 3 / 2;

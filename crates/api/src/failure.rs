@@ -5,16 +5,26 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use halocline_core::ErrorKind;
+use halocline_core::{Error, ErrorKind};
 
-use crate::model::Failure;
+use crate::model;
 
 /// A handler's result.
 pub type Reply<T> = Result<T, Failure>;
 
+/// An error that a handler can return. Its body is a [`model::Failure`].
+#[derive(Debug)]
+pub struct Failure(Error);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let status = match self.kind {
+        let status = match self.0.kind {
             ErrorKind::Invalid => StatusCode::BAD_REQUEST,
             ErrorKind::Unauthenticated => StatusCode::UNAUTHORIZED,
             ErrorKind::Denied => StatusCode::FORBIDDEN,
@@ -25,7 +35,7 @@ impl IntoResponse for Failure {
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::Full => StatusCode::INSUFFICIENT_STORAGE,
         };
-        let mut response = (status, Json(self)).into_response();
+        let mut response = (status, Json(model::Failure::from(self.0))).into_response();
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Bearer");
             response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);

@@ -12,7 +12,10 @@ use halocline_catalog::{FIRST_USER, User};
 use halocline_core::{Digest, Result, error};
 use headers::{Authorization, HeaderMapExt, authorization::Bearer};
 
-use crate::{Api, failure::Reply, model::Failure};
+use crate::{
+    Api,
+    failure::{Failure, Reply},
+};
 
 /// A change is a write to the catalog on five machines, and counts as this many requests.
 const CHANGE_WEIGHT: u32 = 10;

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
 use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error};
+use halocline_planner::Explained;
 
 use crate::{
     history,
-    model::{ArrayInfo, Job, JobState, Origin, Progress, Ranges, Stats},
+    model::{ArrayInfo, Job, JobState, Origin, Phase, PlannedStage, Progress, Ranges, Stats},
 };
 
 /// The URL at which clients reach the node at `host:port`: plain on loopback, else TLS.
@@ -17,6 +18,23 @@ pub fn node_url(addr: &str) -> String {
         Err(_) => addr.rsplit_once(':').is_some_and(|(host, _)| host == "localhost"),
     };
     format!("{}://{addr}", if loopback { "http" } else { "https" })
+}
+
+/// Where a node is in its life.
+pub fn phase(phase: catalog::Phase) -> Phase {
+    match phase {
+        catalog::Phase::Joining => Phase::Joining,
+        catalog::Phase::Serving => Phase::Serving,
+        catalog::Phase::Draining => Phase::Draining,
+        catalog::Phase::Drained => Phase::Drained,
+        catalog::Phase::Leaving => Phase::Leaving,
+    }
+}
+
+/// One stage of a plan.
+pub fn stage(stage: Explained) -> PlannedStage {
+    let Explained { operations, bytes_read, bytes_written, bytes_sent } = stage;
+    PlannedStage { operations, bytes_read, bytes_written, bytes_sent }
 }
 
 /// Reads a job's [description](history::description).

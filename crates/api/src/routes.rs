@@ -35,10 +35,10 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Api, gate, model::Failure, monitor};
+use crate::{Api, failure::Failure, gate, model, monitor};
 
 #[derive(OpenApi)]
-#[openapi(info(title = "Halocline"), components(schemas(Failure)), security(("token" = [])))]
+#[openapi(info(title = "Halocline"), components(schemas(model::Failure)), security(("token" = [])))]
 struct Description;
 
 /// Every route, with a token required wherever it is not expressly waived.

@@ -1,17 +1,15 @@
-//! A read's cells as they are stored: how a node sends them, and a client decodes and checks them.
+//! A read's cells as they are stored: how a node sends them, for a client to decode and check.
 //!
 //! A keeper then only copies compressed bytes from its disk to the network, and the one checksum
 //! covers their whole way.
 
 use bytes::Bytes;
-use halocline_core::{DType, Digest, Region, Result, Schema, TILE_CELLS, ensure};
+use halocline_core::{DType, Digest, Region, Result, Schema};
 use halocline_kernels::tile;
 use halocline_store::{Brick, Buffer};
 
 use crate::{read::Output, wire::Parcel};
 
-/// A box as users see it, its shape with any dropped axes, the hash of its cells, and their encoding.
-type Piece<'a> = (Region, Vec<u64>, Digest, &'a [u8]);
 /// Room for what comes before a usual piece's encoding.
 const HEAD_BYTES: usize = 64;
 
@@ -76,35 +74,10 @@ impl Output for Pieces {
     }
 }
 
-/// Decodes and checks the pieces that a node has sent for a region, and shows each to `see`.
-pub fn unpack_pieces(
-    mut body: &[u8],
-    (dtype, region): (DType, &Region),
-    mut see: impl FnMut(&Region, &[u8]),
-) -> Result<()> {
-    let (mut buffer, mut found) = (Buffer::default(), 0);
-    while !body.is_empty() {
-        let ((piece, shape, hash, encoded), rest): (Piece, _) = postcard::take_from_bytes(body)?;
-        let count = Region::of_shape(&shape).cells();
-        let fits = piece.rank() == region.rank()
-            && piece.0.iter().all(|range| range.start < range.end)
-            && piece.cells() == count
-            && count <= TILE_CELLS;
-        ensure!(fits, Corrupt, "a node sent a piece that is no tile");
-        let cells = buffer.reset(count as usize * dtype.size());
-        tile::decode(dtype, &shape, encoded, cells)?;
-        ensure!(tile::hash(cells) == hash, Corrupt, "a tile failed its checksum");
-        see(&piece, cells);
-        found += piece.intersect(region).map_or(0, |part| part.cells());
-        body = rest;
-    }
-    let due = region.cells();
-    ensure!(found == due, Corrupt, "a node sent {found} cells, not {due}");
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
+    use halocline_protocol::unpack_pieces;
+
     use super::*;
 
     #[test]

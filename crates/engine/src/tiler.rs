@@ -1,98 +1,20 @@
-//! An upload's parts as tiles in their stored form: how a client makes them, and a node checks them.
-//!
-//! A client then holds and sends only compressed cells, and a node need not encode them.
+//! How a node checks the tiles that a client's [`Tiler`] has made of an upload's parts.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use halocline_core::{
-    DType, Digest, Layout, Packing, Region, Result, Tiling, copy_cells, ensure, error, limits,
-};
+use halocline_core::{DType, Digest, Packing, Region, Result, Tiling, ensure, error, limits};
 use halocline_kernels::tile;
+pub(crate) use halocline_protocol::{Tiler, normalise};
 use halocline_store::Buffer;
-use serde::{Deserialize, Serialize};
 
 use crate::wire::Parcel;
 
 /// The most bytes of a part's tiles. Those that do not compress are a little longer than their cells.
 pub const TILES_BYTES: u64 = 2 * limits::BRICK_BYTES;
-/// A slab is joined from tiles until it has this many cells.
-const SLAB_CELLS: u64 = 1 << 18;
 
 /// A tile's number in its part, the hash of its cells, and its stored form.
 type Sent<'a> = (u64, Digest, &'a [u8]);
-
-/// Cuts and encodes the cells of one upload. Regions count from the first cell that is sent.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tiler {
-    pub(crate) layout: Layout,
-    pub(crate) origin: Vec<u64>,
-    pub(crate) dtype: DType,
-    pub(crate) compress: bool,
-}
-
-impl Tiler {
-    /// The bytes of a region's cells.
-    pub fn bytes(&self, region: &Region) -> u64 {
-        region.cells() * self.dtype.size() as u64
-    }
-
-    /// Cuts a part between tiles, along the axis that gives the most slabs no thinner than `grain`.
-    pub fn slabs(&self, part: &Region, grain: &[u64]) -> Vec<Region> {
-        let tiling = self.layout.tiling(&part.plus(&self.origin));
-        let along = |axis: usize| {
-            let least = grain[axis].max(SLAB_CELLS.div_ceil(part.cells() / part.len(axis)));
-            let step = least.div_ceil(self.layout.cuts[axis].tile);
-            let tiles = tiling.positions().0[axis].clone();
-            let slab = |first: u64| {
-                let last = tiles.end.min(first + step) - 1;
-                let cells = tiling.span(axis, first).start..tiling.span(axis, last).end;
-                tiling.region.with(axis, cells).minus(&self.origin)
-            };
-            tiles.clone().step_by(step as usize).map(slab).collect()
-        };
-        (0..part.rank()).rev().map(along).max_by_key(Vec::len).unwrap_or_else(|| vec![part.clone()])
-    }
-
-    /// The tiles of one of a part's slabs, from cells that hold it. Those of all its slabs, in any
-    /// order, make the part.
-    pub fn encode(
-        &self,
-        part: &Region,
-        slab: &Region,
-        (held, cells): (&Region, &[u8]),
-        packings: &[Packing],
-    ) -> Result<Vec<u8>> {
-        let (wanted, got) = (self.bytes(held), cells.len() as u64);
-        ensure!(got == wanted, Invalid, "cells {:?} must have {wanted} bytes, not {got}", held.0);
-        ensure!(held.contains(slab), Invalid, "cells {:?} lack {:?}", held.0, slab.0);
-        let (room, held) = (self.bytes(slab) as usize / 2, held.plus(&self.origin));
-        let (tiling, slab) =
-            (self.layout.tiling(&part.plus(&self.origin)), slab.plus(&self.origin));
-        let (dtype, mut sent) = (self.dtype, Vec::with_capacity(room));
-        let (mut plain, mut scratch) = (Buffer::default(), Buffer::default());
-        for position in tiling.touching(&slab).points() {
-            let tile = tiling.tile(&position);
-            let own = plain.reset(self.bytes(&tile) as usize);
-            copy_cells((&held, cells), (&tile, own), dtype.size());
-            normalise(dtype, own);
-            let Parcel { hash, encoded } =
-                pack_tile(dtype, (&tile, own), (self.compress, packings), &mut scratch);
-            // Bytes are their length and then themselves, and serde would copy them one by one.
-            let head = (tiling.positions().place(&position), hash, encoded.len());
-            sent = postcard::to_extend(&head, sent)?;
-            sent.extend_from_slice(&encoded);
-        }
-        Ok(sent)
-    }
-}
-
-/// Any byte but 0 is true.
-pub(crate) fn normalise(dtype: DType, cells: &mut [u8]) {
-    if dtype == DType::Bool {
-        cells.iter_mut().for_each(|cell| *cell = 1.min(*cell));
-    }
-}
 
 /// Gives a tile its stored form, in no more memory than that needs.
 pub(crate) fn pack_tile(
@@ -131,7 +53,7 @@ pub(crate) fn is_sound(dtype: DType, tile: &Region, parcel: &Parcel, cells: &mut
 
 #[cfg(test)]
 mod tests {
-    use halocline_core::Schema;
+    use halocline_core::{Layout, Schema};
 
     use super::*;
 

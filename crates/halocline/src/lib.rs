@@ -8,10 +8,10 @@
 
 mod bench;
 pub mod cli;
-pub mod client;
 mod interrupt;
 pub mod local;
 pub mod node;
 mod output;
 
-pub use halocline_api::model;
+pub use halocline_client as client;
+pub use halocline_protocol::model;

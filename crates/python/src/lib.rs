@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use halocline::{
-    client::Client,
+use halocline_client::Client;
+use halocline_core::{Canvas, Packing, Region, Result, ensure, error};
+use halocline_protocol::{
+    Tiler,
     model::{ArrayInfo, Part, Ranges},
 };
-use halocline_core::{Canvas, Packing, Region, Result, ensure, error};
-use halocline_engine::Tiler;
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{runtime::Runtime, task::AbortHandle};
 

@@ -3,12 +3,11 @@
 use std::{path::Path, sync::Arc};
 
 use halocline_core::{Result, error};
+use halocline_protocol::tls::provider;
 use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::CertifiedKey,
 };
-
-use crate::tls::provider;
 
 /// A chain of certificates, and the key of its first.
 pub struct Certificate(pub(crate) Arc<CertifiedKey>);

@@ -8,7 +8,6 @@
 mod answer;
 mod caller;
 mod certificate;
-mod client;
 mod frame;
 mod link;
 mod listener;
@@ -28,7 +27,6 @@ use tokio::net::TcpListener;
 
 use caller::Pool;
 pub use certificate::Certificate;
-pub use client::client_config;
 #[doc(hidden)]
 pub use frame::message_lengths;
 pub use listener::{ClientStream, Clients};

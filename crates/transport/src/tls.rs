@@ -6,14 +6,14 @@
 use std::{fmt::Display, io, sync::Arc};
 
 use halocline_core::{Error, Result, error};
+use halocline_protocol::tls::{HTTP, OWN_CLIENT, PEER_NAME, peer_name, provider};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::{
-    CipherSuite, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
+    ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
-    crypto::CryptoProvider,
     pki_types::{PrivateKeyDer, ServerName},
     server::{Acceptor, WebPkiClientVerifier},
     sign::SingleCertAndKey,
@@ -26,13 +26,6 @@ use crate::{
     Certificate, Secrets,
     release::{FAMILY, Release},
 };
-
-pub(crate) const HTTP: &str = "http/1.1";
-/// Offered beside [`HTTP`] by a client that trusts only the cluster's CA.
-pub(crate) const OWN_CLIENT: &str = "halocline-client";
-
-/// Every node's certificate has this name, since all who hold the keys are equally trusted.
-const PEER_NAME: &str = "peer.halocline.invalid";
 
 /// Who has connected.
 pub(crate) enum Visitor {
@@ -141,20 +134,6 @@ fn explain(cause: io::Error) -> io::Error {
     }
 }
 
-pub(crate) fn peer_name() -> ServerName<'static> {
-    ServerName::try_from(PEER_NAME).expect("it is a valid name")
-}
-
-pub(crate) fn provider() -> CryptoProvider {
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-    let mut provider = rustls::crypto::ring::default_provider();
-    // It is the cheapest cipher where the processor has AES, and as strong as the keys.
-    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    // A server that knows a stronger group asks for it, at the price of a round trip as well.
-    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
-    provider
-}
-
 /// The libraries default to P-384, for keys and for their exchange. That makes a handshake ten
 /// times as costly, and a leader may get a thousand at once.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
@@ -207,6 +186,8 @@ fn issue(secrets: &Secrets, host: &str) -> Result<(rcgen::Certificate, KeyPair),
 
 #[cfg(test)]
 mod tests {
+    use halocline_protocol::tls::client_config;
+    use rustls::NamedGroup;
     use tokio::net::TcpListener;
 
     use super::*;
@@ -258,7 +239,7 @@ mod tests {
     async fn a_client_that_claims_to_be_a_peer_is_refused() {
         let secrets = Secrets::create(tempfile::tempdir().unwrap().path()).unwrap();
         let ours = Tls::new(&secrets, "a:1", None).unwrap();
-        let mut keyless = crate::client_config(secrets.ca().clone()).unwrap();
+        let mut keyless = client_config(secrets.ca().clone()).unwrap();
         let client = Tls { caller: Arc::new(keyless.clone()), ..ours.clone() };
         let (called, admitted) = shake(&client, &ours).await;
         assert!(called.is_ok() && !admitted);

@@ -14,7 +14,7 @@ use crate::{
     extract::{Admin, Path, Query},
     failure::Reply,
     model::{Floor, FloorRun, Health, Node, Racks, Status},
-    node_url,
+    node_url, present,
 };
 
 /// A probe wants a quick "no" more than the catalog's patient retries.
@@ -80,7 +80,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         alive: node.alive,
         voter: node.voter,
         leader: node.leader,
-        phase: node.phase.into(),
+        phase: present::phase(node.phase),
         waits_for_jobs: node.waits_for_jobs.iter().map(|job| job.0).collect(),
         pace: node.pace,
         stored_bytes: node.stored_bytes,

@@ -12,7 +12,7 @@ use crate::{
     Api, blocking,
     extract::{Payload, Query},
     failure::Reply,
-    model::{Plan, Planned, PlannedStage},
+    model::{Plan, Planned},
     present,
 };
 
@@ -152,7 +152,7 @@ impl Prepared {
         Ok(Planned {
             schema: (&calculation.output).into(),
             source_box,
-            stages: stages.into_iter().map(PlannedStage::from).collect(),
+            stages: stages.into_iter().map(present::stage).collect(),
             labels: with_labels.then(|| self.labels()).transpose()?.map(Into::into),
         })
     }

@@ -19,7 +19,7 @@ use headers::{AcceptRanges, ContentRange, HeaderMapExt, Range};
 use hyper::ext::ReasonPhrase;
 use quick_cache::{Weighter, sync::Cache};
 
-use crate::{Api, blocking, extract::Path, grant, model::Failure, present};
+use crate::{Api, blocking, extract::Path, failure::Failure, grant, present};
 
 const CACHE_BYTES: u64 = 96 << 20;
 /// What a view is taken to weigh, apart from its coordinates' values.

@@ -4,61 +4,19 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     num::NonZero,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::Cluster;
 use crate::node::Settings;
 
-const CLUSTER: &str = "cluster.json";
 const REMEMBERED: &str = "up.json";
 
-/// What `cluster.json` holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cluster {
-    /// The URL of a node that was running when the file was written.
-    pub url: String,
-    /// The administrator's token.
-    pub token: String,
-    /// Every node, by index.
-    pub nodes: Vec<Node>,
-}
-
-/// One node of a local cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Node {
-    /// Where it listens.
-    pub url: String,
-    /// The process that was last started for it.
-    pub pid: u32,
-    /// Its data.
-    pub dir: PathBuf,
-}
-
-impl Cluster {
-    /// Reads the `cluster.json` in a folder.
-    pub fn read(dir: &Path) -> Result<Self> {
-        Self::find(dir)?.with_context(|| {
-            let dir = dir.display().to_string();
-            let advice = match dir.rsplit_once(':') {
-                Some((_, port)) if port.parse::<u16>().is_ok() => {
-                    "a node's address needs https:// before it".into()
-                }
-                _ => format!("start one with `halocline up --nodes 5 --dir {dir}`"),
-            };
-            format!("there is no cluster in {dir}; {advice}")
-        })
-    }
-
-    pub(super) fn find(dir: &Path) -> Result<Option<Self>> {
-        read(&dir.join(CLUSTER))
-    }
-
-    pub(super) fn write(&self, dir: &Path) -> Result<()> {
-        write(dir, CLUSTER, self)
-    }
+pub(super) fn write_cluster(dir: &Path, cluster: &Cluster) -> Result<()> {
+    write(dir, Cluster::FILE, cluster)
 }
 
 /// What one `up` tells the next.

@@ -16,5 +16,5 @@ mod ready;
 mod up;
 
 pub use down::down;
-pub use folder::{Cluster, Node};
+pub use halocline_client::{Cluster, Node};
 pub use up::{Up, up};

@@ -169,7 +169,7 @@ impl Launch<'_> {
         let nodes: Vec<Node> = pids.into_iter().enumerate().map(node).collect();
         let first = self.running.iter().position(|&runs| runs).unwrap_or(0);
         let cluster = Cluster { url: nodes[first].url.clone(), token, nodes };
-        cluster.write(self.dir)?;
+        folder::write_cluster(self.dir, &cluster)?;
 
         let members =
             (0..cluster.nodes.len()).filter(|&it| !Process::new(self.dir, it).is_removed());

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use halocline_core::{DType, Step};
-use halocline_engine::Tiler;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{ArrayInfo, Failure, Labels, Origin, Ranges};
+use crate::Tiler;
 
 /// Steps to check against an array, without running them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

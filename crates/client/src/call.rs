@@ -249,14 +249,17 @@ pub(super) fn silence(error: reqwest::Error) -> Error {
 
 /// How one node on this machine stands.
 #[derive(PartialEq, Eq)]
-pub(crate) enum Probe {
+pub enum Probe {
+    /// It does not answer.
     Silent,
+    /// It answers, but does not take jobs yet.
     Starting,
     /// It takes jobs, and has this id.
     Ready(String),
 }
 
-pub(crate) async fn probe(url: &str, limit: Duration) -> Probe {
+/// Asks a node on this machine how it stands. No token is sent.
+pub async fn probe(url: &str, limit: Duration) -> Probe {
     let request = trust::plain().get(format!("{url}/v1/health")).timeout(limit);
     let Ok(response) = request.send().await else { return Probe::Silent };
     let body = response.bytes().await.unwrap_or_default();

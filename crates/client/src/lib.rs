@@ -5,19 +5,20 @@
 //!
 //! ```no_run
 //! # async fn example() -> halocline_core::Result<()> {
-//! use halocline::client::Client;
+//! use halocline_client::Client;
 //! use halocline_core::Step;
 //!
 //! let client = Client::connect("./lab")?;
 //! let sst = client.array("sst", None).await?;
 //! let job = client.compute(&sst, vec![Step::Cummax { dim: "time".into() }], "peak").await?;
-//! let cells = client.read_all(halocline::client::committed(&job)?).await?;
+//! let cells = client.read_all(halocline_client::committed(&job)?).await?;
 //! # Ok(()) }
 //! ```
 
 mod access;
 mod arrays;
 mod call;
+mod cluster;
 mod edit;
 mod encode;
 mod files;
@@ -32,21 +33,20 @@ mod trust;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use call::Call;
-pub(crate) use call::{Probe, probe};
+pub use call::{Probe, probe};
+pub use cluster::{Cluster, Node};
 pub use edit::Placing;
 pub use encode::Cells;
 use halocline_core::{Result, ensure, error};
+pub use halocline_protocol::model;
 pub use inspect::Plot;
 pub use jobs::committed;
 use nodes::Nodes;
 use reqwest::Method;
-pub(crate) use transfer::blocking;
+pub use transfer::blocking;
 use trust::Connections;
 
-use crate::{
-    local::Cluster,
-    model::{NodeId, Outlook, Status},
-};
+use crate::model::{NodeId, Outlook, Status};
 
 /// A user's handle on a cluster. Clones share their connections.
 #[derive(Clone)]
@@ -70,7 +70,7 @@ impl Client {
             })?;
             return Self::new(cluster.split(','), &token);
         }
-        let mut local = Cluster::read(Path::new(cluster)).map_err(|e| error!(NotFound, "{e:#}"))?;
+        let mut local = Cluster::read(Path::new(cluster))?;
         local.token = token.unwrap_or(local.token);
         // Whichever node takes a job coordinates it, so spread the clients.
         fastrand::shuffle(&mut local.nodes);
@@ -167,6 +167,10 @@ impl Client {
 
 fn without_scheme(node: &str) -> &str {
     node.split_once("://").map_or(node, |(_, addr)| addr.trim_end_matches('/'))
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// A new id for a request. Sending the request again with the same id is harmless.

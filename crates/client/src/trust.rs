@@ -3,6 +3,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use halocline_core::{Result, ensure, error};
+use halocline_protocol::tls;
 use reqwest::{ClientBuilder, Url, redirect};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::OnceCell;
@@ -38,18 +39,14 @@ impl Connections {
         let direct = self.is_direct || is_loopback(node);
         let pool = self.tls[usize::from(direct)].get_or_try_init(|| async {
             let ca = self.check(node, &fetch_ca(node, direct).await?)?;
-            let tls = halocline_transport::client_config(ca)?;
+            let tls = tls::client_config(ca)?;
             builder(direct).tls_backend_preconfigured(tls).build().map_err(silence)
         });
         pool.await
     }
 
     fn check(&self, node: &Url, pem: &[u8]) -> Result<CertificateDer<'static>> {
-        let is_named = |der: &CertificateDer| {
-            let hash = ring::digest::digest(&ring::digest::SHA256, der);
-            let hex: String = hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
-            hex == self.fingerprint
-        };
+        let is_named = |der: &CertificateDer| tls::fingerprint(der) == self.fingerprint;
         CertificateDer::from_pem_slice(pem).ok().filter(is_named).ok_or_else(|| {
             error!(
                 Unauthenticated,

@@ -120,19 +120,6 @@ pub enum Phase {
     Leaving,
 }
 
-impl From<halocline_catalog::Phase> for Phase {
-    fn from(phase: halocline_catalog::Phase) -> Self {
-        use halocline_catalog::Phase::*;
-        match phase {
-            Joining => Self::Joining,
-            Serving => Self::Serving,
-            Draining => Self::Draining,
-            Drained => Self::Drained,
-            Leaving => Self::Leaving,
-        }
-    }
-}
-
 /// The node that a request was about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeId {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{executor::ThreadPool, future::try_join_all, task::SpawnExt};
 use halocline_core::{Packing, Region, Result};
-use halocline_engine::Tiler;
 use halocline_formats::Source;
+use halocline_protocol::Tiler;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::blocking;
-use crate::{model::Part, node::cores};
+use crate::{cores, model::Part};
 
 /// The tiles that are held at once. A part counts as if it will not compress, until it has.
 const TILES_BYTES: usize = 256 << 20;

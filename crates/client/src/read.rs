@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Canvas, DType, Error, ErrorKind::Corrupt, Region, Result, ensure};
-use halocline_engine::unpack_pieces;
+use halocline_protocol::unpack_pieces;
 use reqwest::{Method, Url};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -3,7 +3,6 @@
 use std::{fmt, str::FromStr};
 
 use halocline_core::{Attrs, DType, Error, Region, Schema, Step, error};
-use halocline_planner::Explained;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -70,12 +69,6 @@ pub struct PlannedStage {
     pub bytes_written: u64,
     /// Carries, halos and other arrays' cells that pass between bricks.
     pub bytes_sent: u64,
-}
-
-impl From<Explained> for PlannedStage {
-    fn from(Explained { operations, bytes_read, bytes_written, bytes_sent }: Explained) -> Self {
-        Self { operations, bytes_read, bytes_written, bytes_sent }
-    }
 }
 
 /// One version of an array.

@@ -10,8 +10,8 @@ use tokio::task::JoinError;
 
 use super::{Call, Cells, Client, Placing, encode::Encoder, request_id};
 use crate::{
+    cores,
     model::{FinishUpload, Job, NewUpload, Part, PartReceipt, Upload},
-    node::cores,
 };
 
 /// The cells that one download keeps in flight.
@@ -135,7 +135,7 @@ impl Client {
         self.json(call.long()).await
     }
 
-    /// Sends the tiles that an upload's [`Tiler`](halocline_engine::Tiler) has made of a part, and
+    /// Sends the tiles that an upload's [`Tiler`](halocline_protocol::Tiler) has made of a part, and
     /// gives its hash.
     pub async fn send_part(&self, job: u64, part: &Part, tiles: Bytes) -> Result<String> {
         let path = ["uploads", &job.to_string(), "parts", &part.id.to_string()];
@@ -153,7 +153,7 @@ pub(super) fn width(cells: impl Iterator<Item = u64>, size: usize) -> usize {
 }
 
 /// Runs work that blocks or computes, off the threads that pass messages.
-pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     joined(tokio::task::spawn_blocking(work)).await
 }
 
