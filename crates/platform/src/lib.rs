@@ -11,7 +11,7 @@ pub mod real;
 pub mod sim;
 mod workers;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space};
 pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
@@ -30,8 +30,22 @@ pub trait Host: Send + Sync + 'static {
         u64::MAX
     }
 
+    /// What this process has used since it started. A simulated node uses nothing.
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+
     /// Marks that the node has reached a named step. A fault test may end the node here.
     fn reached(&self, _step: &'static str) {}
+}
+
+/// What a process has used, as the operating system counts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Time on all cores, in the program and in the kernel.
+    pub cpu: Duration,
+    /// Bytes that were read from a disk. Reads that the page cache answered do not count.
+    pub disk_bytes_read: u64,
 }
 
 /// Everything outside a node.

@@ -10,12 +10,19 @@ mod workers;
 use std::{
     path::Path,
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use halocline_core::Result;
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
 
-use crate::{Host, Network, Platform};
+use crate::{Host, Network, Platform, Usage};
+
+/// The unit in which Linux counts a process's reads from disk.
+const SECTOR_BYTES: u64 = 512;
 
 /// The platform of a node that keeps its data in `dir` and computes on `threads` threads.
 ///
@@ -42,6 +49,15 @@ impl Host for System {
     fn memory_bytes(&self) -> u64 {
         let machine = rustix::system::sysinfo();
         machine.totalram * u64::from(machine.mem_unit)
+    }
+
+    fn usage(&self) -> Usage {
+        let used = getrusage(UsageWho::RUSAGE_SELF).expect("a process may ask about itself");
+        let cpu = used.user_time() + used.system_time();
+        Usage {
+            cpu: Duration::from_micros(cpu.num_microseconds() as u64),
+            disk_bytes_read: used.block_reads() as u64 * SECTOR_BYTES,
+        }
     }
 
     fn random(&self) -> u64 {
