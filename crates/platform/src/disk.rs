@@ -2,7 +2,8 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-/// What buffers, offsets and lengths must be multiples of under [`Access::Direct`].
+/// What buffers, offsets and lengths must be multiples of under [`Access::Direct`] and
+/// [`Access::DirectRead`].
 pub const DIRECT_ALIGN: usize = 4096;
 
 /// How a file is opened.
@@ -16,6 +17,8 @@ pub enum Access {
         /// Whether its reads give way to a [rush](crate::Workers::rush).
         is_bulk: bool,
     },
+    /// As `Read`, with aligned reads that bypass the page cache where the file system can.
+    DirectRead,
     /// For reading and writing. It is created if need be.
     Write,
     /// As `Write`, with aligned writes that bypass the page cache where the file system can.
@@ -78,6 +81,10 @@ pub trait File: Send + Sync + 'static {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Hints that these bytes will soon be read.
     fn prefetch(&self, _bytes: Range<u64>) {}
+    /// Asks the operating system to drop its synced contents from the page cache.
+    fn evict(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Hints that most of it will soon be read. False if each part should be prefetched instead.
     fn preload(&self) -> bool {
         false

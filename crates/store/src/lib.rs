@@ -15,6 +15,7 @@ mod account;
 mod brick;
 mod buffer;
 mod draft;
+mod files;
 mod known;
 mod layers;
 mod page;

@@ -83,7 +83,7 @@ impl Disk for Folder {
         Ok(match access {
             Access::Read => Arc::new(Cached { file: open()?, path, workers: self.workers.clone() }),
             Access::Write => Arc::new(open()?),
-            Access::Direct => Arc::new(direct(open()?)?),
+            Access::Direct | Access::DirectRead => Arc::new(direct(open()?)?),
             Access::Stream { is_bulk } => {
                 Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone(), is_bulk))
             }

@@ -254,7 +254,8 @@ struct OpenFile {
 impl OpenFile {
     fn check_aligned(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let numbers = [bytes.as_ptr().addr(), bytes.len(), offset as usize];
-        if self.access == Access::Direct && numbers.iter().any(|n| n % DIRECT_ALIGN != 0) {
+        let is_direct = matches!(self.access, Access::Direct | Access::DirectRead);
+        if is_direct && numbers.iter().any(|n| n % DIRECT_ALIGN != 0) {
             return Err(io::Error::new(ErrorKind::InvalidInput, "direct I/O must be aligned"));
         }
         Ok(())
