@@ -51,3 +51,9 @@ def period(times: NDArray[Any], name: str) -> NDArray[Any]:
     is_end = name.endswith("E")
     edge = (first + is_end * _MONTHS[name]).astype("M8[M]").astype("M8[D]")
     return np.asarray(edge - int(is_end), "M8[h]")
+
+
+def every_period(times: NDArray[Any], name: str) -> NDArray[Any]:
+    """The labels from the earliest date's period to the latest's, with the empty ones."""
+    hours = _dates(times).astype("M8[h]")
+    return np.unique(period(np.arange(hours.min(), hours.max() + 1), name))

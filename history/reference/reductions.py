@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from history.log import Json
+from history.reference import dates
 from history.reference.array import Array, Cells, Unfit, require, select
 from history.reference.scans import extreme, fitted
 
@@ -17,6 +18,22 @@ _Total = Callable[[Cells, Cells, int, int], Cells]
 
 
 def reduce(array: Array, step: Json) -> Array:
+    totals = _of_groups_with_cells(array, step)
+    name = step.get("by", "") and step["by"].split(".")[1]
+    if name not in dates.PERIODS:
+        return totals
+    labels = dates.every_period(array.coords["t"], name)
+    if len(labels) == len(totals.coords["t"]):
+        return totals
+    lines, kind = np.moveaxis(totals.cells, totals.axis("t"), 0), totals.cells.dtype
+    dtype = np.dtype(float) if kind == bool else np.result_type(kind, np.float32)
+    cells = np.full((len(labels), *lines.shape[1:]), np.nan, dtype)
+    cells[np.isin(labels, totals.coords["t"])] = lines
+    cells = np.moveaxis(cells, 0, totals.axis("t"))
+    return replace(totals, cells=cells, coords=totals.coords | {"t": labels})
+
+
+def _of_groups_with_cells(array: Array, step: Json) -> Array:
     op, cells = step["op"], array.cells
 
     def over(terms: Cells, total: _Total) -> Array:

@@ -159,7 +159,7 @@ impl Layout {
     }
 
     /// Whether it has a number for every brick of a region.
-    pub(crate) fn numbers(&self, region: &Region) -> bool {
+    pub fn numbers(&self, region: &Region) -> bool {
         let positions = self.positions(region);
         self.minor_axes().all(|axis| positions.0[axis].end <= self.counts[axis])
     }

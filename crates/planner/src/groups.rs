@@ -24,6 +24,8 @@ pub struct Groups {
     keys: Vec<i64>,
     /// For periods, what makes their keys dates.
     units: Option<Attrs>,
+    /// The label of each result, in ascending order. A period has one even if it has no cells.
+    labels: Vec<i64>,
 }
 
 /// What comes after the dot.
@@ -61,15 +63,37 @@ impl Groups {
         if dim != name && value.schema.axis(name).is_ok() {
             return Err(refuse(&format!("the array already has a dimension {name:?}")));
         }
-        let (keys, units) = rule.keys(&coord).map_err(|cause| refuse(&cause.message))?;
-        Ok(Self { name: name.into(), dim: dim.clone(), axis: value.schema.axis(dim)?, keys, units })
+        let (keys, labels, units) = match rule {
+            Rule::Part(key) => {
+                let dates = dates(&coord).map_err(|cause| refuse(&cause.message))?;
+                let keys: Vec<_> = dates.iter().map(key).collect();
+                let labels = distinct(&keys);
+                (keys, labels, None)
+            }
+            Rule::Period(frequency) => {
+                let periods = frequency.periods(&coord).map_err(|cause| refuse(&cause.message))?;
+                (periods.of_dates, periods.labels, Some(periods.attrs))
+            }
+        };
+        let axis = value.schema.axis(dim)?;
+        Ok(Self { name: name.into(), dim: dim.clone(), axis, keys, units, labels })
     }
 
-    /// Each cell's group, numbered in ascending order, and the coordinate of the groups.
-    pub fn numbered(&self) -> (Vec<u32>, Coord, u64) {
-        let distinct: Vec<_> = BTreeSet::from_iter(self.keys.iter().copied()).into_iter().collect();
-        let numbers = self.keys.iter().map(|key| distinct.partition_point(|own| own < key) as u32);
-        (numbers.collect(), self.coord(&self.name, &distinct), distinct.len() as u64)
+    /// Each cell's group. Only the groups that have cells are numbered, in ascending order.
+    pub fn numbered(&self) -> Vec<u32> {
+        let occupied = distinct(&self.keys);
+        self.keys.iter().map(|key| occupied.partition_point(|own| own < key) as u32).collect()
+    }
+
+    /// For each result, the [number](Self::numbered) of its group, or `None` for an empty period.
+    pub fn results(&self) -> Vec<Option<u64>> {
+        let occupied = distinct(&self.keys);
+        self.labels.iter().map(|label| Some(occupied.binary_search(label).ok()? as u64)).collect()
+    }
+
+    /// The coordinate of the results.
+    pub fn of_results(&self) -> Coord {
+        self.coord(&self.name, &self.labels)
     }
 
     /// The coordinate that gives each cell's group.
@@ -155,14 +179,6 @@ impl Groups {
     }
 }
 
-impl Rule {
-    fn keys(&self, coord: &Coord) -> Result<(Vec<i64>, Option<Attrs>)> {
-        Ok(match self {
-            Self::Part(key) => (dates(coord)?.iter().map(key).collect(), None),
-            Self::Period(frequency) => {
-                let (hours, attrs) = frequency.periods(coord)?;
-                (hours, Some(attrs))
-            }
-        })
-    }
+fn distinct(keys: &[i64]) -> Vec<i64> {
+    BTreeSet::from_iter(keys.iter().copied()).into_iter().collect()
 }

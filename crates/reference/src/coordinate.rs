@@ -87,7 +87,7 @@ pub(crate) struct Groups {
     pub calendar: Option<Calendar>,
     /// Each cell's label.
     pub of_cell: Vec<f64>,
-    /// The labels that occur, in ascending order.
+    /// The labels that occur, and those of the empty periods between them, in ascending order.
     pub labels: Vec<f64>,
 }
 
@@ -98,16 +98,18 @@ impl Array {
         let Some(Coordinate { values, calendar: Some(calendar) }) = self.coords.get(dim) else {
             return Err(Error::Invalid(format!("{dim} has no dates")));
         };
-        let (name, calendar, of_cell) = if calendar.part(name, 0).is_ok() {
+        let (name, calendar, of_cell, labels) = if calendar.part(name, 0).is_ok() {
             require(self.axis(name).is_err(), "the groups' name is taken")?;
             let parts = values.iter().map(|&hours| Ok(calendar.part(name, hours as u64)? as f64));
-            (name, None, parts.collect::<Result<Vec<_>>>()?)
+            let of_cell = parts.collect::<Result<Vec<_>>>()?;
+            let mut labels = of_cell.clone();
+            labels.sort_by(f64::total_cmp);
+            labels.dedup();
+            (name, None, of_cell, labels)
         } else {
-            (dim, Some(*calendar), periods::labels(*calendar, name, values)?)
+            let periods = periods::labels(*calendar, name, values)?;
+            (dim, Some(*calendar), periods.of_hours, periods.all)
         };
-        let mut labels = of_cell.clone();
-        labels.sort_by(f64::total_cmp);
-        labels.dedup();
         Ok(Groups { axis: self.axis(dim)?, name: name.into(), calendar, of_cell, labels })
     }
 

@@ -4,8 +4,16 @@ use crate::{Calendar, Error, Result};
 
 const MONTHS: &str = "JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC";
 
-/// The hour that labels the period of each hour. None may begin before 2000.
-pub(crate) fn labels(calendar: Calendar, frequency: &str, hours: &[f64]) -> Result<Vec<f64>> {
+/// The hours that label some periods.
+pub(crate) struct Periods {
+    /// The period of each hour.
+    pub of_hours: Vec<f64>,
+    /// Every period from the earliest of those to the latest.
+    pub all: Vec<f64>,
+}
+
+/// The periods that some hours are in. None may begin before 2000.
+pub(crate) fn labels(calendar: Calendar, frequency: &str, hours: &[f64]) -> Result<Periods> {
     let unknown = || Error::Invalid(format!("a date has no {frequency}"));
     let rest = frequency.trim_start_matches(|it: char| it.is_ascii_digit());
     let count = frequency.strip_suffix(rest).and_then(|it| it.parse().ok()).unwrap_or(1);
@@ -38,8 +46,12 @@ pub(crate) fn labels(calendar: Calendar, frequency: &str, hours: &[f64]) -> Resu
     let earliest = if name == "h" { Some(0) } else { units.iter().rposition(|&it| it <= first) };
     let starts = Vec::from_iter(units[earliest.ok_or_else(unknown)?..].iter().step_by(count));
     let label = |&hour: &f64| {
-        let next = starts.iter().position(|&&it| it as f64 > hour).unwrap_or(starts.len());
+        let next = starts.partition_point(|&&it| it as f64 <= hour);
         (if is_end { starts[next] - 24 } else { *starts[next - 1] }) as f64
     };
-    Ok(hours.iter().map(label).collect())
+    let begun = starts.iter().filter(|&&&start| start <= last);
+    let all = begun.map(|&&start| label(&(start as f64)));
+    let earliest = label(&(first as f64));
+    let all = all.filter(|&label| label >= earliest).collect();
+    Ok(Periods { of_hours: hours.iter().map(label).collect(), all })
 }

@@ -41,6 +41,34 @@ impl Array {
     pub(crate) fn reduce(&self, fold: &str, totals: &Totals) -> Result<Self> {
         require(fold == "sum" || totals.min_count.is_none(), "only a sum has a min_count")?;
         let over = Axes::of(self, totals)?;
+        let reduced = self.fold(fold, &over, totals.min_count.unwrap_or(1))?;
+        match &over.groups {
+            Some(groups) => reduced.with_empty_periods(groups),
+            None => Ok(reduced),
+        }
+    }
+
+    /// Puts a missing cell in each line for each period that had no cells.
+    fn with_empty_periods(self, groups: &Groups) -> Result<Self> {
+        let present = self.coords[&groups.name].values.clone();
+        if present == groups.labels {
+            return Ok(self);
+        }
+        let axis = self.axis(&groups.name)?;
+        let floats = self.astype(self.dtype.with_gaps())?;
+        let cells = floats.remake_lines(axis, |line: Vec<Number>, _| {
+            let place = |label: &f64| present.iter().position(|own| own == label);
+            groups.labels.iter().map(|it| place(it).map_or(Float(f64::NAN), |x| line[x])).collect()
+        });
+        let mut all = floats.with_cells(floats.dtype, &cells);
+        all.shape[axis] = groups.labels.len() as u64;
+        let coordinate = Coordinate { values: groups.labels.clone(), calendar: groups.calendar };
+        all.coords.insert(groups.name.clone(), coordinate);
+        Ok(all)
+    }
+
+    /// One result for each group that has cells.
+    fn fold(&self, fold: &str, over: &Axes, min_count: u64) -> Result<Self> {
         let counts = || over.add(self.unary("notnull")?, DType::Int64);
         match fold {
             "min" | "max" => over.each(self.clone(), self.dtype, |_, _, line| {
@@ -54,7 +82,7 @@ impl Array {
                 let sums = over.add(values, DType::Float64)?;
                 let conclude = |(sum, count): (f64, f64)| match fold {
                     "mean" => sum / count,
-                    _ if count < totals.min_count.unwrap_or(1) as f64 => f64::NAN,
+                    _ if count < min_count as f64 => f64::NAN,
                     _ => sum,
                 };
                 let cells = sums.floats().into_iter().zip(counts()?.floats()).map(conclude);
@@ -102,7 +130,8 @@ impl Axes {
     ) -> Result<Array> {
         for &axis in &self.axes {
             let groups = self.groups.as_ref().filter(|groups| groups.axis == axis);
-            let labels = groups.map_or(vec![0.0], |groups| groups.labels.clone());
+            let mut labels = groups.map_or(vec![0.0], |groups| groups.labels.clone());
+            labels.retain(|label| groups.is_none_or(|groups| groups.of_cell.contains(label)));
             let totals = array.remake_lines(axis, |line: Vec<Number>, _| {
                 let of = |label: &f64| {
                     let is_in = |x: usize| groups.is_none_or(|it| it.of_cell[x] == *label);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use halocline_catalog::{Input, Located, Source, Submission};
-use halocline_core::{Digest, NodeId, Op, Placement, Result, StageId, Stored};
+use halocline_core::{Digest, NodeId, Op, Peer, Placement, Result, StageId, Stored};
 
 use super::{
     job::{Conductor, insist},
@@ -19,6 +19,13 @@ pub type Pages = BTreeMap<NodeId, BTreeMap<(Stored, u32), Digest>>;
 pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
     let layout = &job.input.sources()[source].layout;
     job.program.reads(source).iter().flat_map(|cells| layout.shards(cells)).collect()
+}
+
+/// Keepers for a shard that the source lacks: those of one that it has. A result reaches such a
+/// shard when it is longer than its source, as one with empty periods can be.
+fn lent_keepers(source: &Placement, shard: u32) -> Option<Vec<Peer>> {
+    let turn = (shard as usize).checked_rem(source.shards().count())?;
+    Some(source.keepers(source.shards().nth(turn)?))
 }
 
 impl Conductor {
@@ -82,7 +89,8 @@ impl Conductor {
         homes.extend(job.input.placement());
         let keepers = |shard| {
             let mut choices = homes.iter().map(|home| home.keepers(shard));
-            (shard, choices.find(|keepers| !keepers.is_empty()).unwrap_or_default())
+            let own = choices.find(|keepers| !keepers.is_empty());
+            (shard, own.or_else(|| lent_keepers(homes.last()?, shard)).unwrap_or_default())
         };
         let placement: Placement =
             layout.shards(&stage.extent()).into_iter().map(keepers).collect();

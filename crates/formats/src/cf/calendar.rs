@@ -34,13 +34,25 @@ impl FromStr for Calendar {
             _ => Err(error!(
                 Invalid,
                 "calendar {name:?} is not standard, proleptic_gregorian, julian, noleap, all_leap \
-                 or 360_day; select by index"
+                 or 360_day"
             )),
         }
     }
 }
 
 impl Calendar {
+    /// Its name in the CF conventions.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Standard => "standard",
+            Self::Gregorian => "proleptic_gregorian",
+            Self::Julian => "julian",
+            Self::NoLeap => "noleap",
+            Self::AllLeap => "all_leap",
+            Self::Days360 => "360_day",
+        }
+    }
+
     /// The number of a day, counted from a fixed one, if the calendar has that date.
     pub fn day(self, year: i64, month: i64, day: i64) -> Option<i64> {
         let year = match self {
@@ -63,11 +75,30 @@ impl Calendar {
         exists.then(|| self.days_before(year) + (1..month).map(length).sum::<i64>() + day - 1)
     }
 
-    /// The year, month and day of a day's number, in the years 1 to 9999. It searches, so it is slow.
+    /// The year, month and day of a day's number, if the year has at most six digits.
     pub fn date(self, number: i64) -> Option<(i64, i64, i64)> {
-        let year = (1..=9999).rfind(|&year| self.day(year, 1, 1) <= Some(number))?;
-        let mut dates = (1..=12).flat_map(|month| (1..=31).map(move |day| (year, month, day)));
-        dates.find(|&(year, month, day)| self.day(year, month, day) == Some(number))
+        // The mean length of a year gives a guess that is only a few years out.
+        let mean_year = (self.new_year(4000) - self.new_year(2000)) as f64 / 2000.0;
+        let mut year = (number as f64 / mean_year) as i64;
+        if year.abs() >= 999_900 {
+            return None;
+        }
+        while self.new_year(year) > number {
+            year -= 1;
+        }
+        while self.new_year(year + 1) <= number {
+            year += 1;
+        }
+        let month = (1..=12).rfind(|&month| self.day(year, month, 1) <= Some(number))?;
+        // The reform of 1582 left days out, so this is only the least that the day can be.
+        let least = number - self.day(year, month, 1)? + 1;
+        let day = (least..=31).find(|&day| self.day(year, month, day) == Some(number))?;
+        Some((year, month, day))
+    }
+
+    /// The number of a year's first day. A year 0 that the calendar lacks has no days.
+    pub fn new_year(self, year: i64) -> i64 {
+        self.day(year, 1, 1).or_else(|| self.day(1, 1, 1)).expect("there is a year 1")
     }
 
     fn days_before(self, year: i64) -> i64 {

@@ -5,14 +5,20 @@ mod dates;
 mod decode;
 mod join;
 mod periods;
+mod portable;
 mod time;
+mod timeline;
+mod written;
 
 pub use calendar::Calendar;
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoder, PACKING, strip_encoding};
 pub use join::{Position, chain, counts_time, label, positions};
 pub use periods::Frequency;
-pub use time::{Date, TimeUnits, duration, resolution};
+pub use portable::portable;
+pub use time::{TimeUnits, duration};
+pub use timeline::{Timeline, counts};
+pub use written::Date;
 
 use halocline_core::Attrs;
 
@@ -23,5 +29,7 @@ pub fn text<'a>(attrs: &'a Attrs, name: &str) -> Option<&'a str> {
 
 /// Whether a variable counts time from an origin.
 pub fn is_time(attrs: &Attrs) -> bool {
-    text(attrs, "units").is_some_and(|units| units.to_lowercase().contains(" since "))
+    text(attrs, "units").is_some_and(|units| {
+        units.split_whitespace().skip(1).any(|word| word.eq_ignore_ascii_case("since"))
+    })
 }

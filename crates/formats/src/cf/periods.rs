@@ -1,11 +1,8 @@
 //! Consecutive periods of time, such as each month of each year, named as pandas names them.
 
-use halocline_core::{Attrs, Coord, Result, drop_ranges, error};
+use halocline_core::{Attrs, Coord, Result, drop_ranges, ensure, error, limits};
 
-use super::{
-    Calendar, DateParts, dates,
-    dates::{calendar, origin_year},
-};
+use super::{Calendar, DateParts, Timeline, time::DAY, written::write_date};
 
 const MONTHS: [&str; 12] =
     ["JAN", "FEB", "MAR", "APR", "MAY", "JUN", "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"];
@@ -56,38 +53,81 @@ impl Frequency {
         Some(Self::Months { unit, count, anchor, is_labelled_at_end })
     }
 
-    /// The label of each date's period, in whole hours, and the attributes that say since when.
-    pub fn periods(self, coord: &Coord) -> Result<(Vec<i64>, Attrs)> {
-        let (dates, calendar, year) = (dates(coord)?, calendar(coord)?, origin_year(coord)?);
-        let labelled = || -> Option<Vec<i64>> {
-            let first = dates.iter().min_by_key(|date| (date.year, date.dayofyear))?;
-            let origin = 24 * calendar.day(year, 1, 1)?;
-            dates.iter().map(|date| Some(self.label(date, first, calendar)? - origin)).collect()
-        };
-        let hours = labelled()
-            .ok_or_else(|| error!(Invalid, "a period begins in the year 0, which it lacks"))?;
+    /// The periods from that of a coordinate's earliest date to that of its latest.
+    pub fn periods(self, coord: &Coord) -> Result<Periods> {
+        let timeline = Timeline::read(coord)?;
+        let (dates, calendar) = (timeline.dates()?, timeline.calendar);
+        let first = dates.iter().min_by_key(|date| (date.year, date.dayofyear, date.hour));
+        let first = first.ok_or_else(|| error!(Invalid, "it is empty"))?;
+        let own_origin = calendar.date(timeline.units.origin.div_euclid(DAY) as i64);
+        let origin = calendar.new_year(own_origin.map_or(first.year, |(year, ..)| year));
+
+        let start = self.start(first, calendar);
+        let number = |date| (self.place(date, calendar) - start).div_euclid(self.length());
+        let label = |number| self.label(start + number * self.length(), calendar) - 24 * origin;
+        let numbers: Vec<_> = dates.iter().map(number).collect();
+        let count = numbers.iter().max().map_or(0, |last| last + 1);
+        // A period takes at least a byte of a job's formulas, so any more could never run.
+        let most = limits::PROGRAM_BYTES as i64;
+        ensure!(count <= most, Invalid, "its dates span {count} periods, past the limit of {most}");
+        let labels: Vec<_> = (0..count).map(label).collect();
+
         let mut attrs = coord.attrs.clone();
         drop_ranges(&mut attrs);
         attrs.retain(|name, _| name != "bounds" && name != "climatology");
-        attrs.insert("units".into(), format!("hours since {year:04}-01-01").into());
-        Ok((hours, attrs))
+        let origin = write_date(i128::from(origin) * DAY, calendar).expect("it is in the calendar");
+        attrs.insert("units".into(), format!("hours since {origin}").into());
+        let of_dates = numbers.into_iter().map(|number| labels[number as usize]).collect();
+        Ok(Periods { labels, of_dates, attrs })
     }
 
-    /// The hour of the calendar that labels a date's period.
-    fn label(self, date: &DateParts, first: &DateParts, calendar: Calendar) -> Option<i64> {
-        let floor = |at: i64, start: i64, step: i64| at - (at - start).rem_euclid(step);
+    /// The hours or months in a period.
+    fn length(self) -> i64 {
         match self {
-            Self::Hours(hours) => {
-                let midnight = |it: &DateParts| Some(24 * calendar.day(it.year, it.month, it.day)?);
-                Some(floor(midnight(date)? + date.hour, midnight(first)?, hours))
-            }
-            Self::Months { unit, count, anchor, is_labelled_at_end } => {
-                let month = |it: &DateParts| 12 * it.year + it.month - 1;
-                let start = floor(month(date), floor(month(first), anchor, unit), unit * count);
-                let (month, days) =
-                    if is_labelled_at_end { (start + unit, -1) } else { (start, 0) };
-                Some(24 * (calendar.day(month.div_euclid(12), month.rem_euclid(12) + 1, 1)? + days))
-            }
+            Self::Hours(hours) => hours,
+            Self::Months { unit, count, .. } => unit * count,
         }
     }
+
+    /// The hour or month of the calendar that a date is in.
+    fn place(self, date: &DateParts, calendar: Calendar) -> i64 {
+        match self {
+            Self::Hours(_) => 24 * (calendar.new_year(date.year) + date.dayofyear - 1) + date.hour,
+            Self::Months { .. } => 12 * (date.year + skipped(date.year, calendar)) + date.month - 1,
+        }
+    }
+
+    /// The hour or month at which the period of the earliest date begins.
+    fn start(self, first: &DateParts, calendar: Calendar) -> i64 {
+        let place = self.place(first, calendar);
+        match self {
+            Self::Hours(hours) => place - first.hour % hours,
+            Self::Months { unit, anchor, .. } => place - (place - anchor).rem_euclid(unit),
+        }
+    }
+
+    /// The hour of the calendar that labels the period which begins at an hour or month.
+    fn label(self, start: i64, calendar: Calendar) -> i64 {
+        let Self::Months { unit, is_labelled_at_end, .. } = self else { return start };
+        let (month, days) = if is_labelled_at_end { (start + unit, -1) } else { (start, 0) };
+        let year = month.div_euclid(12);
+        let year = year - skipped(year - 1, calendar);
+        24 * (calendar.day(year, month.rem_euclid(12) + 1, 1).expect("a month has a first day")
+            + days)
+    }
+}
+
+/// Consecutive periods. Their labels are whole hours.
+pub struct Periods {
+    /// The label of each period, whether or not a date is in it.
+    pub labels: Vec<i64>,
+    /// The label of each date's period.
+    pub of_dates: Vec<i64>,
+    /// The attributes that make the labels dates.
+    pub attrs: Attrs,
+}
+
+/// What to add to a year so that years count on evenly, in a calendar that has no year 0.
+fn skipped(year: i64, calendar: Calendar) -> i64 {
+    i64::from(year < 0 && calendar.day(0, 1, 1).is_none())
 }

@@ -2,12 +2,12 @@
 
 use std::cmp::Ordering;
 
-use halocline_core::{Attrs, DType, Label, Result, error};
+use halocline_core::{DType, Label, Result, error};
 use num_traits::AsPrimitive;
 
 use super::{End, text};
 use crate::{
-    cf::{self, Calendar, Date, TimeUnits},
+    cf::{self, Position, TimeUnits},
     numbers::{cells, with_type},
 };
 
@@ -24,6 +24,31 @@ impl Number {
             .map(|x| Self { whole: x as i128, fraction: AsPrimitive::<f64>::as_(x) % 1.0 })
             .collect())
     }
+
+    /// A count of time units, which is NaN if it is missing.
+    pub fn of_count(count: Option<Position>) -> Self {
+        let (whole, fraction) = count.unwrap_or((0, f64::NAN));
+        Self { whole, fraction }
+    }
+
+    /// Reads a number, at the precision of a coordinate of this type.
+    pub fn parse(text: &str, dtype: DType) -> Option<Self> {
+        if let (Ok(whole), false) = (text.parse(), dtype.is_float()) {
+            return Some(Self { whole, fraction: 0.0 });
+        }
+        let x = text.parse().ok().filter(|x: &f64| !x.is_nan())?;
+        let x = if dtype == DType::Float32 { f64::from(x as f32) } else { x };
+        Some(Self { whole: x as i128, fraction: x % 1.0 })
+    }
+
+    pub fn float(&self) -> f64 {
+        self.whole as f64 + self.fraction
+    }
+
+    /// The time that it counts, unless it is missing.
+    pub fn instant(&self, units: TimeUnits) -> Option<i128> {
+        self.fraction.is_finite().then(|| units.instant(self.whole, self.fraction))
+    }
 }
 
 impl PartialOrd for Number {
@@ -38,44 +63,15 @@ impl PartialOrd for Number {
 /// A label on a coordinate of numbers.
 pub enum Bound {
     Number(Number),
-    /// From one instant to another, in nanoseconds. A duration has no calendar.
+    /// From one instant to another, in nanoseconds.
     Time {
         units: TimeUnits,
-        calendar: Option<Calendar>,
         first: i128,
         last: i128,
     },
 }
 
 impl Bound {
-    pub fn new(label: &Label, dtype: DType, attrs: &Attrs) -> Result<Self> {
-        let typed = text(label);
-        let number = Self::number(typed.trim(), dtype);
-        let elapsed = cf::text(attrs, "units").and_then(TimeUnits::elapsed);
-        if let (Some(units), Some(first)) = (elapsed, cf::duration(&typed)) {
-            return Ok(Self::Time { units, calendar: None, first, last: first });
-        }
-        // Among bare numbers, only those that look like 2007 and 20070301 are dates.
-        let may_be_date = matches!(label, Label::Text(_))
-            && (number.is_none() || [4, 8].contains(&typed.len()) && !typed.starts_with('-'));
-        let Some(date) = Date::parse(&typed).filter(|_| may_be_date && cf::is_time(attrs)) else {
-            let wanted = if cf::is_time(attrs) { "a date such as 2007-03-01" } else { "a number" };
-            return number.ok_or_else(|| error!(Invalid, "{typed:?} is not {wanted}"));
-        };
-        let name = cf::text(attrs, "calendar").unwrap_or("standard");
-        let calendar: Calendar = name.parse()?;
-        let units = match TimeUnits::parse(cf::text(attrs, "units").unwrap_or_default(), calendar) {
-            Ok(units) => units,
-            Err(cause) => {
-                return number.ok_or_else(|| error!(Invalid, "{cause}; select by number"));
-            }
-        };
-        let span = date.span(calendar).map(|span| span.into_inner());
-        let date =
-            span.map(|(first, last)| Self::Time { units, calendar: Some(calendar), first, last });
-        date.or(number).ok_or_else(|| error!(Invalid, "the {name} calendar has no date {typed}"))
-    }
-
     /// The first instant of a date that names a period.
     pub fn start(mut self) -> Self {
         if let Self::Time { first, last, .. } = &mut self {
@@ -84,13 +80,12 @@ impl Bound {
         self
     }
 
-    /// Whether xarray takes this date for a period, and so keeps the dimension even for one match.
-    pub fn is_period(&self, values: &[Number]) -> bool {
-        let Self::Time { units, calendar: Some(calendar), first, last } = *self else {
-            return false;
-        };
-        let instants = values.iter().map(|value| units.instant(value.whole, value.fraction));
-        last - first >= cf::resolution(instants, calendar)
+    /// Its value, if it is a number.
+    pub fn float(&self) -> Option<f64> {
+        match self {
+            Self::Number(number) => Some(number.float()),
+            Self::Time { .. } => None,
+        }
     }
 
     /// How far a value is from a number or an instant.
@@ -100,7 +95,7 @@ impl Bound {
                 value.whole.saturating_sub(number.whole) as f64 + (value.fraction - number.fraction)
             }
             Self::Time { units, first, .. } => {
-                units.instant(value.whole, value.fraction).saturating_sub(first) as f64
+                value.instant(units).map_or(f64::INFINITY, |own| own.abs_diff(first) as f64)
             }
         };
         distance.abs()
@@ -115,25 +110,17 @@ impl Bound {
         };
         read.ok_or_else(|| error!(Invalid, "tolerance {typed:?} is not {wanted}"))
     }
-
-    fn number(text: &str, dtype: DType) -> Option<Self> {
-        if let (Ok(whole), false) = (text.parse(), dtype.is_float()) {
-            return Some(Self::Number(Number { whole, fraction: 0.0 }));
-        }
-        let x = text.parse().ok().filter(|x: &f64| !x.is_nan())?;
-        let x = if dtype == DType::Float32 { f64::from(x as f32) } else { x };
-        Some(Self::Number(Number { whole: x as i128, fraction: x % 1.0 }))
-    }
 }
 
 impl End<Number> for Bound {
+    /// A missing value matches nothing.
     fn place(&self, value: &Number) -> Ordering {
-        match *self {
-            Self::Number(number) => value.partial_cmp(&number).unwrap_or(Ordering::Greater),
-            Self::Time { units, first, last, .. } => {
-                let instant = units.instant(value.whole, value.fraction);
-                instant.cmp(&instant.clamp(first, last))
+        let order = match *self {
+            Self::Number(number) => value.partial_cmp(&number),
+            Self::Time { units, first, last } => {
+                value.instant(units).map(|instant| instant.cmp(&instant.clamp(first, last)))
             }
-        }
+        };
+        order.unwrap_or(Ordering::Greater)
     }
 }

@@ -1,6 +1,8 @@
 //! Selection by label, as xarray's `sel` does it.
 
 mod bound;
+mod longitude;
+mod scale;
 
 use std::{cmp::Ordering, ops::Range};
 
@@ -9,7 +11,11 @@ use halocline_core::{
     error,
 };
 
-use self::bound::{Bound, Number};
+use self::{
+    bound::{Bound, Number},
+    longitude::{ACROSS_THE_ENDS, Longitudes},
+    scale::Scale,
+};
 use crate::cf;
 
 type Found = Pick<usize, Range<usize>>;
@@ -51,21 +57,25 @@ fn find(coord: &Coord, Lookup { pick, method, tolerance }: Lookup) -> Result<Fou
             return exactly(names, &text(label), label, advice);
         }
     };
-    let values = Number::all(dtype, bytes);
-    let bound = |label: &Label| Bound::new(label, dtype, &coord.attrs);
+    let scale = Scale::new(coord, dtype, bytes)?;
+    let (values, longitudes) = (&scale.values, Longitudes::of(coord, &scale.values));
     let label = match pick {
-        Pick::Range(range) => return between(&values, range, bound).map(Pick::Range),
+        Pick::Range(range) => return among_numbers(&scale, longitudes, range).map(Pick::Range),
         Pick::One(label) => label,
     };
-    let bound = bound(label)?;
+    scale.check_not_dates(&[label])?;
+    let bound = scale.bound(label)?;
+    if let Some((longitudes, degrees)) = longitudes.zip(bound.float()) {
+        longitudes.check_label(degrees)?;
+    }
     let Some(method) = method else {
-        return match exactly(&values, &bound, label, "; method nearest takes the closest")? {
-            Pick::One(only) if bound.is_period(&values) => Ok(Pick::Range(only..only + 1)),
+        return match exactly(values, &bound, label, "; method nearest takes the closest")? {
+            Pick::One(only) if scale.is_period(&bound) => Ok(Pick::Range(only..only + 1)),
             found => Ok(found),
         };
     };
     let bound = bound.start();
-    let index = approach(&values, &bound, method)?
+    let index = approach(values, &bound, method)?
         .ok_or_else(|| error!(Invalid, "{} lies past the coordinate's end", text(label)))?;
     if let Some(tolerance) = tolerance {
         let is_close = bound.distance(&values[index]) <= bound.tolerance(tolerance)?;
@@ -114,8 +124,9 @@ fn approach(values: &[Number], bound: &Bound, method: Method) -> Result<Option<u
 /// Refuses a coordinate that neither ascends nor descends.
 fn descends<T: PartialOrd>(values: &[T]) -> Result<bool> {
     let descends = !values.is_sorted();
+    let has_gaps = values.iter().any(|value| value.partial_cmp(value).is_none());
     ensure!(
-        !descends || values.iter().rev().is_sorted(),
+        !has_gaps && (!descends || values.iter().rev().is_sorted()),
         Invalid,
         "the coordinate is not in order, or has missing values; select by index"
     );
@@ -131,6 +142,32 @@ fn passed_by<T>(
 ) -> usize {
     let along = |order: Ordering| if descends { order.reverse() } else { order };
     values.partition_point(|value| passed(along(end.place(value))))
+}
+
+/// The numbers, dates or durations between two ends.
+fn among_numbers(
+    scale: &Scale,
+    longitudes: Option<Longitudes>,
+    range: &LabelRange,
+) -> Result<Range<usize>> {
+    let ends = Vec::from_iter(range.start.iter().chain(&range.stop));
+    scale.check_not_dates(&ends)?;
+    if let (Some(longitudes), [start, stop]) = (longitudes, &ends[..])
+        && let Some((start, stop)) = scale.bound(start)?.float().zip(scale.bound(stop)?.float())
+    {
+        let descends = descends(&scale.values)?;
+        let (west, east) = if descends { (stop, start) } else { (start, stop) };
+        ensure!(
+            west <= east || !longitudes.is_circle(),
+            Invalid,
+            "the selection is empty, as a range runs from {} and stops at the coordinate's end; \
+             to go from {start} round to {stop}, write both as the coordinate does, and if that \
+             crosses its ends, {ACROSS_THE_ENDS}",
+            if descends { "east to west here" } else { "west to east" }
+        );
+        longitudes.check_range(west, east)?;
+    }
+    between(&scale.values, range, |label| scale.bound(label))
 }
 
 /// The values between two ends, in a coordinate that ascends or descends.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Coord, Labels, Schema, check_name};
 
-use crate::cf::strip_encoding;
+use crate::cf::{portable, strip_encoding};
 
 /// The array as a file describes it: with names that fit, no attribute that a reader would decode
-/// the values by again, and a `coordinates` attribute.
+/// the values by again, times that every reader takes alike, and a `coordinates` attribute.
 pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels) {
     let renames = renames(array, schema, labels);
     let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
@@ -17,7 +17,8 @@ pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels) 
         values: coord.values.clone(),
         attrs: strip_encoding(&coord.attrs),
     });
-    let mut filed = Labels { attrs: strip_encoding(&labels.attrs), coords: coords.collect() };
+    let mut filed =
+        Labels { attrs: strip_encoding(&labels.attrs), coords: coords.map(portable).collect() };
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
     let unindexed: Vec<&str> = unindexed.map(|coord| &*coord.name).collect();
     if !unindexed.is_empty() {

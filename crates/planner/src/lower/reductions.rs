@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Action, DType, Fold, Function, Index, Reduce, Result, Totals, ensure};
+use halocline_core::{
+    Action, DType, Fold, Function, Index, Layout, Reduce, Region, Result, Totals, ensure, limits,
+};
 
 use super::Lowering;
 use crate::{
@@ -30,7 +32,7 @@ impl Lowering<'_> {
             Invalid,
             "only a sum takes min_count"
         );
-        value.stored("be reduced")?;
+        let layout = &self.sources[value.stored("be reduced")?].layout;
         let groups = totals.by.as_ref().map(|by| Groups::new(&value, by)).transpose()?;
         let dims = match &groups {
             _ if !totals.dims.is_empty() => totals.dims.clone(),
@@ -51,9 +53,7 @@ impl Lowering<'_> {
         if let Some(groups) = &groups {
             let (dim, place) = (&groups.dim, axes.iter().position(|own| own.axis == groups.axis));
             ensure!(place.is_some(), Invalid, "a reduction by groups must include {dim:?}");
-            let (numbers, coord, count) = groups.numbered();
-            axes[place.unwrap_or_default()].groups = Some(numbers.into());
-            value.labels.insert(coord, count);
+            axes[place.unwrap_or_default()].groups = Some(groups.numbered().into());
             rename(&mut value, groups.axis, &groups.name);
         }
         if axes.is_empty() {
@@ -62,7 +62,12 @@ impl Lowering<'_> {
         }
         axes.sort_by_key(|along| std::cmp::Reverse(along.axis));
         let min_count = totals.min_count.unwrap_or(1);
-        let node = frame.totals(value.node, fold, &axes, min_count)?;
+        let mut node = frame.totals(value.node, fold, &axes, min_count)?;
+        if let Some(groups) = &groups {
+            node = frame.with_empty_periods(node, groups.axis, &groups.results())?;
+            check_room(layout, &frame.region, groups)?;
+            value.labels.insert(groups.of_results(), frame.region.len(groups.axis));
+        }
         for Along { axis, .. } in axes {
             value.uncut.0[axis] = frame.region.0[axis].clone();
         }
@@ -72,6 +77,26 @@ impl Lowering<'_> {
         }
         Ok(value.with(&self.graph, node))
     }
+}
+
+/// With its empty periods, a result can be longer than its source, whose layout it has to keep.
+fn check_room(layout: &Layout, region: &Region, groups: &Groups) -> Result<()> {
+    let (dim, periods) = (&groups.dim, region.len(groups.axis));
+    ensure!(
+        layout.numbers(region),
+        Invalid,
+        "the result has {periods} periods with the empty ones, and {dim:?} cannot grow so long; \
+         upload or import the array with that dimension named \"time\", or take longer periods"
+    );
+    let bricks = layout.positions(region).cells();
+    ensure!(
+        bricks <= limits::BRICKS,
+        Invalid,
+        "the result has {periods} periods with the empty ones, which is past the limit of {} \
+         bricks; take longer periods, or select fewer times",
+        limits::BRICKS
+    );
+    Ok(())
 }
 
 /// Shows an axis under a name that only a dropped one can have.
@@ -106,6 +131,33 @@ impl Frame<'_> {
             fold = if fold == Fold::Count { Fold::Sum } else { fold };
         }
         Ok(node)
+    }
+
+    /// Moves each group's total to its place among all the results, and grows the box to theirs.
+    /// A result with no group is missing, so integers become floats if there is one.
+    fn with_empty_periods(
+        &mut self,
+        totals: Id,
+        axis: usize,
+        results: &[Option<u64>],
+    ) -> Result<Id> {
+        if results.iter().all(Option::is_some) {
+            return Ok(totals);
+        }
+        let start = self.region.0[axis].start;
+        self.region.0[axis].end = start + results.len() as u64;
+        // An empty period looks up the total before it, which is near at hand, and is then masked.
+        let places = results.iter().scan(0, |latest, group| {
+            *latest = group.unwrap_or(*latest);
+            Some(start + *latest)
+        });
+        let mut indices =
+            Vec::from_iter((0..self.region.rank()).map(|axis| Index::Along { axis, offset: 0 }));
+        indices[axis] = Index::Lookup { axis, start, places: places.collect() };
+        let spread = self.spread(totals, &indices)?;
+        let has_cells = results.iter().map(|group| u8::from(group.is_some())).collect();
+        let has_cells = self.line(axis, has_cells, DType::Bool)?;
+        self.mask(has_cells, spread)
     }
 
     /// A sum or a mean over several axes. A sum that is NaN, from infinities of both signs, would
