@@ -50,6 +50,16 @@ pub struct Share {
     pub version: u64,
     /// The version's cells, which tell it from a later one of the same name and number.
     pub cells: StageId,
+    /// The date on which it ends, if the catalog's clock has not ended it by then. The catalog's
+    /// leader fills this in.
+    #[serde(default)]
+    pub end_date_ms: Option<u64>,
+}
+
+impl Share {
+    pub(crate) fn has_expired(&self, clock_ms: u64, date_ms: u64) -> bool {
+        self.key.expires_ms <= clock_ms || self.end_date_ms.is_some_and(|end| end <= date_ms)
+    }
 }
 
 /// Picks the shares that agree with every field that is given.

@@ -197,6 +197,7 @@ impl Node {
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
+            date_ms: self.link.platform.host.now_ms(),
         }
     }
 

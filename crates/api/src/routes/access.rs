@@ -139,7 +139,7 @@ pub async fn url(
     zarr::view(&api, &version).await?;
     let key = ShareKey { expires_ms: clock_ms + life.as_millis() as u64, id: fastrand::u64(..) };
     let (cells, version) = (version.cells, version.number);
-    let share = Share { key, user: user.name, token, name, version, cells };
+    let share = Share { key, user: user.name, token, name, version, cells, end_date_ms: None };
     catalog.share(share.clone()).await?;
     let UrlInfo { id, expires_ms, .. } = url_info(share, clock_ms);
     let path = format!("/zarr/{}", grant::seal(key, &api.secrets.signing_key()));
@@ -191,9 +191,11 @@ fn url_id(api: &Api, text: &str) -> Result<u64> {
     Ok(grant::open(sealed, &api.secrets.signing_key())?.id)
 }
 
-fn url_info(Share { key, user, token, name, version, .. }: Share, clock_ms: u64) -> UrlInfo {
+fn url_info(share: Share, clock_ms: u64) -> UrlInfo {
+    let Share { key, user, token, name, version, end_date_ms, .. } = share;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let expires_ms = now.as_millis() as u64 + key.expires_ms - clock_ms;
+    let by_clock_ms = now.as_millis() as u64 + key.expires_ms - clock_ms;
+    let expires_ms = by_clock_ms.min(end_date_ms.unwrap_or(u64::MAX));
     let id = format!("{:016x}", key.id);
     UrlInfo { id, name, version, user, token: token_id(token), expires_ms }
 }

@@ -1,6 +1,6 @@
 //! Answers heartbeats, reads and writes, for one term.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{NodeId, Peer, Result, ensure};
@@ -8,7 +8,7 @@ use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::liveness::Liveness;
+use super::{dates::Dates, liveness::Liveness};
 use crate::{
     Listing, Outcome,
     codec::encode,
@@ -18,7 +18,7 @@ use crate::{
         wire::{Errand, Query, Refusal, Roster},
     },
     listing::PAGE_VERSIONS,
-    state::{Applied, Change, Command, State},
+    state::{AccessChange, AccessQuery, Applied, Change, Command, State},
 };
 
 pub(super) struct Desk {
@@ -26,6 +26,8 @@ pub(super) struct Desk {
     pub voter: Arc<Voter>,
     /// Taken after the replica's lock, never before it.
     pub liveness: Mutex<Liveness>,
+    /// Also taken after the replica's lock.
+    pub dates: Mutex<Dates>,
     /// When its lease was last confirmed.
     pub leased: Mutex<Instant>,
     /// When this term began, and the catalog's clock at the time.
@@ -39,12 +41,16 @@ impl Desk {
         let last = link.leader().map(|leader| leader.peer.id).filter(|&id| id != link.me.id);
         let predecessor = last.or(link.deposed());
         let liveness = Liveness::new(silent, predecessor).into();
-        Self { link, voter, liveness, leased: Mutex::new(began.0), began }
+        Self { link, voter, liveness, dates: Mutex::default(), leased: Mutex::new(began.0), began }
     }
 
     /// See [`Command::clock_ms`].
     pub fn clock_ms(&self) -> u64 {
-        self.began.1 + self.began.0.elapsed().as_millis() as u64
+        self.began.1 + self.time_in_office().as_millis() as u64
+    }
+
+    pub fn time_in_office(&self) -> Duration {
+        self.began.0.elapsed()
     }
 
     pub async fn handle(&self, from: Peer, errand: Errand) -> Result<Bytes, Refusal> {
@@ -56,6 +62,13 @@ impl Desk {
             Errand::Write(change) => self.accept(change).await.map(|applied| encode(&applied)),
             Errand::Read(query) => {
                 self.confirm(ReadPolicy::ReadIndex).await?;
+                match query {
+                    Query::Access(AccessQuery::Shared(key)) => {
+                        self.expire_shares(Some(key)).await?
+                    }
+                    Query::Access(AccessQuery::Shares(_)) => self.expire_shares(None).await?,
+                    _ => {}
+                }
                 Ok(self.read(from.id, query)?)
             }
             // The write has just proved that this node leads, so the read need not ask the voters.
@@ -84,6 +97,9 @@ impl Desk {
         if let Change::Submit { disks, .. } = &mut change {
             let (known, is_whole) = self.disks(&self.voter.replica().state);
             *disks = is_whole.then_some(known);
+        }
+        if let Change::Access(AccessChange::Share(share)) = &mut change {
+            self.date_share(share)?;
         }
         let commits = matches!(change, Change::Finish { outcome: Outcome::Commit { .. }, .. });
         let mark = |step| commits.then(|| self.link.platform.host.reached(step));

@@ -1,5 +1,6 @@
 //! The leader's work: answering at its [`Desk`], and looking after nodes, jobs and voters.
 
+mod dates;
 mod desk;
 mod health;
 mod liveness;

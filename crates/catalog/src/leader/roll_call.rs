@@ -32,6 +32,7 @@ impl Desk {
     pub async fn answer_beat(&self, node: NodeId, beat: Beat) -> Result<Orders, Refusal> {
         let is_first = self.liveness.lock().live(node).is_none();
         self.liveness.lock().hear(node, beat);
+        self.hear_date(node, beat.date_ms);
         // Orders are hints, so a recent lease is proof enough of leading.
         if self.leased.lock().elapsed() > 2 * TICK {
             self.confirm(ReadPolicy::LeaseRead).await?;

@@ -46,6 +46,7 @@ impl Desk {
             self.link.greet_all(coordinators.collect()).await;
             if tick % SLOW_ROUND_TICKS == 0 {
                 self.regroup().await;
+                self.expire_shares(None).await.ok();
             }
         }
     }

@@ -111,6 +111,8 @@ pub(crate) struct Beat {
     pub total_bytes: u64,
     /// The same for nodes that share a file system.
     pub volume: u64,
+    /// The date on its machine.
+    pub date_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -40,6 +40,10 @@ pub(crate) enum AccessChange {
     },
     Share(Share),
     RevokeShares(Vec<ShareKey>),
+    /// Removes the shares that have expired, by the catalog's clock or by this date.
+    Expire {
+        date_ms: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +68,10 @@ impl Access {
             AccessChange::Share(share) => self.share(share),
             AccessChange::RevokeShares(keys) => {
                 keys.iter().for_each(|key| drop(self.shares.remove(key)));
+                Ok(())
+            }
+            AccessChange::Expire { date_ms } => {
+                self.shares.retain(|_, share| !share.has_expired(clock_ms, date_ms));
                 Ok(())
             }
         }
@@ -148,6 +156,16 @@ impl State {
         self.access.stamp
     }
 
+    /// Whether this share, or with no key any share, has expired and has yet to be removed.
+    pub fn has_expired_share(&self, key: Option<ShareKey>, clock_ms: u64, date_ms: u64) -> bool {
+        let has_expired = |share: &Arc<Share>| share.has_expired(clock_ms, date_ms);
+        match key {
+            Some(key) => self.access.shares.get(&key).is_some_and(has_expired),
+            None => self.access.shares.values().any(has_expired),
+        }
+    }
+
+    /// A share works for as long as it is on record, so the expired ones must be removed first.
     pub fn read_access(&self, query: AccessQuery, first: Digest, clock_ms: u64) -> Result<Bytes> {
         let access = &self.access;
         Ok(match query {
@@ -156,17 +174,17 @@ impl State {
                 encode(&(access.stamp, tokens))
             }
             AccessQuery::Shares(filter) => {
-                let live = access.shares.values().filter(|it| it.key.expires_ms > clock_ms);
-                encode(&(clock_ms, Vec::from_iter(live.filter(|it| filter.picks(it)))))
+                let picked = access.shares.values().filter(|it| filter.picks(it));
+                encode(&(clock_ms, Vec::from_iter(picked)))
             }
             AccessQuery::Shared(key) => encode(&self.shared(key, clock_ms)?),
         })
     }
 
     fn shared(&self, key: ShareKey, clock_ms: u64) -> Result<(&str, &Version)> {
-        let ended = |how| error!(Gone, "this URL has {how}; get a new one with `halocline url`");
-        ensure!(clock_ms < key.expires_ms, Gone, "{}", ended("expired"));
-        let share = self.access.shares.get(&key).ok_or_else(|| ended("been revoked"))?;
+        let how = if key.expires_ms <= clock_ms { "expired" } else { "been revoked, or expired" };
+        let ended = || error!(Gone, "this URL has {how}; get a new one with `halocline url`");
+        let share = self.access.shares.get(&key).ok_or_else(ended)?;
         match self.open(&share.name, Some(share.version)) {
             Ok(version) if version.cells == share.cells => Ok((&share.user, version)),
             Err(error) if error.kind != ErrorKind::NotFound => Err(error),

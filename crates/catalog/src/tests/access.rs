@@ -105,6 +105,7 @@ async fn a_share_ends_with_its_time_its_revocation_or_its_token() {
         name: "sst".into(),
         version: 1,
         cells: version.cells,
+        end_date_ms: None,
     };
     let hour = 3_600_000;
     let [brief, revoked, anns, lasting] = [
@@ -126,5 +127,89 @@ async fn a_share_ends_with_its_time_its_revocation_or_its_token() {
         let refusal = rig.node(2).shared(share.key).await.unwrap_err();
         assert!(refusal.kind == Gone && refusal.message.contains(how), "{refusal}");
     }
-    assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, [lasting]);
+    let (_, left) = node.shares(ShareFilter::default()).await.unwrap();
+    assert_eq!(left, [Share { end_date_ms: left[0].end_date_ms, ..lasting }]);
+}
+
+impl Rig {
+    /// Shares a new array for this many seconds.
+    async fn share_for(&self, life_seconds: u64) -> ShareKey {
+        let (node, version) = (self.node(0), self.create("sst", &[0, 1, 2]).await);
+        let expires_ms = node.clock_ms().await.unwrap() + 1000 * life_seconds;
+        let key = ShareKey { expires_ms, id: 1 };
+        let share = Share {
+            key,
+            user: "ann".into(),
+            token: first(),
+            name: version.name,
+            version: version.number,
+            cells: version.cells,
+            end_date_ms: None,
+        };
+        node.share(share).await.unwrap();
+        node.shared(key).await.unwrap();
+        key
+    }
+
+    async fn assert_expired(&self, at: usize, key: ShareKey) {
+        let node = self.node(at);
+        let answer = until("the catalog answers", async || {
+            Some(node.shared(key).await).filter(|it| !matches!(it, Err(e) if e.kind == Unavailable))
+        });
+        let refusal = answer.await.unwrap_err();
+        assert!(refusal.kind == Gone && refusal.message.contains("expired"), "{refusal}");
+        assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, []);
+    }
+}
+
+const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_share_stays_expired_under_a_new_leader_whatever_the_date() {
+    // It is read, or listed, the moment that it expires. Or else nobody looks for a while.
+    for witness in ["read", "list", "none"] {
+        let mut rig = Rig::founded(6, 5).await;
+        let (ranks, key) = (rig.by_rank().await, rig.share_for(60).await);
+        rig.machines.iter().for_each(|machine| machine.set_clock_skew(-YEAR_MS));
+        sleep(seconds(60)).await;
+        let node = rig.node(ranks[1]);
+        match witness {
+            "read" => assert_eq!(node.shared(key).await.unwrap_err().kind, Gone),
+            "list" => assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, []),
+            _ => sleep(seconds(2)).await,
+        }
+        rig.crash(ranks[0]);
+        rig.assert_expired(ranks[1], key).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_share_is_not_prolonged_by_an_election_or_by_a_stop_of_the_cluster() {
+    for stops_all in [false, true] {
+        let mut rig = Rig::founded(7, 5).await;
+        let (ranks, key) = (rig.by_rank().await, rig.share_for(60).await);
+        sleep(seconds(50)).await;
+        let stopped = if stops_all { &ranks[..] } else { &ranks[..1] };
+        rig.cut_power(stopped.iter().copied());
+        sleep(seconds(11)).await;
+        rig.start_all(stopped.iter().copied()).await;
+        rig.assert_expired(ranks[1], key).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_voters_with_wrong_dates_do_not_end_a_share_early() {
+    for skew_ms in [-YEAR_MS, YEAR_MS] {
+        let rig = Rig::founded(8, 5).await;
+        let ranks = rig.by_rank().await;
+        let set_dates = async |skew_ms| {
+            ranks[..2].iter().for_each(|&at| rig.machines[at].set_clock_skew(skew_ms));
+            sleep(seconds(2)).await;
+        };
+        set_dates(skew_ms).await;
+        let key = rig.share_for(60).await;
+        set_dates(-skew_ms).await;
+        sleep(seconds(57)).await;
+        rig.node(ranks[2]).shared(key).await.unwrap();
+    }
 }
