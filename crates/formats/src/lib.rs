@@ -10,6 +10,7 @@
 mod cf;
 pub mod files;
 mod grid;
+mod integrity;
 mod locate;
 mod numbers;
 mod read;
@@ -18,8 +19,9 @@ mod write;
 
 pub use cf::{DateParts, Frequency, chain, dates, duration, is_time, label, positions, time_step};
 pub use grid::default_chunks;
+pub use integrity::Checksum;
 pub use locate::locate;
 pub use numbers::{cast, common_type};
 pub use read::LEFT_OUT;
 pub use series::{Header, Labelled, Pass, Question, Reader, Series, Source, Survey};
-pub use write::{NetcdfExport, ZarrExport, ZarrItem, ZarrStore, ZarrView};
+pub use write::{NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png};

@@ -5,7 +5,7 @@
 //! whoever writes it, and none is ever replaced, so an export can be repeated or taken up anywhere.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap, HashSet},
     io,
     path::{Path, PathBuf},
     pin::pin,
@@ -18,7 +18,7 @@ use futures::{TryStreamExt, future::try_join_all};
 use halocline_catalog::Version;
 use halocline_core::{Error, ErrorKind, Labels, Region, Result, Schema, StageId, ensure, error};
 use halocline_engine::{Chore, Engine};
-use halocline_formats::{ZarrStore, files::Files};
+use halocline_formats::{Checksum, ZarrStore, files::Files};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -26,12 +26,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Gateway, gateway::Work};
+use crate::{Gateway, gateway::Work, mark::Mark};
 
 /// An export that nobody has waited for in this long is stopped.
 const LEASE: Duration = Duration::from_secs(10);
-/// Says which version a store is of. It lies among the array's chunks, where no reader looks.
-const MARK: &str = ".halocline-export";
 
 /// A version, and where it is to go.
 pub struct Export {
@@ -65,8 +63,7 @@ pub(crate) struct Running(Mutex<BTreeMap<(StageId, PathBuf), Arc<Errand>>>);
 /// Some cells of a store, for one node to write.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Part {
-    url: PathBuf,
-    name: String,
+    mark: Mark,
     schema: Schema,
     cells: Region,
 }
@@ -124,64 +121,75 @@ impl Gateway {
         news: &watch::Sender<Result<Exported>>,
     ) -> Result<Exported> {
         let (name, schema) = (&version.name, version.schema.shown());
-        let store = Arc::new(ZarrStore::new(name, &schema, &labels.await?)?);
-        let (place, of) = (url.clone(), version.clone());
-        self.blocking(move |gateway| gateway.claim(&place, &of)).await?;
+        let store = ZarrStore::new(name, &schema, &labels.await?)?;
+        let of = version.clone();
+        let mark = self.blocking(move |gateway| Mark::claim(&gateway.places, &url, &of)).await?;
+        // This node may be the one that lacks the mount, and may write all of a small array itself.
+        engine.on_every_node(&user, Work::CheckMark(mark.clone()).into()).await?;
 
         let tile: Vec<_> = version.layout.cuts.iter().map(|cut| cut.tile).collect();
         let chore = |cells: Region| {
             let wanted = (Box::new(version.clone()), version.schema.stored(&cells));
-            let part = Part { url: url.clone(), name: name.clone(), schema: schema.clone(), cells };
+            let part = Part { mark: mark.clone(), schema: schema.clone(), cells };
             Chore { cells: Some(wanted), ..Work::Export(part).into() }
         };
         let parts = store.parts(&version.schema.squeeze(&tile));
         let (count, mut done) = (parts.len() as u128, 0);
-        let mut written = pin!(engine.share_out(&user, parts.into_iter().map(chore)));
-        while written.try_next().await?.is_some() {
+        let mut answers = pin!(engine.share_out(&user, parts.into_iter().map(chore)));
+        let mut written = HashMap::new();
+        while let Some(answer) = answers.try_next().await? {
+            written.extend(postcard::from_bytes::<Vec<(Vec<u64>, Checksum)>>(&answer)?);
             done += 1;
             let bytes = (u128::from(schema.bytes()) * done / count) as u64;
             news.send_modify(|news| *news = Ok(Exported { bytes, is_finished: false }));
         }
-        let place = url.clone();
-        let describe = move |gateway: &Self| {
-            store.description().try_for_each(|(key, bytes)| gateway.put(&place, &key, bytes))
-        };
-        self.blocking(describe).await?;
+        let mark = mark.clone();
+        self.blocking(move |gateway| gateway.finish_store(&mark, store, &written)).await?;
         Ok(Exported { bytes: schema.bytes(), is_finished: true })
     }
 
-    /// Marks an empty place as this version's, unless it is so marked already.
-    fn claim(&self, url: &Path, version: &Version) -> Result<()> {
-        let Version { name, number, cells, created_ms, .. } = version;
-        let (places, mark) = (&self.places, format!("{name}/{MARK}"));
-        let is_free = || -> io::Result<bool> {
-            places.check_writable(url)?;
-            // A node may have died as it made the mark.
-            let is_empty = || -> io::Result<bool> {
-                let (inner, outer) = (places.list(&url.join(name))?, places.list(url)?);
-                Ok(places.open(url)?.is_none()
-                    && outer.iter().all(|it| it.is_folder && it.name == Path::new(name))
-                    && inner.iter().all(|it| it.name.to_string_lossy().starts_with(".draft-")))
-            };
-            Ok(is_empty()? || places.open(&url.join(&mark))?.is_some())
-        };
-        ensure!(is_free().map_err(failed(url))?, Conflict, "{}", taken(url));
-        self.put(url, &mark, format!("{name}@{number} {} {created_ms}\n", cells.job).into())
+    /// Writes the metadata, if every file that the nodes have reported is there.
+    fn finish_store(
+        &self,
+        mark: &Mark,
+        store: ZarrStore,
+        written: &HashMap<Vec<u64>, Checksum>,
+    ) -> Result<()> {
+        let url = &mark.url;
+        let found = self.places.walk(&url.join(&mark.name)).map_err(failed(url))?;
+        let found: HashSet<_> = found.into_iter().map(|(path, _)| path).collect();
+        let lost = written.keys().filter(|index| !found.contains(&url.join(store.key(index))));
+        let (lost, all) = (lost.count(), written.len());
+        ensure!(
+            lost == 0,
+            Invalid,
+            "{lost} of the {all} files that the nodes wrote are not in {}; check that every node \
+             has the storage mounted and that nothing deletes from it, and export again",
+            url.display()
+        );
+        mark.check(&self.places)?;
+        store.description(written)?.into_iter().try_for_each(|(key, it)| self.put(url, &key, it))
     }
 
-    pub(crate) async fn write_part(&self, part: Part, cells: Vec<u8>) -> Result<()> {
-        let store = ZarrStore::new(&part.name, &part.schema, &Labels::default())?;
+    pub(crate) async fn check_mark(&self, mark: Mark) -> Result<()> {
+        self.blocking(move |gateway| mark.check(&gateway.places)).await
+    }
+
+    /// Writes a part's files, and answers with the index and the checksum of each.
+    pub(crate) async fn write_part(&self, part: Part, cells: Vec<u8>) -> Result<Bytes> {
+        self.check_mark(part.mark.clone()).await?;
+        let store = ZarrStore::new(&part.mark.name, &part.schema, &Labels::default())?;
         let files = store.files(&part.cells);
         let shared = Arc::new((store, part, cells));
         let write = |index: Vec<u64>| {
             let shared = shared.clone();
             self.blocking(move |gateway| {
                 let (store, part, cells) = &*shared;
-                let (key, bytes) = store.encode(&index, (&part.cells, cells))?;
-                gateway.put(&part.url, &key, bytes)
+                let file = store.encode(&index, (&part.cells, cells))?;
+                gateway.put(&part.mark.url, &file.key, file.bytes).map(|()| (index, file.checksum))
             })
         };
-        try_join_all(files.map(write)).await.map(drop)
+        Ok(postcard::to_stdvec(&try_join_all(files.map(write)).await?)?.into())
     }
 
     fn put(&self, url: &Path, key: &str, bytes: Bytes) -> Result<()> {
@@ -197,14 +205,14 @@ impl Running {
     }
 }
 
-fn taken(url: &Path) -> String {
+pub(crate) fn taken(url: &Path) -> String {
     format!(
         "{} holds something else, and nodes replace nothing; choose another place",
         url.display()
     )
 }
 
-fn failed(url: &Path) -> impl Fn(io::Error) -> Error {
+pub(crate) fn failed(url: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| {
         let kind = match cause.kind() {
             io::ErrorKind::PermissionDenied => ErrorKind::Denied,

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::{
     Locations,
     export::{Part, Running},
+    mark::Mark,
     places::Places,
 };
 
@@ -42,6 +43,7 @@ impl Drop for Threads {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Work {
     Survey(Question, Vec<PathBuf>),
+    CheckMark(Mark),
     Export(Part),
 }
 
@@ -107,7 +109,8 @@ impl Outside for Gateway {
         Box::pin(async move {
             match postcard::from_bytes(&work)? {
                 Work::Survey(question, paths) => gateway.read_headers(question, paths).await,
-                Work::Export(part) => gateway.write_part(part, cells).await.map(|()| Bytes::new()),
+                Work::CheckMark(mark) => gateway.check_mark(mark).await.map(|()| Bytes::new()),
+                Work::Export(part) => gateway.write_part(part, cells).await,
             }
         })
     }

@@ -10,6 +10,7 @@ mod export;
 mod folder;
 mod gateway;
 mod import;
+mod mark;
 mod places;
 
 pub use config::Locations;

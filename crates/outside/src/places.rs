@@ -72,10 +72,15 @@ impl Places {
     pub fn put(&self, url: &Path, bytes: Bytes) -> io::Result<bool> {
         self.check_writable(url)?;
         let (Allowed { place, .. }, path) = self.find(url)?;
-        if place.create(path, bytes.clone())? {
-            return Ok(true);
+        // Some S3 servers ignore the condition on a write, so it is not enough to rely on that.
+        let mut found = place.open(path)?;
+        if found.is_none() {
+            if place.create(path, bytes.clone())? {
+                return Ok(true);
+            }
+            found = place.open(path)?;
         }
-        match place.open(path)? {
+        match found {
             Some(file) if file.size() == bytes.len() as u64 => {
                 Ok(file.read(0, bytes.len())? == bytes)
             }

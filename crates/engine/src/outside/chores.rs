@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use halocline_catalog::Version;
 use halocline_core::{Error, ErrorKind, Peer, Region, Result, error};
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ use crate::{Engine, wire::Perform};
 
 /// The chores that each node has in hand, so that its cores, disk and network all have work.
 const NODE_CHORES: usize = 4;
+/// The nodes that are asked at a time, when all must do the same chore.
+const NODES_AT_ONCE: usize = 32;
 const ATTEMPTS: usize = 6;
 const PAUSE: Duration = Duration::from_millis(500);
 /// A chore is sent once, since a second would be done twice. After this it goes to another node.
@@ -48,6 +50,30 @@ impl Engine {
         stream::iter(chores).map(assign).buffer_unordered(NODE_CHORES * count.max(4))
     }
 
+    /// Has every live node do a chore, and gives the first refusal. A silent node is passed over.
+    pub async fn on_every_node(&self, user: &str, chore: Chore) -> Result<()> {
+        let members = self.catalog.members();
+        let peers: Vec<_> =
+            members.iter().filter(|it| it.alive).map(|it| it.peer.clone()).collect();
+        let call = &Perform { user: user.to_owned(), chore };
+        let ask = |peer: Peer| async move {
+            match self.send_chore(&peer, call).await {
+                Err(cause) if cause.kind != ErrorKind::Unavailable => Err(cause),
+                _ => Ok(()),
+            }
+        };
+        stream::iter(peers).map(ask).buffer_unordered(NODES_AT_ONCE).try_collect().await
+    }
+
+    async fn send_chore(&self, peer: &Peer, call: &Perform) -> Result<Bytes> {
+        let reply = self.peers.while_alive(peer, self.peers.send(peer, call.clone(), None));
+        let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
+        // Its list of locations, or its mounts, may differ from the others'.
+        let named =
+            |cause: Error| Error { message: format!("{cause} (on {})", peer.addr), ..cause };
+        timeout(LONGEST, reply).await.map_err(late).and_then(|it| it.map_err(named))
+    }
+
     async fn assign(&self, call: Perform, nodes: &Mutex<Vec<(usize, Peer)>>) -> Result<Bytes> {
         let mut outcome = Err(error!(Unavailable, "no node is answering"));
         for _ in 0..ATTEMPTS {
@@ -59,12 +85,7 @@ impl Engine {
                     },
                 );
             let Some((index, peer)) = chosen else { break };
-            let reply = self.peers.while_alive(&peer, self.peers.send(&peer, call.clone(), None));
-            let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
-            // Its list of locations, or its mounts, may differ from the others'.
-            let named =
-                |cause: Error| Error { message: format!("{cause} (on {})", peer.addr), ..cause };
-            outcome = timeout(LONGEST, reply).await.map_err(late).and_then(|it| it.map_err(named));
+            outcome = self.send_chore(&peer, &call).await;
             if !outcome.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
                 nodes.lock()[index].0 -= 1;
                 break;

@@ -19,7 +19,10 @@ use zarrs::storage::{
 use zip::{CompressionMethod, ZipArchive, result::ZipError};
 
 use super::{damaged, dataset::child, stored::CHUNK_BYTES};
-use crate::files::{Blob, Files};
+use crate::{
+    files::{Blob, Files},
+    integrity::{Checksum, Manifest},
+};
 
 /// The most that is read in one piece.
 const VALUE_BYTES: u64 = 4 * CHUNK_BYTES;
@@ -99,7 +102,7 @@ impl Store {
 
     /// A key's whole value.
     pub fn read(&self, key: &str) -> io::Result<Option<Bytes>> {
-        self.value(key, true)?.map(|value| value.read(ByteRange::FromStart(0, None))).transpose()
+        self.value(key, true)?.map(|value| value.read_all()).transpose()
     }
 
     fn value(&self, key: &str, whole: bool) -> io::Result<Option<Value>> {
@@ -145,6 +148,10 @@ impl Value {
         }
     }
 
+    fn read_all(&self) -> io::Result<Bytes> {
+        self.read(ByteRange::FromStart(0, None))
+    }
+
     fn read(&self, range: ByteRange) -> io::Result<Bytes> {
         let len = self.len();
         let (first, count) = match range {
@@ -172,18 +179,33 @@ impl Value {
 pub struct Keys {
     pub store: Arc<Store>,
     pub folder: String,
+    /// The files that it must have, if it is an export.
+    pub manifest: Option<Arc<Manifest>>,
 }
 
 impl Keys {
     fn path(&self, key: &StoreKey) -> String {
         child(&self.folder, key.as_str())
     }
+
+    /// A chunk's value, unless it is absent from an export or is not the one that was exported.
+    fn value(&self, key: &StoreKey, whole: bool) -> io::Result<Option<Value>> {
+        let value = self.store.value(&self.path(key), whole)?;
+        let Some(manifest) = &self.manifest else { return Ok(value) };
+        let refuse = |what| io::Error::other(format!("{what}; {}", Manifest::ADVICE));
+        let value = value.ok_or_else(|| refuse("this file of the export is missing"))?;
+        let end = value.read(ByteRange::Suffix(value.len().min(Checksum::BYTES as u64)))?;
+        match manifest.checksum(key.as_str()) {
+            Some(due) if Checksum::at_end(&end) == Some(due) => Ok(Some(value)),
+            _ => Err(refuse("it is not the file that was exported")),
+        }
+    }
 }
 
 impl ReadableStorageTraits for Keys {
     fn get(&self, key: &StoreKey) -> Result<Option<Bytes>, StorageError> {
-        let key = self.path(key);
-        self.store.read(&key).map_err(failed(&key))
+        let read = || self.value(key, true)?.map(|value| value.read_all()).transpose();
+        read().map_err(failed(&self.path(key)))
     }
 
     fn get_partial_many<'a>(
@@ -191,16 +213,15 @@ impl ReadableStorageTraits for Keys {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
-        let key = self.path(key);
-        let Some(value) = self.store.value(&key, false).map_err(failed(&key))? else {
+        let path = self.path(key);
+        let Some(value) = self.value(key, false).map_err(failed(&path))? else {
             return Ok(None);
         };
-        Ok(Some(Box::new(ranges.map(move |range| value.read(range).map_err(failed(&key))))))
+        Ok(Some(Box::new(ranges.map(move |range| value.read(range).map_err(failed(&path))))))
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        let key = self.path(key);
-        Ok(self.store.value(&key, false).map_err(failed(&key))?.map(|value| value.len()))
+        Ok(self.value(key, false).map_err(failed(&self.path(key)))?.map(|value| value.len()))
     }
 
     fn supports_get_partial(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Region, Result, ensure, error, limits};
+use halocline_core::{DType, Error, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 
@@ -12,9 +12,12 @@ use super::{
     halves::widen,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
-    zarr_metadata::{Node, node},
+    zarr_metadata::{Node, manifest, node},
 };
-use crate::grid;
+use crate::{
+    grid,
+    integrity::{self, Manifest},
+};
 
 /// Stops the search of a folder that is not a store.
 const FOLDERS: usize = 20_000;
@@ -24,12 +27,15 @@ const SHARD_CHUNKS: u64 = 1 << 24;
 struct Zarr {
     store: Arc<Store>,
     metadata: BTreeMap<String, Value>,
+    manifests: BTreeMap<String, Arc<Manifest>>,
 }
 
 /// Finds a store's arrays, at any depth and whether or not their groups have metadata.
 /// Given `only`, it looks nowhere else.
 pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
     codecs::register_with_zarrs();
+    integrity::codecs::register_with_zarrs();
+    let mut manifests = BTreeMap::new();
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let (mut unseen, mut damaged) = (vec![only.unwrap_or_default().to_owned()], BTreeMap::new());
     while let Some(path) = unseen.pop() {
@@ -38,7 +44,11 @@ pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
             Invalid,
             "it has over {FOLDERS} folders; give the store's own"
         );
-        match node(&store, &path) {
+        let found = manifest(&store, &path).and_then(|manifest| {
+            manifests.extend(manifest.map(|it| (path.clone(), Arc::new(it))));
+            node(&store, &path)
+        });
+        match found {
             Err(cause) => drop(damaged.insert(path, cause)),
             Ok(Node::Array(variable, document)) => {
                 variables.push(*variable);
@@ -58,12 +68,34 @@ pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
         Invalid,
         "it is not a Zarr store: no array has a zarr.json or .zarray"
     );
+    if only.is_none() {
+        for variable in &variables {
+            let Some(manifest) = manifests.get(&variable.path) else { continue };
+            if let Some(cause) = lost_coordinate(variable, manifest, &variables, &damaged) {
+                damaged.insert(variable.path.clone(), cause);
+            }
+        }
+    }
     Ok(Dataset {
         variables,
         groups,
         damaged,
-        file: Box::new(Zarr { store: Arc::new(store), metadata }),
+        file: Box::new(Zarr { store: Arc::new(store), metadata, manifests }),
     })
+}
+
+/// Why one of the coordinates that were exported with a variable cannot be read, if any cannot.
+fn lost_coordinate(
+    variable: &Variable,
+    manifest: &Manifest,
+    all: &[Variable],
+    damaged: &BTreeMap<String, Error>,
+) -> Option<Error> {
+    let mut paths = manifest.coordinates.iter().map(|name| child(variable.group(), name));
+    let lost = paths.find(|path| all.iter().all(|other| other.path != *path))?;
+    let missing =
+        error!(Corrupt, "the export's coordinate {lost:?} is missing; {}", Manifest::ADVICE);
+    Some(damaged.get(&lost).cloned().unwrap_or(missing))
 }
 
 impl Zarr {
@@ -86,7 +118,8 @@ impl Zarr {
             Some(2) => serde_json::from_value(metadata).map(ArrayMetadata::V2),
             _ => serde_json::from_value(metadata).map(ArrayMetadata::V3),
         };
-        let keys = Keys { store: self.store.clone(), folder: variable.path.clone() };
+        let manifest = self.manifests.get(&variable.path).cloned();
+        let keys = Keys { store: self.store.clone(), folder: variable.path.clone(), manifest };
         Array::new_with_metadata(Arc::new(keys), "/", metadata.map_err(damaged)?).map_err(damaged)
     }
 }

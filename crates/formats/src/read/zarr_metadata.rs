@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use halocline_core::{Attrs, DType, Result, error};
+use halocline_core::{Attrs, DType, Result, ensure, error};
 use regex::{Captures, Regex};
 use serde_json::Value;
 
@@ -11,6 +11,7 @@ use super::{
     dataset::{Content, Variable, child},
     store::Store,
 };
+use crate::integrity::{Checksum, Manifest};
 
 /// What a folder is.
 pub enum Node {
@@ -33,6 +34,22 @@ pub fn node(store: &Store, path: &str) -> Result<Node> {
     let attrs = attrs.unwrap_or_default();
     let Some(metadata) = metadata.map(Value::Object) else { return Ok(Node::Group(attrs)) };
     Ok(Node::Array(Box::new(variable(path, &metadata, attrs)?), metadata))
+}
+
+/// The manifest in a folder, if an export wrote it. Refuses metadata that differs from it.
+pub fn manifest(store: &Store, path: &str) -> Result<Option<Manifest>> {
+    let read = |key: &str| store.read(key).map_err(|cause| error!(Corrupt, "{key}: {cause}"));
+    let (key, advice) = (child(path, Manifest::KEY), Manifest::ADVICE);
+    let Some(bytes) = read(&key)? else { return Ok(None) };
+    let manifest =
+        Manifest::decode(&bytes).ok_or_else(|| error!(Corrupt, "{key} is damaged; {advice}"))?;
+    let key = child(path, "zarr.json");
+    ensure!(
+        read(&key)?.is_some_and(|bytes| Checksum::of(&bytes) == manifest.metadata),
+        Corrupt,
+        "{key} is missing, or is not the file that was exported; {advice}"
+    );
+    Ok(Some(manifest))
 }
 
 fn document(store: &Store, key: &str) -> Result<Option<Attrs>> {

@@ -2,11 +2,12 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
 use halocline_core::{Error, Result, ensure, error};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tempfile::TempDir;
 
 /// What an export makes. It replaces only its own kind.
@@ -23,7 +24,7 @@ pub struct Draft {
     pub path: PathBuf,
     kind: Kind,
     overwrite: bool,
-    /// Holds the new export, and for a moment a folder that it replaces.
+    /// Holds the new export until it is at its path, and then any folder that it has replaced.
     hidden: TempDir,
 }
 
@@ -37,12 +38,34 @@ impl Draft {
             path.display(),
             kind.name
         );
-        let path: PathBuf = path.components().collect();
-        is_replacing(&path, &kind, overwrite)?;
+        // If the path is a link, the user means the place that it leads to, which may be another disk.
+        let path = match path.components().collect::<PathBuf>() {
+            link if link.is_symlink() => link.canonicalize().map_err(|it| failed(path, &it))?,
+            path => path,
+        };
+        let is_replacing_folder = is_replacing(&path, &kind, overwrite)? && path.is_dir();
         let hidden =
             tempfile::Builder::new().prefix(".halocline-export-").tempdir_in(parent(&path));
         let hidden = hidden.map_err(|cause| failed(&path, &cause))?;
-        Ok(Self { path, kind, overwrite, hidden })
+        let draft = Self { path, kind, overwrite, hidden };
+        if is_replacing_folder {
+            draft.check_exchange()?;
+        }
+        Ok(draft)
+    }
+
+    /// Refuses a file system that cannot exchange two folders, before the export takes any time.
+    fn check_exchange(&self) -> Result<()> {
+        let [first, second] = ["first", "second"].map(|name| self.hidden.path().join(name));
+        self.write(|| fs::create_dir(&first).and_then(|()| fs::create_dir(&second)))?;
+        exchange(&first, &second).map_err(|cause| {
+            error!(
+                Invalid,
+                "the file system of {} cannot replace a folder in one step ({cause}); export to a \
+                 new path, and delete the old store afterwards",
+                self.path.display()
+            )
+        })
     }
 
     /// Where to make the file or folder.
@@ -57,35 +80,32 @@ impl Draft {
 
     /// Moves the export, which must have been synced, to its path.
     pub fn publish(self) -> Result<()> {
-        // A rename replaces a file at once, but not a folder.
-        let moves_aside =
-            is_replacing(&self.path, &self.kind, self.overwrite)? && self.place().is_dir();
-        let old = self.hidden.path().join("old");
+        let is_replacing = is_replacing(&self.path, &self.kind, self.overwrite)?;
         self.write(|| {
-            if moves_aside {
-                fs::rename(&self.path, &old)?;
-            }
-            if let Err(cause) = fs::rename(self.place(), &self.path) {
-                if moves_aside {
-                    fs::rename(&old, &self.path)?;
-                }
-                return Err(cause);
+            // A rename replaces a file or an empty folder, but not a folder that holds anything.
+            if is_replacing && self.path.is_dir() {
+                exchange(&self.place(), &self.path)?;
+            } else {
+                fs::rename(self.place(), &self.path)?;
             }
             File::open(parent(&self.path))?.sync_all()
         })
     }
 }
 
-/// Whether something is at `path`. Refuses what may not be replaced.
+/// Swaps what two paths lead to, in one step.
+fn exchange(first: &Path, second: &Path) -> io::Result<()> {
+    Ok(renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE)?)
+}
+
+/// Whether an earlier export is at `path`. Refuses what may not be replaced.
 fn is_replacing(path: &Path, kind: &Kind, overwrite: bool) -> Result<bool> {
-    if path.symlink_metadata().is_err() {
+    if path.symlink_metadata().is_err() || (kind.is_empty)(path) {
         return Ok(false);
     }
-    if !(kind.is_empty)(path) {
-        let (shown, name, is_own) = (path.display(), kind.name, (kind.is_at)(path));
-        ensure!(is_own, Conflict, "{shown} exists and is not a {name}; choose another path");
-        ensure!(overwrite, Conflict, "{shown} exists; choose another path, or pass --overwrite");
-    }
+    let (shown, name, is_own) = (path.display(), kind.name, (kind.is_at)(path));
+    ensure!(is_own, Conflict, "{shown} exists and is not a {name}; choose another path");
+    ensure!(overwrite, Conflict, "{shown} exists; choose another path, or pass --overwrite");
     Ok(true)
 }
 
@@ -93,7 +113,19 @@ pub fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn failed(path: &Path, cause: &io::Error) -> Error {
+pub fn is_empty_file(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| found.is_file() && found.len() == 0)
+}
+
+/// Whether a path is a file whose first bytes are `magic`.
+pub fn starts_with(path: &Path, magic: &[u8]) -> bool {
+    let mut first = vec![0; magic.len()];
+    path.is_file()
+        && File::open(path).and_then(|mut file| file.read_exact(&mut first)).is_ok()
+        && first == magic
+}
+
+pub fn failed(path: &Path, cause: &io::Error) -> Error {
     match cause.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
             error!(Full, "cannot write {}: {cause}", path.display())

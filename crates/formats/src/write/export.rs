@@ -1,7 +1,7 @@
 //! An array written to a Zarr store that appears whole or not at all.
 
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     fs::{self, File},
     io::{self, Write},
     path::Path,
@@ -15,6 +15,7 @@ use super::{
     ZarrStore,
     draft::{Draft, Kind, parent},
 };
+use crate::Checksum;
 
 const STORE: Kind = Kind {
     name: "Zarr store",
@@ -26,8 +27,8 @@ const STORE: Kind = Kind {
 pub struct ZarrExport {
     draft: Draft,
     store: ZarrStore,
-    /// The indices of the files of cells that are still due.
-    unwritten: Mutex<HashSet<Vec<u64>>>,
+    /// The files of cells that have been written, by their indices.
+    written: Mutex<HashMap<Vec<u64>, Checksum>>,
 }
 
 impl ZarrExport {
@@ -41,9 +42,7 @@ impl ZarrExport {
     ) -> Result<Self> {
         let draft = Draft::new(path, STORE, overwrite)?;
         let store = ZarrStore::new(name, schema, labels)?;
-        let unwritten =
-            Mutex::new(store.files(&Region::of_shape(&schema.region.shape())).collect());
-        Ok(Self { draft, store, unwritten })
+        Ok(Self { draft, store, written: Mutex::default() })
     }
 
     /// The regions to write, counted from 0. See [`ZarrStore::parts`].
@@ -54,33 +53,34 @@ impl ZarrExport {
     /// Compresses and writes one of [`Self::parts`], once. Many threads may write at a time.
     pub fn write(&self, part: &Region, cells: &[u8]) -> Result<()> {
         self.store.files(part).collect::<Vec<_>>().par_iter().try_for_each(|index| {
-            let is_due = self.unwritten.lock().contains(index);
+            let is_due = !self.written.lock().contains_key(index);
             ensure!(is_due, Invalid, "{:?} is no part of the export that is still due", part.0);
-            let (key, bytes) = self.store.encode(index, (part, cells))?;
-            self.put(&key, &bytes)?;
-            self.unwritten.lock().remove(index);
+            let file = self.store.encode(index, (part, cells))?;
+            put(&self.draft, &file.key, &file.bytes)?;
+            self.written.lock().insert(index.clone(), file.checksum);
             Ok(())
         })
     }
 
     /// Makes the store durable and moves it to its path. Every part must have been written.
     pub fn finish(self) -> Result<()> {
-        let left = self.unwritten.lock().len();
-        ensure!(left == 0, Invalid, "{left} files of {} are unwritten", self.draft.path.display());
-        self.store.description().try_for_each(|(key, bytes)| self.put(&key, &bytes))?;
-        self.draft.write(|| sync_folders(&self.draft.place()))?;
-        self.draft.publish()
+        let Self { draft, store, written } = self;
+        for (key, bytes) in store.description(&written.into_inner())? {
+            put(&draft, &key, &bytes)?;
+        }
+        draft.write(|| sync_folders(&draft.place()))?;
+        draft.publish()
     }
+}
 
-    fn put(&self, key: &str, bytes: &[u8]) -> Result<()> {
-        let path = self.draft.place().join(key);
-        self.draft.write(|| {
-            fs::create_dir_all(parent(&path))?;
-            let mut file = File::create(&path)?;
-            file.write_all(bytes)?;
-            file.sync_all()
-        })
-    }
+fn put(draft: &Draft, key: &str, bytes: &[u8]) -> Result<()> {
+    let path = draft.place().join(key);
+    draft.write(|| {
+        fs::create_dir_all(parent(&path))?;
+        let mut file = File::create(&path)?;
+        file.write_all(bytes)?;
+        file.sync_all()
+    })
 }
 
 fn sync_folders(folder: &Path) -> io::Result<()> {

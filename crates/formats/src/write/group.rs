@@ -7,13 +7,21 @@ use halocline_core::{
 use serde_json::{Map, Value, json};
 
 use super::names::filed;
-use crate::grid;
+use crate::{
+    grid,
+    integrity::{Checksum, Manifest},
+};
 
 const COORD_CHUNK_BYTES: u64 = 4 << 20;
 
 /// The codec of uncompressed cells.
 pub fn plain_codec() -> Value {
     json!({"name": "bytes", "configuration": {"endian": "little"}})
+}
+
+/// The codec that puts a checksum after a chunk.
+pub fn checksum_codec() -> Value {
+    json!({"name": "crc32c"})
 }
 
 /// One of the group's arrays.
@@ -41,12 +49,30 @@ impl Node {
         (inside && self.key(&index) == key).then(|| grid::cells(&index, &self.chunks, &self.region))
     }
 
-    fn indices(&self) -> Region {
+    /// The indices of its keys.
+    pub fn indices(&self) -> Region {
         grid::touched(&self.region, &self.chunks)
     }
 
     fn metadata_key(&self) -> String {
         format!("{}/zarr.json", self.name)
+    }
+
+    /// The key and the bytes of its manifest, given the checksum of each of its keys in C order.
+    fn manifest(&self, files: Vec<Checksum>, coordinates: Vec<String>) -> (String, Bytes) {
+        let metadata = Checksum::of(self.metadata.to_string().as_bytes());
+        let manifest = Manifest { metadata, coordinates, grid: self.indices().shape(), files };
+        (format!("{}/{}", self.name, Manifest::KEY), manifest.encode())
+    }
+
+    /// The bytes of one chunk of a coordinate.
+    fn encode(&self, values: &CoordValues, chunk: &Region) -> Vec<u8> {
+        match values {
+            CoordValues::Numbers(dtype, bytes) => {
+                grid::padded((&self.region, bytes), chunk, &self.chunks, dtype.size())
+            }
+            CoordValues::Text(names) => vlen_utf8(names),
+        }
     }
 }
 
@@ -94,11 +120,30 @@ impl Group {
         Ok(Self { array: Node { name: name.to_owned(), region, chunks, metadata }, coords })
     }
 
-    /// Every key that [`Self::get`] answers. The root's metadata is last.
-    pub fn keys(&self) -> impl Iterator<Item = String> {
-        let coords = self.coords.iter().map(|(node, _)| node);
-        let chunks = coords.flat_map(|node| node.indices().points().map(|index| node.key(&index)));
-        chunks.chain(self.nodes().map(Node::metadata_key)).chain(["zarr.json".to_owned()])
+    /// Every file of an export but those of the array's cells, whose checksums are `files`. The
+    /// coordinates get checksums too. The root's metadata is last.
+    pub fn into_export(mut self, files: Vec<Checksum>) -> Vec<(String, Bytes)> {
+        let mut all = Vec::new();
+        for (node, values) in &mut self.coords {
+            node.metadata["codecs"] = json!([node.metadata["codecs"][0], checksum_codec()]);
+            let mut checksums = Vec::new();
+            for index in node.indices().points() {
+                let mut bytes =
+                    node.encode(values, &grid::cells(&index, &node.chunks, &node.region));
+                let checksum = Checksum::of(&bytes);
+                bytes.extend(checksum.to_bytes());
+                checksums.push(checksum);
+                all.push((node.key(&index), bytes.into()));
+            }
+            all.push(node.manifest(checksums, Vec::new()));
+        }
+        let coordinates = self.coords.iter().map(|(node, _)| node.name.clone()).collect();
+        all.push(self.array.manifest(files, coordinates));
+        all.extend(
+            self.nodes().map(|node| (node.metadata_key(), node.metadata.to_string().into())),
+        );
+        all.push(("zarr.json".to_owned(), self.root().to_string().into()));
+        all
     }
 
     /// A metadata document, or a chunk of a coordinate.
@@ -109,15 +154,8 @@ impl Group {
         if let Some(node) = self.nodes().find(|node| node.metadata_key() == key) {
             return Some(node.metadata.to_string().into());
         }
-        self.coords.iter().find_map(|(node, values)| {
-            let chunk = node.chunk(key)?;
-            Some(Bytes::from(match values {
-                CoordValues::Numbers(dtype, bytes) => {
-                    grid::padded((&node.region, bytes), &chunk, &node.chunks, dtype.size())
-                }
-                CoordValues::Text(names) => vlen_utf8(names),
-            }))
-        })
+        let mut coords = self.coords.iter();
+        coords.find_map(|(node, values)| Some(node.encode(values, &node.chunk(key)?).into()))
     }
 
     fn nodes(&self) -> impl Iterator<Item = &Node> {

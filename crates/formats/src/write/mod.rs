@@ -5,10 +5,12 @@ mod export;
 mod group;
 mod names;
 mod netcdf;
+mod picture;
 mod store;
 mod view;
 
 pub use export::ZarrExport;
 pub use netcdf::NetcdfExport;
-pub use store::ZarrStore;
+pub use picture::save_png;
+pub use store::{ZarrFile, ZarrStore};
 pub use view::{ZarrItem, ZarrView};

@@ -1,6 +1,6 @@
 //! The files of a compressed Zarr v3 store, for whoever writes them.
 
-use std::{borrow::Cow, fmt::Display, sync::Arc};
+use std::{borrow::Cow, collections::HashMap, fmt::Display, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Error, Labels, Region, Result, Schema, ensure, error, limits};
@@ -10,8 +10,8 @@ use zarrs::{
     storage::store::MemoryStore,
 };
 
-use super::group::{Group, plain_codec};
-use crate::grid;
+use super::group::{Group, checksum_codec, plain_codec};
+use crate::{Checksum, grid};
 
 /// Smaller chunks share a file.
 const LONE_CHUNK_BYTES: u64 = 1 << 20;
@@ -28,6 +28,16 @@ pub struct ZarrStore {
     /// Lends its codecs, and stores nothing.
     encoder: Array<MemoryStore>,
     cell_bytes: usize,
+}
+
+/// One file of an array's cells.
+pub struct ZarrFile {
+    /// Its path in the store.
+    pub key: String,
+    /// What it holds.
+    pub bytes: Bytes,
+    /// What [`ZarrStore::description`] needs to know of it.
+    pub checksum: Checksum,
 }
 
 impl ZarrStore {
@@ -59,12 +69,13 @@ impl ZarrStore {
         grid::touched(region, &self.group.array.chunks).points()
     }
 
-    /// The key and the bytes of one file, from one of [`Self::parts`] and its cells.
-    pub fn encode(
-        &self,
-        index: &[u64],
-        (part, cells): (&Region, &[u8]),
-    ) -> Result<(String, Bytes)> {
+    /// The path in the store of the file at `index`.
+    pub fn key(&self, index: &[u64]) -> String {
+        self.group.array.key(index)
+    }
+
+    /// One file, from one of [`Self::parts`] and its cells.
+    pub fn encode(&self, index: &[u64], (part, cells): (&Region, &[u8])) -> Result<ZarrFile> {
         let (array, size, encoder) = (&self.group.array, self.cell_bytes, &self.encoder);
         let region = grid::cells(index, &array.chunks, &array.region);
         let is_whole =
@@ -88,15 +99,22 @@ impl ZarrStore {
         let (shape, dtype) = (encoder.chunk_shape(index).map_err(unfit)?, encoder.data_type());
         let encoded =
             encoder.codecs().encode(whole.into(), &shape, dtype, encoder.fill_value(), &options);
-        Ok((array.key(index), encoded.map_err(unfit)?.into_owned().into()))
+        let bytes = Bytes::from(encoded.map_err(unfit)?.into_owned());
+        let checksum = Checksum::at_end(&bytes).expect("a chunk and an index end with a checksum");
+        Ok(ZarrFile { key: array.key(index), bytes, checksum })
     }
 
-    /// Every other file: the coordinates, then the array's metadata, and last the root's.
-    pub fn description(&self) -> impl Iterator<Item = (String, Bytes)> {
-        self.group.keys().map(|key| {
-            let bytes = self.group.get(&key).expect("a group answers its own keys");
-            (key, bytes)
-        })
+    /// Every other file, in the order to write them: coordinates, manifests, and last the metadata.
+    /// It is refused unless `written` has the checksum of every file of cells, by its index.
+    pub fn description(
+        self,
+        written: &HashMap<Vec<u64>, Checksum>,
+    ) -> Result<Vec<(String, Bytes)>> {
+        let all = self.group.array.indices();
+        let files: Vec<_> = all.points().filter_map(|index| written.get(&index).copied()).collect();
+        let left = all.cells() - files.len() as u64;
+        ensure!(left == 0, Invalid, "{left} files of the export are unwritten");
+        Ok(self.group.into_export(files))
     }
 }
 
@@ -108,7 +126,8 @@ fn unfit(cause: impl Display) -> Error {
 fn encoding(schema: &Schema) -> (Vec<u64>, Value) {
     let (shape, size) = (schema.region.shape(), schema.dtype.size());
     let blosc = json!({"cname": "lz4", "clevel": 5, "shuffle": "shuffle", "typesize": size, "blocksize": 0});
-    let codecs = json!([plain_codec(), {"name": "blosc", "configuration": blosc}]);
+    let codecs =
+        json!([plain_codec(), {"name": "blosc", "configuration": blosc}, checksum_codec()]);
     let mut chunks = grid::divide(&grid::clip(&schema.chunks, &shape), size, limits::READ_BYTES);
     let shard_of = |chunks: &[u64]| grid::join(chunks, &shape, size, PART_BYTES);
     if grid::bytes(&shard_of(&chunks), 1) / grid::bytes(&chunks, 1) > SHARD_CHUNKS {
@@ -121,7 +140,7 @@ fn encoding(schema: &Schema) -> (Vec<u64>, Value) {
     let sharding = json!({
         "chunk_shape": chunks,
         "codecs": codecs,
-        "index_codecs": [plain_codec(), {"name": "crc32c"}],
+        "index_codecs": [plain_codec(), checksum_codec()],
         "index_location": "end",
     });
     (shard, json!([{"name": "sharding_indexed", "configuration": sharding}]))

@@ -1,6 +1,6 @@
 //! Exports and views, read back as stores.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, thread};
 
 use halocline_core::{CoordValues, DType, Labels, Region, Result, Schema, limits};
 use halocline_formats::{Source, ZarrExport, ZarrItem, ZarrView};
@@ -109,6 +109,22 @@ fn only_a_zarr_store_is_overwritten_and_only_on_request() {
     for other in [folder.path(), &path.join("zarr.json")] {
         assert_refused(export(other, "new", &schema, &labels(), true), &["not a Zarr store"]);
     }
+}
+
+/// What another thread can see at any moment is what a kill at that moment would leave.
+#[test]
+fn a_store_that_is_being_overwritten_never_leaves_its_path() {
+    let (folder, schema) = (tempdir().unwrap(), schema([2, 3], [2, 3]));
+    let path = folder.path().join("out.zarr");
+    let overwrite = || export(&path, "a", &schema, &Labels::default(), true).unwrap();
+    overwrite();
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| (0..100).for_each(|_| overwrite()));
+        while !writer.is_finished() {
+            assert!(path.is_dir(), "neither the old store nor the new one is at the path");
+        }
+    });
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use halocline_core::ensure;
+use halocline_formats::save_png;
 use serde_json::json;
 
 use super::{selection::Selection, values::Named};
@@ -49,7 +50,7 @@ impl Arguments {
         let array = array.open(client).await?;
         let png =
             client.plot(&array, Plot { selection: selection.0, x, y, min, max, size }).await?;
-        std::fs::write(&file, png).with_context(|| format!("cannot write {}", file.display()))?;
+        save_png(&file, &png)?;
         let (name, version, file) = (&array.name, array.version, file.to_string_lossy());
         let text = format!("Drew {name}@{version} in {file}.");
         out.show(&json!({"name": name, "version": version, "file": file}), text);

@@ -7,7 +7,6 @@ mod header;
 
 use std::{
     fs::File,
-    io::Read,
     os::unix::fs::FileExt,
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
@@ -17,17 +16,17 @@ use halocline_core::{Attrs, CoordValues, DType, Labels, Region, Result, Schema, 
 
 use self::header::{Attribute, Type, Variable};
 use super::{
-    draft::{Draft, Kind},
+    draft::{Draft, Kind, is_empty_file, starts_with},
     names::filed,
 };
-use crate::grid;
+use crate::{grid, integrity::trailer};
 
 const PART_BYTES: u64 = 16 << 20;
 
 const FILE: Kind = Kind {
     name: "NetCDF file",
-    is_at: is_netcdf,
-    is_empty: |path| path.symlink_metadata().is_ok_and(|found| found.is_file() && found.len() == 0),
+    is_at: |path| starts_with(path, b"CDF") || starts_with(path, b"\x89HDF"),
+    is_empty: is_empty_file,
 };
 
 /// A NetCDF file being written in a hidden folder beside its path. Dropping it removes the folder.
@@ -95,6 +94,7 @@ impl NetcdfExport {
         let Self { file, draft, front, whole, cells_written, .. } = self;
         let is_whole = cells_written.into_inner() == whole.cells();
         ensure!(is_whole, Invalid, "parts of {} are unwritten", draft.path.display());
+        draft.write(|| trailer::append(&file, &front))?;
         draft.write(|| file.write_all_at(&front, 0).and_then(|()| file.sync_all()))?;
         draft.publish()
     }
@@ -175,11 +175,4 @@ fn big_endian(cells: &[u8], size: usize) -> Vec<u8> {
         _ => {}
     }
     cells
-}
-
-fn is_netcdf(path: &Path) -> bool {
-    let mut magic = [0; 4];
-    path.is_file()
-        && File::open(path).and_then(|mut file| file.read_exact(&mut magic)).is_ok()
-        && (magic.starts_with(b"CDF") || magic == *b"\x89HDF")
 }

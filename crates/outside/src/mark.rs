@@ -1,0 +1,89 @@
+//! The file that says which version a place has been given to.
+//!
+//! It also shows that all the nodes mean the same place by a URL. A node that lacks a shared mount
+//! would otherwise write its chunks into the empty folder beneath, where no reader finds them.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use halocline_catalog::Version;
+use halocline_core::{Result, ensure};
+use halocline_formats::files::Files;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    export::{failed, taken},
+    places::Places,
+};
+
+/// It lies among the array's chunks, where no reader looks.
+const NAME: &str = ".halocline-export";
+/// A longer file is no mark, and no more than this is read of it.
+const MOST_BYTES: u64 = 4 << 10;
+
+/// A store's mark, as the node that runs the export found or made it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Mark {
+    /// The store.
+    pub url: PathBuf,
+    /// The array's name.
+    pub name: String,
+    /// The version, and a random number. A mark that an earlier try left on some node's own disk has
+    /// another number.
+    text: Bytes,
+}
+
+impl Mark {
+    /// Marks an empty place as this version's, unless it is so marked already.
+    pub fn claim(places: &Places, url: &Path, version: &Version) -> Result<Self> {
+        let Version { name, number, cells, created_ms, .. } = version;
+        let (path, start) =
+            (path(url, name), format!("{name}@{number} {} {created_ms} ", cells.job));
+        let claim = || {
+            places.check_writable(url)?;
+            if is_empty(places, url, name)? {
+                places.put(&path, format!("{start}{:032x}\n", fastrand::u128(..)).into())?;
+            }
+            read(places, &path)
+        };
+        let text = claim().map_err(failed(url))?;
+        ensure!(text.starts_with(start.as_bytes()), Conflict, "{}", taken(url));
+        Ok(Self { url: url.to_owned(), name: name.clone(), text })
+    }
+
+    /// Refuses a place in which this node does not see the mark.
+    pub fn check(&self, places: &Places) -> Result<()> {
+        let found = read(places, &path(&self.url, &self.name)).map_err(failed(&self.url))?;
+        ensure!(
+            found == self.text,
+            Invalid,
+            "the nodes do not all see the same files at {}; check that every node has the storage \
+             mounted and that nothing else writes there, and export again",
+            self.url.display()
+        );
+        Ok(())
+    }
+}
+
+fn path(url: &Path, name: &str) -> PathBuf {
+    url.join(name).join(NAME)
+}
+
+/// The text of a mark, which is empty if there is none.
+fn read(places: &Places, path: &Path) -> io::Result<Bytes> {
+    match places.open(path)? {
+        Some(file) => file.read(0, file.size().min(MOST_BYTES) as usize),
+        None => Ok(Bytes::new()),
+    }
+}
+
+/// Whether a place holds nothing, or only what a node left that died as it made the mark.
+fn is_empty(places: &Places, url: &Path, name: &str) -> io::Result<bool> {
+    let (inner, outer) = (places.list(&url.join(name))?, places.list(url)?);
+    Ok(places.open(url)?.is_none()
+        && outer.iter().all(|it| it.is_folder && it.name == Path::new(name))
+        && inner.iter().all(|it| it.name.to_string_lossy().starts_with(".draft-")))
+}

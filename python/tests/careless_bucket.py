@@ -1,0 +1,103 @@
+"""A mock of an S3 server on loopback, which ignores `If-None-Match` and can lose a write."""
+
+import hashlib
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+from storage import BUCKET
+
+
+@dataclass
+class Careless:
+    """What the server holds, and how to reach it."""
+
+    location: str = ""
+    objects: dict[str, bytes] = field(default_factory=dict)
+    #: The key of every write, in order.
+    writes: list[str] = field(default_factory=list)
+    #: Keys whose writes are acknowledged and not kept.
+    forgotten: set[str] = field(default_factory=set)
+
+    def listing(self, prefix: str, delimiter: str | None) -> bytes:
+        entries = set()
+        for key, contents in list(self.objects.items()):
+            if not key.startswith(prefix):
+                continue
+            name, slash, _ = key.removeprefix(prefix).partition("/")
+            if delimiter and slash:
+                entries.add(f"<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
+            else:
+                entries.add(
+                    f"<Contents><Key>{key}</Key><Size>{len(contents)}</Size>"
+                    f"<ETag>{_tag(contents)}</ETag>"
+                    "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+                )
+        return f"<ListBucketResult>{''.join(sorted(entries))}</ListBucketResult>".encode()
+
+
+def _tag(contents: bytes) -> str:
+    return f'"{hashlib.sha256(contents).hexdigest()}"'
+
+
+@contextmanager
+def careless() -> Iterator[Careless]:
+    """A server with one empty bucket, which is stopped afterwards."""
+    state = Careless()
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        @property
+        def key(self) -> str:
+            return unquote(urlsplit(self.path).path).removeprefix(f"/{BUCKET}/")
+
+        def do_PUT(self) -> None:
+            contents = self.rfile.read(int(self.headers["Content-Length"]))
+            state.writes.append(self.key)
+            if self.key not in state.forgotten:
+                state.objects[self.key] = contents
+            self.answer(200, b"", {"ETag": _tag(contents)})
+
+        def do_GET(self) -> None:
+            query = dict(parse_qsl(urlsplit(self.path).query))
+            contents = state.objects.get(self.key)
+            if "list-type" in query:
+                self.answer(200, state.listing(query.get("prefix", ""), query.get("delimiter")), {})
+            elif contents is None:
+                self.answer(404, b"", {})
+            elif "Range" in self.headers:
+                first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+                span = {"Content-Range": f"bytes {first}-{last}/{len(contents)}"}
+                self.answer(206, contents[first : last + 1], {"ETag": _tag(contents)} | span)
+            else:
+                self.answer(200, contents, {"ETag": _tag(contents)})
+
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
+        def answer(self, status: int, body: bytes, headers: dict[str, str]) -> None:
+            self.send_response(status)
+            for name, value in (headers | {"Content-Length": str(len(body))}).items():
+                self.send_header(name, value)
+            self.send_header("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")
+            self.end_headers()
+            if self.command != "HEAD":
+                self.wfile.write(body)
+
+        def log_message(self, format: str, *args: object) -> None:
+            """Keeps the requests out of the tests' output."""
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        state.location = (
+            f'[[location]]\nurl = "s3://{BUCKET}"\nwrite = true\nanonymous = true\n'
+            f'endpoint = "http://127.0.0.1:{server.server_address[1]}"\n'
+        )
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield state
+        finally:
+            server.shutdown()
