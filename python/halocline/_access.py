@@ -44,5 +44,5 @@ class AccessCalls:
         return list(self._session.call("DELETE", target))
 
     def ca_pem(self) -> str:
-        """The certificate of the cluster's authority, for other programs to trust."""
-        return self._session.send("GET", "/ca.pem", None, lambda answer: answer.read().decode())
+        """A certificate for other programs to trust, which is good only for the nodes' hosts."""
+        return str(self._session.call("GET", route("ca"))["pem"])

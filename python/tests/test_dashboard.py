@@ -1,5 +1,6 @@
 """The dashboard, in a real browser: `CHROMIUM_BIN`, or else `chromium` on the PATH."""
 
+import itertools
 import os
 import re
 import shutil
@@ -18,6 +19,7 @@ import halocline
 from conftest import BRICK_BYTES, Cluster, started
 from support import fresh, sea
 from test_http import Http
+from test_impostors import impostor
 from test_monitoring import long_job
 
 expect.set_options(timeout=60_000)
@@ -204,3 +206,24 @@ def test_long_lists_are_shown_in_part(
     expect(page.locator("tbody tr").first).to_contain_text("n777:7400silent")
     page.get_by_label("Address, id or state").fill("n999:")
     expect(page.locator("tbody tr")).to_have_count(1)
+
+
+def test_an_open_tab_gives_an_impostor_nothing_that_works(page: Page, own_cluster: Cluster) -> None:
+    first, token = own_cluster.file["nodes"][0], own_cluster.file["token"]
+    visit(page, own_cluster, node=0)
+    expect(card(page, "Cluster")).to_contain_text("5 of 5 nodes up")
+    (kept,) = page.evaluate("Object.values(sessionStorage)")
+    assert Http(first["url"], kept)("POST", "/v1/tokens", {"user": "eve"})[0] == 403
+
+    os.kill(first["pid"], signal.SIGKILL)
+    tries = itertools.count()
+    with impostor(first["url"], b"[") as heard:
+        while b"Bearer" not in b"".join(heard):
+            assert next(tries) < 600
+            page.wait_for_timeout(100)
+    assert kept.encode() in b"".join(heard)
+    assert token[-64:].encode() not in b"".join(heard)
+    own_cluster.run("up")
+    nodes = own_cluster.file["nodes"]
+    assert {Http(node["url"], kept)("GET", "/v1/jobs")[0] for node in nodes} == {401}
+    expect(page.get_by_label("Token")).to_be_visible()

@@ -11,11 +11,15 @@ export function isSignedIn() {
   return sessionStorage.getItem(TOKEN) !== null;
 }
 
-/** Keeps a token if the cluster knows it. @param {string} token */
+/**
+ * Signs in, if the cluster knows the token. Without TLS, any program may take the node's port once
+ * it stops, so the tab then keeps only a key that ends with the node's process.
+ * @param {string} token
+ */
 export async function signIn(token) {
   if (!/^[!-~]+$/.test(token)) throw new Error("that is not a token; copy it again");
-  await send("jobs", { limit: 0 }, token, null);
-  sessionStorage.setItem(TOKEN, token);
+  const { key } = await (await send("POST", "sessions", {}, token, null)).json();
+  sessionStorage.setItem(TOKEN, location.protocol === "https:" ? token : key);
   dispatchEvent(new Event("hashchange"));
 }
 
@@ -25,14 +29,15 @@ export function signOut() {
 }
 
 /**
+ * @param {string} method
  * @param {string} path
  * @param {Query} query
  * @param {string | null} token
  * @param {AbortSignal | null} signal
  */
-async function send(path, query, token, signal) {
+async function send(method, path, query, token, signal) {
   const headers = { Authorization: `Bearer ${token}` };
-  const asking = fetch(`/v1/${path}${search(query)}`, { headers, signal, cache: "no-store" });
+  const asking = fetch(`/v1/${path}${search(query)}`, { method, headers, signal, cache: "no-store" });
   const response = await asking.catch(() => {
     throw new Error("this node does not answer; any other node serves the same dashboard");
   });
@@ -46,7 +51,7 @@ async function send(path, query, token, signal) {
 
 /** @param {string} path @param {Query} query @param {AbortSignal} signal */
 export function request(path, query, signal) {
-  return send(path, query, sessionStorage.getItem(TOKEN), signal);
+  return send("GET", path, query, sessionStorage.getItem(TOKEN), signal);
 }
 
 /**

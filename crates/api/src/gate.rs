@@ -9,12 +9,13 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use halocline_catalog::{FIRST_USER, User};
-use halocline_core::{Digest, Result, error};
+use halocline_core::{Digest, Result, ensure, error};
 use headers::{Authorization, HeaderMapExt, authorization::Bearer};
 
 use crate::{
     Api,
     failure::{Failure, Reply},
+    sessions,
 };
 
 /// A change is a write to the catalog on five machines, and counts as this many requests.
@@ -29,8 +30,14 @@ pub async fn admit(State(api): State<Api>, mut request: Request, next: Next) -> 
     let bearer = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
         error!(Unauthenticated, "no token; send the header `Authorization: Bearer TOKEN`")
     })?;
-    let (hash, method, path) =
-        (Digest::of(bearer.token().as_bytes()), request.method(), request.uri().path());
+    let (token, method, path) = (bearer.token(), request.method(), request.uri().path());
+    let hash = if token.starts_with(sessions::PREFIX) {
+        let hash = api.sessions.token(token)?;
+        ensure!(method == Method::GET, Denied, "a session only reads; send a token instead");
+        hash
+    } else {
+        Digest::of(token.as_bytes())
+    };
     let user = identify(&api, hash, method, path).await?;
     let weight = match *method {
         // An upload's parts wait for room in the memory budget instead.

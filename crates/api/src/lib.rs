@@ -17,6 +17,7 @@ mod present;
 mod rate;
 mod routes;
 mod server;
+mod sessions;
 mod synthetic;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ struct Api {
     engine: Engine,
     gateway: Gateway,
     secrets: Arc<Secrets>,
+    sessions: Arc<sessions::Sessions>,
     rates: Arc<rate::Rates>,
     views: Arc<routes::zarr::Views>,
     requests: Arc<monitor::Requests>,

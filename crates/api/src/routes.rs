@@ -2,6 +2,7 @@
 
 mod access;
 mod arrays;
+mod browsers;
 mod cluster;
 mod edit;
 mod files;
@@ -52,6 +53,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(cluster::status))
         .routes(routes!(access::create_token, access::tokens, access::revoke_tokens))
         .routes(routes!(access::urls, access::revoke_urls))
+        .routes(routes!(browsers::authority))
+        .routes(routes!(browsers::create_session))
         .routes(routes!(cluster::floor))
         .routes(routes!(nodes::drain, nodes::undo_drain))
         .routes(routes!(nodes::remove_node))

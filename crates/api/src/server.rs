@@ -14,7 +14,7 @@ use hyper_util::{
 use tokio::{select, sync::Semaphore};
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::{Api, rate::Rates, routes};
+use crate::{Api, rate::Rates, routes, sessions::Sessions};
 
 /// Open connections. Further ones wait.
 const CONNECTIONS: usize = 8192;
@@ -33,7 +33,8 @@ pub async fn serve(
     let catalog = engine.catalog().clone();
     let (views, requests) = Default::default();
     let rates = Arc::new(Rates::new(request_rate));
-    let router = routes::router(Api { engine, gateway, secrets, rates, views, requests });
+    let sessions = Arc::new(Sessions::new(&secrets.new_token()));
+    let router = routes::router(Api { engine, gateway, secrets, sessions, rates, views, requests });
     let slots = Arc::new(Semaphore::new(CONNECTIONS));
     loop {
         let arrival = async { (slots.clone().acquire_owned().await, clients.accept().await) };

@@ -4,7 +4,7 @@ use halocline_core::Result;
 use reqwest::Method;
 
 use super::{Call, Client};
-use crate::model::{Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo};
+use crate::model::{Authority, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo};
 
 impl Client {
     /// Makes a token for a user. It needs an administrator's token.
@@ -37,9 +37,9 @@ impl Client {
         self.json(urls(Method::DELETE, filter)).await
     }
 
-    /// The certificate of the cluster's authority, from a node that has proved itself or is local.
-    pub async fn ca_pem(&self) -> Result<String> {
-        Ok(String::from_utf8_lossy(&self.bytes(Call::ca()).await?).into())
+    /// A certificate for other programs to trust, which is good only for the nodes' hosts.
+    pub async fn ca(&self) -> Result<Authority> {
+        self.json(Call::get(&["ca"])).await
     }
 }
 

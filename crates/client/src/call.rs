@@ -44,11 +44,6 @@ impl Call {
         Self::new(Method::GET, path)
     }
 
-    /// The CA's certificate, which lies outside `/v1`.
-    pub fn ca() -> Self {
-        Self { path: vec!["ca.pem".into()], ..Self::get(&[]) }
-    }
-
     pub fn post(path: &[&str]) -> Self {
         Self::new(Method::POST, path)
     }
@@ -96,7 +91,7 @@ impl Call {
 enum Miss {
     /// The node answered with an error.
     Refused(Error),
-    /// It did not answer.
+    /// It did not answer, or did not prove that it is one of the cluster's nodes.
     Silent(Error),
     /// This user has made too many requests, and should wait so long.
     Limited(Error, Duration),
@@ -126,6 +121,7 @@ impl Client {
 
     async fn fail_over(&self, call: &Call) -> Result<Bytes> {
         let (start, mut first_failure) = (Instant::now(), None);
+        let mut stranger = None;
         let (mut refusals, mut pause) = (Vec::new(), Duration::from_millis(50));
         loop {
             let node = self.nodes.pick(&call.preferred);
@@ -141,12 +137,17 @@ impl Client {
                     sleep(wait.mul_f64(1.0 + fastrand::f64())).await;
                     continue;
                 }
-                Err(Miss::Refused(cause) | Miss::Silent(cause))
-                    if cause.kind != ErrorKind::Unavailable =>
-                {
+                Err(Miss::Refused(cause)) if cause.kind != ErrorKind::Unavailable => {
                     return Err(cause);
                 }
-                Err(Miss::Silent(cause)) => Some(cause),
+                Err(Miss::Silent(cause)) if cause.kind == ErrorKind::Unavailable => {
+                    Some(unanswered(&node, &cause))
+                }
+                // Another cluster has this address now, but ours may be at the next.
+                Err(Miss::Silent(cause)) => {
+                    stranger = Some(cause);
+                    None
+                }
                 Err(Miss::Refused(cause)) => {
                     refusals.push(cause);
                     None
@@ -154,11 +155,12 @@ impl Client {
             };
             let all_failed = self.nodes.failed(&node, start);
             let failing = first_failure.get_or_insert_with(Instant::now).elapsed();
-            let is_down = all_failed && !self.nodes.has_answered() && start.elapsed() < PING;
+            let is_certain = stranger.is_some() || start.elapsed() < PING;
+            let is_down = all_failed && !self.nodes.has_answered() && is_certain;
             if is_down || refusals.len() == REFUSALS || failing >= self.patience {
                 // A node's own account says more than another's silence.
-                let silence = silence.map(|cause| unanswered(&node, &cause));
-                return Err(refusals.pop().or(silence).expect("the last attempt failed"));
+                let cause = refusals.pop().or(stranger).or(silence);
+                return Err(cause.expect("the last attempt failed"));
             }
             if silence.is_none() || all_failed {
                 sleep(pause).await;
@@ -168,7 +170,7 @@ impl Client {
     }
 
     async fn attempt(&self, node: &Url, call: &Call, ping_limit: Duration) -> Result<Bytes, Miss> {
-        let http = self.connections.to(node).await.map_err(Miss::Silent)?;
+        let http = self.connections.to(node, ping_limit).await.map_err(Miss::Silent)?;
         let mut request = http.request(call.method.clone(), call.url(node));
         if let Some((kind, body)) = &call.body {
             request = request.header(header::CONTENT_TYPE, *kind).body(body.clone());
@@ -180,7 +182,7 @@ impl Client {
         let answer = tokio::select! {
             biased;
             answer = exchange => answer,
-            cause = stall(http, node, ping_limit) => Err(cause),
+            cause = stall(&http, node, ping_limit) => Err(cause),
         };
         let (status, wait, body) = answer.map_err(|cause| Miss::Silent(silence(cause)))?;
         self.nodes.answered(node);
@@ -218,12 +220,12 @@ fn unanswered(node: &Url, cause: &Error) -> Error {
 }
 
 /// Returns when the node stops answering pings.
-async fn stall(http: &reqwest::Client, node: &Url, limit: Duration) -> reqwest::Error {
+async fn stall(http: &trust::Pool, node: &Url, limit: Duration) -> reqwest::Error {
     // With the first ping's limit, this leaves time to commit elsewhere within three seconds.
     sleep(PING / 2).await;
     loop {
-        let ping =
-            async { http.get(trust::ca_url(node)).timeout(limit).send().await?.bytes().await };
+        let request = http.request(Method::GET, trust::ca_url(node)).timeout(limit);
+        let ping = async { request.send().await?.bytes().await };
         if let Err(cause) = ping.await {
             return cause;
         }
@@ -260,7 +262,7 @@ pub enum Probe {
 
 /// Asks a node on this machine how it stands. No token is sent.
 pub async fn probe(url: &str, limit: Duration) -> Probe {
-    let request = trust::plain().get(format!("{url}/v1/health")).timeout(limit);
+    let request = trust::unverified(true).get(format!("{url}/v1/health")).timeout(limit);
     let Ok(response) = request.send().await else { return Probe::Silent };
     let body = response.bytes().await.unwrap_or_default();
     serde_json::from_slice(&body)

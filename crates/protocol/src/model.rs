@@ -13,7 +13,9 @@ mod lists;
 mod pictures;
 mod space;
 
-pub use access::{Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo, ZarrUrl};
+pub use access::{
+    Authority, Session, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo, ZarrUrl,
+};
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, PlannedStage, Ranges, UrlRequest, Verification,
 };

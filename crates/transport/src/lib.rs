@@ -8,6 +8,7 @@
 mod answer;
 mod caller;
 mod certificate;
+mod constrained;
 mod frame;
 mod link;
 mod listener;
@@ -27,12 +28,14 @@ use tokio::net::TcpListener;
 
 use caller::Pool;
 pub use certificate::Certificate;
+pub use constrained::constrained_ca;
 #[doc(hidden)]
 pub use frame::message_lengths;
 pub use listener::{ClientStream, Clients};
 pub use release::PROTOCOL;
 pub use secrets::Secrets;
 use tls::Tls;
+pub use tls::host_of;
 
 /// One node's end of the network.
 pub struct Transport {

@@ -8,11 +8,8 @@ use std::{
 };
 
 use halocline_core::{Result, ensure, error};
-use ring::{
-    digest::{SHA256, digest},
-    hmac,
-    rand::SystemRandom,
-};
+use halocline_protocol::tls::fingerprint;
+use ring::{hmac, rand::SystemRandom};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -105,7 +102,8 @@ impl Secrets {
         token_of(&self.ca, hmac::sign(&key, b"halocline rescue token").as_ref())
     }
 
-    /// The certificate of the cluster's CA, which is public.
+    /// The certificate of the cluster's CA, which tokens name. It is public, but it is good for any
+    /// site, so browsers are given [`constrained_ca`](crate::constrained_ca) instead.
     pub fn ca_pem(&self) -> &str {
         &self.stored.ca_certificate
     }
@@ -129,10 +127,10 @@ fn token(ca: &CertificateDer) -> String {
 }
 
 fn token_of(ca: &CertificateDer, secret: &[u8]) -> String {
-    format!("hc1_{}_{}", hex::encode(digest(&SHA256, ca)), hex::encode(secret))
+    format!("hc1_{}_{}", fingerprint(ca), hex::encode(secret))
 }
 
-fn random() -> [u8; 32] {
+pub(crate) fn random() -> [u8; 32] {
     let bytes = ring::rand::generate(&SystemRandom::new());
     bytes.expect("the operating system gives random numbers").expose()
 }

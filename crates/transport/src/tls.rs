@@ -27,6 +27,9 @@ use crate::{
     release::{FAMILY, Release},
 };
 
+/// The names that every node's certificate has, besides the host that the node advertises.
+pub(crate) const COMMON_NAMES: [&str; 4] = [PEER_NAME, "localhost", "127.0.0.1", "::1"];
+
 /// Who has connected.
 pub(crate) enum Visitor {
     /// A node, which has shown the cluster's keys.
@@ -144,7 +147,8 @@ pub(crate) fn bad_keys(cause: impl Display) -> Error {
     error!(Corrupt, "the cluster's keys are unusable ({cause}); copy them again from another node")
 }
 
-fn host_of(advertise: &str) -> Result<&str> {
+/// The host of an advertised `HOST:PORT`.
+pub fn host_of(advertise: &str) -> Result<&str> {
     let host = advertise.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
     host.map(|(host, _)| host.trim_start_matches('[').trim_end_matches(']'))
         .filter(|&host| ServerName::try_from(host).is_ok())
@@ -159,7 +163,7 @@ fn timeless(mut params: CertificateParams, name: &str) -> CertificateParams {
 }
 
 /// Nodes sign with these, so they must go on matching the certificate of every existing CA.
-fn authority() -> CertificateParams {
+pub(crate) fn authority() -> CertificateParams {
     let mut params = timeless(CertificateParams::default(), "Halocline cluster");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -172,7 +176,7 @@ pub(crate) fn new_authority() -> Result<(rcgen::Certificate, KeyPair)> {
 }
 
 fn issue(secrets: &Secrets, host: &str) -> Result<(rcgen::Certificate, KeyPair), rcgen::Error> {
-    let names = [PEER_NAME, "localhost", "127.0.0.1", "::1", host].map(String::from);
+    let names: Vec<_> = COMMON_NAMES.into_iter().chain([host]).map(String::from).collect();
     let mut params = timeless(CertificateParams::new(names)?, "Halocline node");
     params.is_ca = IsCa::ExplicitNoCa;
     params.use_authority_key_identifier_extension = true;

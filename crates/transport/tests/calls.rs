@@ -170,7 +170,8 @@ async fn nobody_without_the_keys_reaches_the_handler() {
     assert!(refusal.message.contains("another cluster's keys"), "{refusal}");
 
     let request = [&[4, 0, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0][..], b"hang"].concat();
-    let mut keyless = visit(&ours, &node.addr, "localhost", "halocline/1", 2027).await;
+    let as_peer = format!("halocline/{}", halocline_transport::PROTOCOL);
+    let mut keyless = visit(&ours, &node.addr, "localhost", &as_peer, 2027).await;
     let exchange = async {
         keyless.write_all(&request).await?;
         keyless.read_u8().await

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use halocline_core::ensure;
 use halocline_transport::Secrets;
-use serde_json::json;
 
 use super::values::Named;
 use crate::{
@@ -137,7 +136,7 @@ fn url_table(urls: &[UrlInfo]) -> String {
 }
 
 pub async fn ca(client: &Client, out: Output) -> Result<()> {
-    let pem = client.ca_pem().await?;
-    out.show(&json!({"pem": pem}), pem.trim_end());
+    let authority = client.ca().await?;
+    out.show(&authority, authority.pem.trim_end());
     Ok(())
 }

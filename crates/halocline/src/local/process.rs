@@ -7,6 +7,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Seek, SeekFrom, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -48,7 +49,7 @@ impl Process {
     pub fn start(&self, mut command: Command) -> Result<u32> {
         let mut pid_file = File::create(self.dir.with_extension("pid"))?;
         pid_file.lock()?;
-        let log = File::options().create(true).append(true).open(self.log())?;
+        let log = File::options().create(true).append(true).mode(0o600).open(self.log())?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
         // SAFETY: `setsid` is one system call, which is safe between fork and exec.
         unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };

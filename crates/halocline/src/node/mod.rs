@@ -5,7 +5,16 @@ mod idle;
 mod log;
 mod settings;
 
-use std::{cell::OnceCell, io, num::NonZero, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::OnceCell,
+    fs, io,
+    num::NonZero,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use format::version;
@@ -96,6 +105,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let (catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
+    keep_private(&options.dir);
     format::check(&options.dir)?;
     let socket = listen(&options.listen).await.with_context(|| {
         format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
@@ -113,7 +123,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
         served = halocline_api::serve(engine, gateway, secrets, rate, clients) => Ok(served?),
         refusal = catalog.refused() => {
             if refusal.kind == ErrorKind::Gone {
-                std::fs::write(options.dir.join(REMOVED), &refusal.message)?;
+                fs::write(options.dir.join(REMOVED), &refusal.message)?;
             }
             Err(refusal.into())
         }
@@ -151,6 +161,17 @@ impl Options {
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
             ..default
         }
+    }
+}
+
+/// Closes the data folder to the machine's other users, who could otherwise read every array with no
+/// token. Only its owner can do that, and a container's volume often has another.
+fn keep_private(dir: &Path) {
+    let closed = fs::metadata(dir).and_then(|found| {
+        fs::set_permissions(dir, fs::Permissions::from_mode(found.permissions().mode() & !0o077))
+    });
+    if let Err(cause) = closed {
+        tracing::warn!(%cause, "cannot close the data folder to other users; run `chmod 700` on it");
     }
 }
 

@@ -93,3 +93,19 @@ pub struct UrlFilter {
     /// The version's number.
     pub version: Option<u64>,
 }
+
+/// A certificate for browsers and other programs to trust.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Authority {
+    /// The certificate.
+    pub pem: String,
+    /// The nodes' hosts. It is good for these and for loopback, and for nothing else.
+    pub hosts: Vec<String>,
+}
+
+/// What a browser keeps in place of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Session {
+    /// A bearer token for `GET` requests to the node that made it, until that node stops.
+    pub key: String,
+}
