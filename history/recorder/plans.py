@@ -192,6 +192,8 @@ class Draft:
             }
             step |= {flag: rng.random() < 0.4 for flag in ("center", "periodic")}
             step["fold"] = rng.choice(FOLDS)
+            if rng.random() < 0.25:
+                step = self._variance(step)
         elif op == "shift":
             step |= {"by": rng.choice([1, -1, 2, -9, 37]), "fill_value": rng.choice([None, 0])}
         elif op == "diff":
@@ -201,6 +203,14 @@ class Draft:
         elif op in ("smooth", "stencil"):
             step = {"op": op, **self._kernel(op)}
         return step
+
+    def _variance(self, rolling: Json) -> Json:
+        """A variance over the same window, which may have a second dimension too."""
+        rng = self._rng
+        windows = [{key: rolling[key] for key in ("dim", "window", "center", "periodic")}]
+        windows += [{"dim": dim, "window": 3} for dim in self._dims(1) if dim != rolling["dim"]]
+        op, least = rng.choice(["rolling_var", "rolling_std"]), rolling["min_periods"]
+        return {"op": op, "windows": windows, "min_periods": least, "ddof": rng.choice([0, 1])}
 
     def _kernel(self, op: str) -> Json:
         rng, dims = self._rng, self._dims(2)
@@ -218,5 +228,5 @@ class Draft:
             "shape": shape,
             "weights": rng.choices([0.0, 1.0, -4.0, 0.3], k=int(np.prod(shape))),
             "edges": rng.choices(list(EDGES), k=len(dims)),
-            "skipna": rng.random() < 0.5,
+            **rng.choice([{}, {}, {"skipna": True}, {"missing": "center"}, {"missing": "zero"}]),
         }

@@ -58,7 +58,7 @@ class Plan:
         if op in scans.SCANS:
             require(cells.shape == array.cells.shape, "a reset has a dimension too many")
             cells = scans.scan(array, step, np.asarray(operands.get("reset", False)))
-        elif op in ("rolling", "stencil", "differentiate"):
+        elif op in ("rolling", "rolling_var", "rolling_std", "stencil", "differentiate"):
             cells = windows.window(array, step)
         elif op in ("smooth", "shift"):
             cells = getattr(windows, op)(array, step)

@@ -89,7 +89,7 @@ def _interpolate(cells: Cells, array: Array, step: Json) -> Cells:
     known, limit = np.where(np.isnan(cells), np.nan, x), step.get("limit") or len(cells)
     v0, x0 = (_fill(side, limit) for side in (cells.astype("float64"), known))
     v1, x1 = (_fill(side[::-1], len(cells))[::-1] for side in (cells.astype("float64"), known))
-    line = (v1 - v0) / (x1 - x0) * (x - x0) + v0
+    line = np.where(np.isinf(v0), v0 + v1, (v1 - v0) / (x1 - x0) * (x - x0) + v0)
     return np.where(np.isnan(cells) & (x1 - x0 <= gap), line.astype(cells.dtype), cells)
 
 

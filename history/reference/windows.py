@@ -1,6 +1,8 @@
 """Rolling windows, differences and stencils."""
 
+import math
 from dataclasses import replace
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -24,7 +26,8 @@ _NANOSECONDS = {"D": 86400e9, "h": 3600e9, "s": 1e9}
 
 def window(array: Array, step: Json) -> Cells:
     """Any step that works in float64, and rounds once."""
-    compute = {"rolling": _rolling, "stencil": _stencil, "differentiate": _gradient}[step["op"]]
+    others = {"rolling": _rolling, "stencil": _stencil, "differentiate": _gradient}
+    compute = (others | {"rolling_var": _variance, "rolling_std": _variance})[step["op"]]
     dtype = array.cells.dtype if array.cells.dtype.kind == "f" else np.dtype("float64")
     return compute(replace(array, cells=array.cells.astype("float64")), step).astype(dtype)
 
@@ -62,12 +65,60 @@ def _stencil(array: Array, step: Json) -> Cells:
     weights = np.reshape(step["weights"], step["shape"])
     weights = weights.transpose(np.argsort([array.axis(dim) for dim in step["dims"]]))
     weights = weights.reshape([sides.get(dim, 1) for dim in array.dims])
-    total = np.where(np.isnan(array.cells) & step.get("skipna", False), np.nan, 0.0)
+    rule = step.get("missing") or ("rescale" if step.get("skipna") else "propagate")
+    require(rule != "propagate" or not step.get("skipna"), "skipna and missing disagree")
+    require(rule != "rescale" or weights.min() >= 0 or weights.max() <= 0, "mixed signs")
+    total, present, whole = np.zeros(array.cells.shape), np.zeros(array.cells.shape), 0.0
     for at in np.argwhere(weights):
-        tap = padded.cells[tuple(map(slice, at, at + array.cells.shape))]
-        skipped = np.isnan(tap) & step.get("skipna", False)
-        total = np.where(skipped, total, total + weights[tuple(at)] * tap)
-    return total
+        weight, tap = weights[tuple(at)], padded.cells[tuple(map(slice, at, at + total.shape))]
+        if rule == "center":
+            tap = np.where(np.isnan(tap), array.cells, tap)
+        skipped = np.isnan(tap) & (rule != "propagate")
+        total = np.where(skipped, total, total + weight * tap)
+        present, whole = np.where(skipped, present, present + weight), whole + weight
+    if rule == "rescale":
+        total = np.where(present == whole, total, total / present * whole)
+    return np.where(np.isnan(array.cells) & (rule != "propagate"), np.nan, total)
+
+
+def _joined(earlier: Cells, later: Cells) -> Cells:
+    """Each has a count, a first value, and the sums of the distances from it and their squares."""
+    (n0, p0, s0, q0), (n1, p1, s1, q1) = earlier, later
+    first = np.where(n0 > 0, p0, p1)
+    distance = np.where(n1 > 0, p1 - first, 0.0)
+    moved = s1 + n1 * distance
+    return np.stack([n0 + n1, first, s0 + moved, q0 + (q1 + distance * (s1 + moved))])
+
+
+def _variance(array: Array, step: Json) -> Cells:
+    windows = sorted(step["windows"], key=lambda it: array.axis(it["dim"]))
+    padded, sides, before = array, [1] * array.cells.ndim, 0
+    for it in windows:
+        n = sides[array.axis(it["dim"])] = it["window"]
+        before = n // 2 if it.get("center") else n - 1
+        edge = "periodic" if it.get("periodic") else "missing"
+        padded = _padded(padded, it["dim"], (before, n - 1 - before), edge)
+    least, ddof = step.get("min_periods") or math.prod(sides), step.get("ddof", 0)
+    require(least <= math.prod(sides), "the window is too short")
+    x, shape = padded.cells, array.cells.shape
+    zero = np.where(np.isinf(x), np.nan, 0.0)
+    runs = np.stack([~np.isnan(x), np.where(np.isnan(x), 0.0, x), zero, zero])
+    taps = [runs[:, *map(slice, at, np.add(at, shape))] for at in np.ndindex(*sides)]
+    empty, n, axis = np.zeros((4, *shape)), windows[-1]["window"], array.axis(windows[-1]["dim"])
+    if len(windows) > 1:
+        whole = reduce(_joined, [reduce(_joined, taps[at::n], empty) for at in range(n)], empty)
+    else:
+        in_first_block = n - (np.indices(shape)[axis] - before) % n
+        early = late = empty
+        for at in range(n):
+            back = n - 1 - at
+            early = np.where(back < in_first_block, _joined(taps[back], early), early)
+            late = np.where(at >= in_first_block, _joined(late, taps[at]), late)
+        whole = _joined(early, late)
+    count, _, total, squares = whole
+    variance = np.maximum(squares - total * (total / count), 0.0) / (count - ddof)
+    variance = np.where((count >= least) & (count > ddof), variance, np.nan)
+    return np.sqrt(variance) if step["op"] == "rolling_std" else variance
 
 
 def _gradient(array: Array, step: Json) -> Cells:

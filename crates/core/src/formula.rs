@@ -4,7 +4,13 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Digest, Gather, Map, Reduce, Region, Scan, Stencil, StencilKind, Table};
+use crate::{
+    DType, Digest, Function, Gather, Map, Reduce, Region, Scan, Stencil, StencilKind, Table,
+};
+
+/// The revision of interpolation's definition. It is hashed into outlines, so that work which was
+/// stored under an earlier one is not reused, while that of all other operations is.
+const INTERPOLATION: u32 = 2;
 
 /// Operations on one grid. Every node's cells are in that grid's coordinates, so a brick of any node
 /// is made where that brick of the grid is kept.
@@ -139,12 +145,18 @@ impl Node {
                 Digest::of_value(&(reduce, self.domain.start()))
             }
             Action::Stencil(Stencil { kind: StencilKind::Interpolate { widest, .. }, reaches }) => {
-                Digest::of_value(&("interpolate", widest, reaches))
+                Digest::of_value(&("interpolate", INTERPOLATION, widest, reaches))
+            }
+            Action::Map(map @ Map { function: Function::Interpolate { .. }, .. }) => {
+                Digest::of_value(&("interpolate", INTERPOLATION, map))
             }
             // These count places from the domain's start.
             Action::Stencil(Stencil {
                 kind:
-                    StencilKind::Rolling { .. } | StencilKind::Gradient { .. } | StencilKind::Stack(_),
+                    StencilKind::Rolling { .. }
+                    | StencilKind::Variance(_)
+                    | StencilKind::Gradient { .. }
+                    | StencilKind::Stack(_),
                 ..
             }) => Digest::of_value(&(&self.action, self.domain.start())),
             action => Digest::of_value(action),

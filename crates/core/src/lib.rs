@@ -48,9 +48,10 @@ pub use reduce::{Fold, Reduce};
 pub use region::{Region, copy_cells};
 pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
-pub use stencil::{Edge, Layer, LayerAction, Reach, Stencil, StencilKind};
+pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
-    Binary, Cells, IndexRange, Label, LabelRange, Literal, Lookup, Method, Missing, Operand, Pick,
-    Rolling, Side, Step, Totals, Values, Weights, WrittenCoord,
+    Binary, Cells, IndexRange, Label, LabelRange, Literal, Lookup, Method, Missing, MissingTaps,
+    Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals, Values, Weights,
+    WrittenCoord,
 };
 pub use tree::{Column, Subtree};

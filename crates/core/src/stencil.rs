@@ -29,6 +29,8 @@ pub struct Reach {
 }
 
 /// What a stencil computes. `docs/operations.md` defines each.
+///
+/// Reuse keys hash a kind's place in this list, and its fields. So a new definition goes at the end.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StencilKind {
@@ -50,6 +52,30 @@ pub enum StencilKind {
     /// Small stencils and functions of cells, of which the last is the result. It reaches as far as
     /// they do together, and wraps where any does.
     Stack(Arc<[Layer]>),
+    /// The variance of a window over one axis or several.
+    Variance(Variance),
+    /// As `Weights`, but it makes up for the taps that are missing.
+    CompensatedWeights { weights: Arc<[f64]>, edges: Vec<Edge>, rule: Compensation },
+}
+
+/// Which variance a window gives.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Variance {
+    /// A result is missing unless it has this many values.
+    pub min_periods: u64,
+    /// What is taken from the number of values before it divides.
+    pub ddof: f64,
+    /// Whether it gives the square root, which is the standard deviation.
+    pub root: bool,
+}
+
+/// How a weighted sum makes up for missing taps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compensation {
+    /// The weights of the other taps are scaled back to the sum of all.
+    Rescale,
+    /// They take the value of the cell at the centre.
+    Center,
 }
 
 /// One operation of a [`StencilKind::Stack`].
@@ -66,7 +92,7 @@ pub struct Layer {
 /// A layer's operation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LayerAction {
-    /// A smoothing, a gradient or weights. It wraps on each of its axes where a later layer that uses
+    /// A smoothing, a gradient or any weights. It wraps on each of its axes where a later layer that uses
     /// it does.
     Stencil(Stencil),
     /// One that cannot fail.

@@ -7,7 +7,9 @@
 use std::time::Instant;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use halocline_core::{DType, Edge, Fold, Reach, Region, Stencil, StencilKind};
+use halocline_core::{
+    Compensation, DType, Edge, Fold, Reach, Region, Stencil, StencilKind, Variance,
+};
 use halocline_kernels::{Generator, Scratch, Width, stencil};
 
 fn main() {
@@ -59,6 +61,14 @@ fn cases(shape: &[u64; 3]) -> Vec<(String, Stencil)> {
         "3 x 3 weights".into(),
         plane(StencilKind::Weights { weights, edges, skipna: false }, 1),
     ));
+    let (weights, edges, rule) = ([0.1; 9].into(), vec![Edge::Nearest; 2], Compensation::Rescale);
+    cases.push((
+        "3 x 3 weights, rescaled".into(),
+        plane(StencilKind::CompensatedWeights { weights, edges, rule }, 1),
+    ));
+    let std = StencilKind::Variance(Variance { min_periods: 1, ddof: 0.0, root: true });
+    cases.push(("rolling std of 3 x 3".into(), plane(std.clone(), 1)));
+    cases.push(("rolling std of 84".into(), Stencil { kind: std, ..rolling(0, 84, Fold::Sum, 1) }));
     for margin in [3, 42] {
         let (weights, edges) = (vec![1.0; 2 * margin + 1].into(), vec![Edge::Missing]);
         let (name, reaches) =

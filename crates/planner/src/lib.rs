@@ -105,6 +105,8 @@ pub fn needs_labels(steps: &[Step]) -> bool {
         | Step::Ffill { .. }
         | Step::Bfill { .. }
         | Step::Smooth { .. }
+        | Step::RollingVar(_)
+        | Step::RollingStd(_)
         | Step::Stencil(_)
         | Step::Diff { .. }
         | Step::Astype { .. } => true,

@@ -31,6 +31,7 @@ mod select;
 mod smooth;
 mod step;
 mod sum;
+mod variance;
 mod windows;
 
 pub use array::Array;

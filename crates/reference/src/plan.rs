@@ -196,6 +196,11 @@ impl<'a> Plan<'a> {
                 input.may_wrap(rolling.periodic.then_some(&rolling.dim))?;
                 array.rolling(rolling)
             }
+            Step::RollingVar(variance) | Step::RollingStd(variance) => {
+                input
+                    .may_wrap(variance.windows.iter().filter(|it| it.periodic).map(|it| &it.dim))?;
+                array.rolling_variance(variance, op == "rolling_std")
+            }
             Step::Stencil(stencil) => {
                 let edges = stencil.dims.iter().zip(&stencil.edges);
                 input

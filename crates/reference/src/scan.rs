@@ -35,7 +35,10 @@ impl Array {
             for (&a, &b) in known.iter().zip(known.iter().skip(1)) {
                 let slope = (line[b] - line[a]) / (x[b] - x[a]);
                 for i in (a + 1..b).filter(|i| x[b] - x[a] <= max_gap && (i - a) as u64 <= limit) {
-                    line[i] = slope * (x[i] - x[a]) + line[a];
+                    line[i] = match line[a].is_infinite() {
+                        true => line[a] + line[b],
+                        false => slope * (x[i] - x[a]) + line[a],
+                    };
                 }
             }
         });

@@ -12,6 +12,7 @@ use crate::{
     number::Number,
     operands::Operand,
     reduce::{FOLDS, Totals},
+    variance::Variance,
     windows::{Rolling, Stencil},
 };
 
@@ -49,6 +50,8 @@ pub(crate) enum Step {
     InterpolateNa(Interpolate),
     Smooth(Smooth),
     Rolling(Rolling),
+    RollingVar(Variance),
+    RollingStd(Variance),
     Stencil(Stencil),
     Shift {
         dim: String,

@@ -33,6 +33,7 @@ pub(crate) struct Stencil {
     pub edges: Vec<Rule>,
     #[serde(default)]
     skipna: bool,
+    missing: Option<String>,
 }
 
 /// What lies beyond an edge.
@@ -49,7 +50,7 @@ pub(crate) enum Rule {
 
 impl Rule {
     /// The cell that stands for index `x`, if one does.
-    fn find(self, mut x: i64, len: i64) -> Option<u64> {
+    pub fn find(self, mut x: i64, len: i64) -> Option<u64> {
         while !(0..len).contains(&x) {
             x = match self {
                 Self::Missing | Self::Zero => return None,
@@ -101,6 +102,8 @@ impl Array {
         if self.coords.get(dim).is_some_and(|coordinate| coordinate.calendar.is_some()) {
             let (first, a, b) = (x[0], nanoseconds("h")?, nanoseconds(unit.unwrap_or("s"))?);
             x.iter_mut().for_each(|t| *t = (*t - first) * a / b);
+        } else {
+            require(unit.is_none(), "only dates have a unit")?;
         }
         let steps: Vec<f64> = x.windows(2).map(|pair| pair[1] - pair[0]).collect();
         let is_even = steps.iter().all(|step| *step == steps[0]);
@@ -111,7 +114,16 @@ impl Array {
     }
 
     pub(crate) fn stencil(&self, stencil: &Stencil) -> Result<Self> {
-        let Stencil { dims, shape, weights, edges, skipna } = stencil;
+        let Stencil { dims, shape, weights, edges, skipna, missing } = stencil;
+        let rule = missing.as_deref().unwrap_or(if *skipna { "rescale" } else { "propagate" });
+        let has_one_sign =
+            weights.iter().all(|it| *it >= 0.0) || weights.iter().all(|it| *it <= 0.0);
+        let is_allowed = match rule {
+            "propagate" => !skipna,
+            "rescale" => has_one_sign,
+            _ => rule == "center" || rule == "zero",
+        };
+        require(is_allowed, "that rule for missing taps does not apply")?;
         let is_whole = shape.len() == dims.len() && edges.len() == dims.len() && !dims.is_empty();
         require(is_whole && shape.iter().all(|len| len % 2 == 1), "an odd length for each dim")?;
         require(shape.iter().product::<i64>() == weights.len() as i64, "a weight for each tap")?;
@@ -140,10 +152,23 @@ impl Array {
             beyond.unwrap_or(cells[self.place(&index)])
         };
         let sum = |place: usize| {
-            let start = if *skipna && cells[place].is_nan() { f64::NAN } else { 0.0 };
-            let taps = taps.iter().map(|(at, weight)| (weight, value(self.index(place), at)));
-            let taps = taps.filter(|(_, value)| !(*skipna && value.is_nan()));
-            taps.fold(start, |sum, (weight, value)| sum + weight * value)
+            let (mut sum, mut present, mut total) = (0.0, 0.0, 0.0);
+            for (at, weight) in &taps {
+                let tap = value(self.index(place), at);
+                total += weight;
+                if !tap.is_nan() || rule == "propagate" {
+                    sum += weight * tap;
+                    present += weight;
+                } else if rule == "center" {
+                    sum += weight * cells[place];
+                }
+            }
+            match rule {
+                "propagate" => sum,
+                _ if cells[place].is_nan() => f64::NAN,
+                "rescale" if present != total => sum / present * total,
+                _ => sum,
+            }
         };
         Ok(self.with_cells(self.dtype.or_float64(), &Vec::from_iter((0..cells.len()).map(sum))))
     }

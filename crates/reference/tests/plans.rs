@@ -182,6 +182,6 @@ fn random_plans_use_every_step_and_are_seldom_trivial() {
         trivial += u32::from(output.floats().iter().all(|it| it.is_nan() || *it == 0.));
         ops.extend(steps.as_array().unwrap().iter().map(|step| step["op"].to_string()));
     }
-    assert_eq!(ops.len(), 48, "{ops:?}");
+    assert_eq!(ops.len(), 50, "{ops:?}");
     assert!(trivial < 40, "{trivial}");
 }

@@ -2,6 +2,7 @@
 
 mod operand;
 mod select;
+mod windows;
 
 use std::collections::BTreeMap;
 
@@ -10,8 +11,9 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
+    windows::{MissingTaps, Rolling, RollingVariance, RollingWindow, Weights},
 };
-use crate::{Attrs, DType, Edge, Fold};
+use crate::{Attrs, DType};
 
 /// One step of a request, such as `{"op": "cumsum", "dim": "time"}`.
 /// It acts on the result of the step before, and the first on the request's source.
@@ -84,6 +86,8 @@ pub enum Step {
         use_coordinate: bool,
     },
     Rolling(Rolling),
+    RollingVar(RollingVariance),
+    RollingStd(RollingVariance),
     Shift {
         dim: String,
         by: i64,
@@ -189,43 +193,6 @@ pub struct Totals {
     pub by: Option<String>,
     /// A sum is missing unless it has this many values: 1 unless given.
     pub min_count: Option<u64>,
-}
-
-/// The arguments of a rolling window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Rolling {
-    /// The dimension that it moves along.
-    pub dim: String,
-    /// Its width in cells.
-    pub window: u64,
-    /// What it gives.
-    pub fold: Fold,
-    /// Whether it lies around its cell, rather than ending there.
-    #[serde(default)]
-    pub center: bool,
-    /// A result is missing unless it has this many values: all, unless given.
-    pub min_periods: Option<u64>,
-    /// Whether the dimension wraps round.
-    #[serde(default)]
-    pub periodic: bool,
-}
-
-/// The arguments of a weighted sum of neighbours.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Weights {
-    /// The dimensions of the weights.
-    pub dims: Vec<String>,
-    /// Their odd length on each.
-    pub shape: Vec<u64>,
-    /// The weights, in C order.
-    pub weights: Vec<f64>,
-    /// What lies beyond the edges of each dimension.
-    pub edges: Vec<Edge>,
-    /// Whether missing neighbours add nothing, rather than making the result missing.
-    #[serde(default)]
-    pub skipna: bool,
 }
 
 /// Which of two neighbours gives their difference its label.

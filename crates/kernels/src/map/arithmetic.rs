@@ -61,7 +61,9 @@ fn interpolate<F: Float>(cells: [F; 5], widest: f64) -> F {
 /// The value at `x` on the line through two points.
 #[inline(always)]
 pub(crate) fn on_line([v0, v1, x0, x1, x]: [f64; 5]) -> f64 {
-    (v1 - v0) / (x1 - x0) * (x - x0) + v0
+    let on_line = (v1 - v0) / (x1 - x0) * (x - x0) + v0;
+    // After an infinity the formula would subtract it from itself.
+    if v0.is_infinite() { v0 + v1 } else { on_line }
 }
 
 #[inline(always)]

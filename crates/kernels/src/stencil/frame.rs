@@ -90,6 +90,15 @@ impl<'a> Frame<'a> {
         Self { source, region, lead, split, pieces, ghosts, runs, run_len }
     }
 
+    /// Where each cell of a window with these reaches lies, from its first, in C order.
+    pub fn taps(&self, reaches: &[Reach]) -> Vec<usize> {
+        reaches.iter().fold(vec![0], |places, reach| {
+            let (steps, stride) =
+                ((reach.before + reach.after) as usize, stride(&self.region, reach.axis));
+            places.iter().flat_map(|at| (0..=steps).map(move |step| at + step * stride)).collect()
+        })
+    }
+
     /// Calls `work` for each run of the output along the last reached axis and all after it, with the
     /// frame from the first tap of its first cell on.
     #[inline(always)]

@@ -7,10 +7,13 @@ mod rolling;
 mod shift;
 mod smooth;
 mod stack;
+mod variance;
 mod weights;
 
 use bytemuck::cast_slice_mut;
-use halocline_core::{DType, Reach, Region, Stencil, StencilKind, Window};
+use halocline_core::{
+    Compensation, DType, MissingTaps, Reach, Region, Stencil, StencilKind, Window,
+};
 
 use self::{
     gradient::Gradient,
@@ -28,6 +31,7 @@ pub struct Scratch {
     rolling: rolling::Room,
     gradient: gradient::Room,
     stack: stack::Room,
+    variance: variance::Room,
     frame: Buffer,
 }
 
@@ -64,11 +68,26 @@ fn floats<F: Float>(stencil: &Stencil, source: Source, output: &mut [F], scratch
         (&StencilKind::Rolling { fold, min_periods }, &[reach]) => {
             Rolling { reach, fold, min_periods }.run(source, output, &mut scratch.rolling);
         }
+        (StencilKind::Variance(goal), &[reach]) => {
+            rolling::variance(reach, goal, source, output, &mut scratch.rolling);
+        }
+        (StencilKind::Variance(goal), reaches) => {
+            let Scratch { frame, variance, .. } = scratch;
+            variance::variance(goal, reaches, source, output, frame, variance);
+        }
         (&StencilKind::Gradient { ref coordinate, edge_order }, [reach]) => {
             Gradient { reach, coordinate, edge_order }.run(source, output, &mut scratch.gradient);
         }
         (&StencilKind::Weights { ref weights, ref edges, skipna }, reaches) => {
-            Weights { reaches, weights, edges, skipna }.run(source, output, &mut scratch.frame);
+            let missing = if skipna { MissingTaps::Zero } else { MissingTaps::Propagate };
+            Weights { reaches, weights, edges, missing }.run(source, output, &mut scratch.frame);
+        }
+        (StencilKind::CompensatedWeights { weights, edges, rule }, reaches) => {
+            let missing = match rule {
+                Compensation::Rescale => MissingTaps::Rescale,
+                Compensation::Center => MissingTaps::Center,
+            };
+            Weights { reaches, weights, edges, missing }.run(source, output, &mut scratch.frame);
         }
         (&StencilKind::Interpolate { ref coordinate, widest }, &[reach]) => {
             Gaps { reach, line: Some((coordinate, widest)) }.run(

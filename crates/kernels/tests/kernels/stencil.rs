@@ -2,7 +2,8 @@
 
 use fastrand::Rng;
 use halocline_core::{
-    DType, Edge, Fold, Function, Layer, LayerAction, Map, Reach, Region, Stencil, StencilKind,
+    Compensation, DType, Edge, Fold, Function, Layer, LayerAction, Map, Reach, Region, Stencil,
+    StencilKind, Variance,
 };
 use halocline_kernels::{Scratch, Width, stencil};
 
@@ -77,6 +78,43 @@ fn random_rolling(rng: &mut Rng, axis: usize, width: u64) -> Stencil {
     let min_periods = pick(&mut rng.fork(), &[1, rng.u64(1..=width), width]);
     let reaches = vec![Reach { axis, before, after: width - 1 - before, periodic: rng.bool() }];
     Stencil { kind: StencilKind::Rolling { fold, min_periods }, reaches }
+}
+
+fn random_variance(rng: &mut Rng, reaches: Vec<Reach>) -> Stencil {
+    let cells = reaches.iter().map(|reach| reach.before + 1 + reach.after).product();
+    let min_periods = pick(&mut rng.fork(), &[1, 1, rng.u64(1..=cells), cells]);
+    let goal = Variance { min_periods, ddof: pick(rng, &[0.0, 1.0]), root: rng.bool() };
+    Stencil { kind: StencilKind::Variance(goal), reaches }
+}
+
+#[test]
+fn variances_match_the_model() {
+    check_random(500, |rng, input| {
+        let count = pick(rng, &[1, 1, 2, 3]);
+        let axes = random_axes(rng, input, count);
+        let widest = [40, 5, 3][axes.len() - 1];
+        let reach = |&axis| {
+            let width = rng.u64(1..=widest);
+            random_rolling(rng, axis, width).reaches[0]
+        };
+        let reaches = axes.iter().map(reach).collect();
+        Some(random_variance(rng, reaches))
+    });
+}
+
+/// A tile goes on from the moments that the one before has left.
+#[test]
+fn variances_match_the_model_tile_after_tile() {
+    for seed in 0..40 {
+        let rng = &mut Rng::with_seed(seed);
+        let domain: Region =
+            [3..3 + rng.u64(50..300), 0..pick(rng, &[1, 5, 40])].into_iter().collect();
+        let input = Cells::random(rng, DType::Int16, &domain);
+        let (width, len) = (rng.u64(2..150), rng.u64(1..30));
+        let reaches = random_rolling(rng, 0, width).reaches;
+        let (op, tiles) = (random_variance(rng, reaches), cut(rng, &domain, 0, len));
+        check(rng, &op, &input, &tiles);
+    }
 }
 
 pub fn smooth(axes: [usize; 2], periodic: [bool; 2], passes: u64, center_weight: f64) -> Stencil {
@@ -237,7 +275,7 @@ fn stacks_match_the_model() {
 #[test]
 fn weighted_sums_match_the_model() {
     use Edge::*;
-    check_random(800, |rng, input| {
+    check_random(1600, |rng, input| {
         let count = rng.usize(1..=3);
         let axes = random_axes(rng, input, count);
         let all = [Missing, Zero, Nearest, MirrorAboutCell, MirrorAboutEdge, Periodic];
@@ -249,6 +287,12 @@ fn weighted_sums_match_the_model() {
         let reaches: Vec<_> = axes.iter().zip(&edges).map(reach).collect();
         let taps = reaches.iter().map(|reach| 2 * reach.before + 1).product();
         let weights = (0..taps).map(|_| pick(rng, &[0.0, 1.0, -4.0, 0.1, 1e300])).collect();
-        Some(Stencil { kind: StencilKind::Weights { weights, edges, skipna: rng.bool() }, reaches })
+        let kind =
+            match pick(rng, &[None, None, Some(Compensation::Rescale), Some(Compensation::Center)])
+            {
+                Some(rule) => StencilKind::CompensatedWeights { weights, edges, rule },
+                None => StencilKind::Weights { weights, edges, skipna: rng.bool() },
+            };
+        Some(Stencil { kind, reaches })
     });
 }

@@ -1,6 +1,9 @@
 //! Stencils over a whole domain, cell by cell, as their definitions read.
 
-use halocline_core::{Edge, Fold, Layer, LayerAction, Reach, Region, Stencil, StencilKind};
+use halocline_core::{
+    Compensation, Edge, Fold, Layer, LayerAction, MissingTaps, Reach, Region, Stencil, StencilKind,
+    Variance,
+};
 
 use crate::cells::Cells;
 
@@ -53,8 +56,17 @@ fn pass(Stencil { kind, reaches }: &Stencil, input: &Cells) -> Cells {
                 gradient(cell, &reaches[0], coordinate, *edge_order)
             }
             StencilKind::Weights { weights, edges, skipna } => {
-                weighted(cell, reaches, weights, edges, *skipna)
+                let rule = if *skipna { MissingTaps::Zero } else { MissingTaps::Propagate };
+                weighted(cell, reaches, weights, edges, rule)
             }
+            StencilKind::CompensatedWeights { weights, edges, rule } => {
+                let rule = match rule {
+                    Compensation::Rescale => MissingTaps::Rescale,
+                    Compensation::Center => MissingTaps::Center,
+                };
+                weighted(cell, reaches, weights, edges, rule)
+            }
+            StencilKind::Variance(goal) => variance(cell, reaches, goal),
             StencilKind::Fill => {
                 let Reach { before, after, .. } = reaches[0];
                 let back = (0..=before as i64).map(|by| -by).chain(0..=after as i64);
@@ -79,7 +91,8 @@ fn interpolated(cell: Cell, reach: &Reach, coordinate: &[f64], widest: f64) -> f
     let before = (1..=reach.before as i64).find_map(|by| point(-by));
     match (before, (1..=reach.after as i64).find_map(point)) {
         (Some((x0, v0)), Some((x1, v1))) if cell.value().is_nan() && x1 - x0 <= widest => {
-            (v1 - v0) / (x1 - x0) * (coordinate[cell.along(reach.axis)[0] as usize] - x0) + v0
+            let x = coordinate[cell.along(reach.axis)[0] as usize];
+            if v0.is_infinite() { v0 + v1 } else { (v1 - v0) / (x1 - x0) * (x - x0) + v0 }
         }
         _ => cell.value(),
     }
@@ -147,6 +160,50 @@ fn rolling(cell: Cell, reach: &Reach, fold: Fold, min_periods: u64) -> f64 {
     }
 }
 
+/// The count of some values, the first, and the sums of their distances from it and of the squares.
+type Run = [f64; 4];
+
+fn run_of(value: f64) -> Run {
+    let distance = if value.is_finite() { 0.0 } else { f64::NAN };
+    if value.is_nan() { [0.0; 4] } else { [1.0, value, distance, distance] }
+}
+
+fn join([n0, p0, s0, q0]: Run, [n1, p1, s1, q1]: Run) -> Run {
+    let pivot = if n0 > 0.0 { p0 } else { p1 };
+    let distance = if n1 > 0.0 { p1 - pivot } else { 0.0 };
+    let moved = s1 + n1 * distance;
+    [n0 + n1, pivot, s0 + moved, q0 + (q1 + distance * (s1 + moved))]
+}
+
+fn variance(cell: Cell, reaches: &[Reach], goal: &Variance) -> f64 {
+    let steps = |reach: &Reach| -(reach.before as i64)..=reach.after as i64;
+    let (last, others) = reaches.split_last().unwrap();
+    let column = |by| {
+        let mut cells = vec![cell.moved(last, by)];
+        for reach in others {
+            let line = |cell| {
+                steps(reach).map(move |by| Option::and_then(cell, |it: Cell| it.moved(reach, by)))
+            };
+            cells = cells.into_iter().flat_map(line).collect();
+        }
+        cells.iter().map(|it| run_of(it.map_or(f64::NAN, Cell::value))).fold([0.0; 4], join)
+    };
+    let columns: Vec<_> = steps(last).map(column).collect();
+    let into_block =
+        (cell.along(last.axis)[0] - last.before as i64).rem_euclid(columns.len() as i64);
+    let backwards = if others.is_empty() { columns.len() - into_block as usize } else { 0 };
+    let (tail, head) = columns.split_at(backwards);
+    let tail = tail.iter().rev().fold([0.0; 4], |rest, &run| join(run, rest));
+    let [count, _, sum, squares] = join(tail, head.iter().copied().fold([0.0; 4], join));
+    let spread = squares - sum * (sum / count);
+    let variance = if spread < 0.0 { 0.0 } else { spread } / (count - goal.ddof);
+    match goal.root {
+        _ if count < goal.min_periods as f64 || count <= goal.ddof => f64::NAN,
+        true => variance.sqrt(),
+        false => variance,
+    }
+}
+
 fn gradient(cell: Cell, reach: &Reach, x: &[f64], edge_order: u8) -> f64 {
     let ([index, len, _], h) = (cell.along(reach.axis), x[1] - x[0]);
     let is_even = (1..x.len()).all(|at| x[at] - x[at - 1] == h);
@@ -169,8 +226,14 @@ fn gradient(cell: Cell, reach: &Reach, x: &[f64], edge_order: u8) -> f64 {
     }
 }
 
-fn weighted(cell: Cell, reaches: &[Reach], weights: &[f64], edges: &[Edge], skipna: bool) -> f64 {
-    let mut sum = 0.0;
+fn weighted(
+    cell: Cell,
+    reaches: &[Reach],
+    weights: &[f64],
+    edges: &[Edge],
+    rule: MissingTaps,
+) -> f64 {
+    let (mut sum, mut present, mut total) = (0.0, 0.0, 0.0);
     let kernel: Region = reaches.iter().map(|reach| 0..2 * reach.before + 1).collect();
     for (steps, &weight) in kernel.points().zip(weights).filter(|(_, weight)| **weight != 0.0) {
         let (mut tap, mut beyond) = (cell, None);
@@ -194,9 +257,18 @@ fn weighted(cell: Cell, reaches: &[Reach], weights: &[f64], edges: &[Edge], skip
             tap = tap.moved(reach, to - index).unwrap();
         }
         let value = beyond.unwrap_or(tap.value());
-        if !(skipna && value.is_nan()) {
+        total += weight;
+        if !value.is_nan() || rule == MissingTaps::Propagate {
             sum += weight * value;
+            present += weight;
+        } else if rule == MissingTaps::Center {
+            sum += weight * cell.value();
         }
     }
-    if skipna && cell.value().is_nan() { f64::NAN } else { sum }
+    match rule {
+        MissingTaps::Propagate => sum,
+        _ if cell.value().is_nan() => f64::NAN,
+        MissingTaps::Rescale if present != total => sum / present * total,
+        _ => sum,
+    }
 }

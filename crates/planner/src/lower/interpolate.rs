@@ -13,10 +13,18 @@ const STENCIL_TILES: u64 = 8;
 /// A coordinate's values, or with none the indices of an axis.
 pub fn positions(coord: Option<&Coord>, len: u64) -> Result<Vec<f64>> {
     graph::check_size(0, len * 8)?;
-    Ok(match coord {
-        Some(coord) => numbers(coord)?.map(Weak::float).collect(),
-        None => (0..len).map(|index| index as f64).collect(),
-    })
+    let Some(coord) = coord else { return Ok((0..len).map(|index| index as f64).collect()) };
+    // Integers that float64 would round, such as nanoseconds since 1970, count from the first.
+    let is_large = |x| matches!(x, Weak::Integer(x) if x.abs() > 1 << f64::MANTISSA_DIGITS);
+    let origin = match numbers(coord)?.next() {
+        Some(Weak::Integer(first)) if numbers(coord)?.any(is_large) => first,
+        _ => 0,
+    };
+    let position = |x| match x {
+        Weak::Integer(x) => (x - origin) as f64,
+        x => x.float(),
+    };
+    Ok(numbers(coord)?.map(position).collect())
 }
 
 impl Lowering<'_> {

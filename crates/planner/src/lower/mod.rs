@@ -8,6 +8,7 @@ mod reductions;
 mod relabel;
 mod scans;
 mod select;
+mod variance;
 mod windows;
 
 use halocline_core::{
@@ -83,6 +84,8 @@ impl Lowering<'_> {
                 self.smooth(input, dims, *passes, periodic, *center_weight)
             }
             Step::Rolling(rolling) => self.rolling(input, rolling),
+            Step::RollingVar(given) => self.rolling_variance(input, given, false),
+            Step::RollingStd(given) => self.rolling_variance(input, given, true),
             Step::Shift { dim, by, fill_value } => self.shift(input, dim, *by, fill_value.as_ref()),
             Step::Diff { dim, n, label } => self.diff(input, dim, *n, *label),
             Step::Differentiate { coord, edge_order, datetime_unit } => {

@@ -1,8 +1,9 @@
 //! Steps in which each cell depends on those near it.
 
 use halocline_core::{
-    Action, DType, Edge, Fold, Function, Operand, Pick, Reach, Region, Result, Rolling, Scalar,
-    Side, Stencil, StencilKind, Weights, ensure, error, limits,
+    Action, Compensation, DType, Edge, Fold, Function, MissingTaps, Operand, Pick, Reach, Region,
+    Result, Rolling, RollingWindow, Scalar, Side, Stencil, StencilKind, Weights, ensure, error,
+    limits,
 };
 use halocline_formats::{duration, time_step};
 
@@ -86,23 +87,12 @@ impl Lowering<'_> {
 
     pub(super) fn rolling(&mut self, mut value: Value, rolling: &Rolling) -> Result<Value> {
         let Rolling { ref dim, window, fold, center, min_periods, periodic } = *rolling;
-        let (axis, most) = (value.along(dim)?, limits::WINDOW);
-        ensure!(
-            (1..=most).contains(&window),
-            Invalid,
-            "a window has 1 to {most} cells, not {window}"
-        );
-        let min_periods = min_periods.unwrap_or(window);
-        ensure!(
-            (1..=window).contains(&min_periods),
-            Invalid,
-            "min_periods must be from 1 to the window's {window}, not {min_periods}"
-        );
+        let along = RollingWindow { dim: dim.clone(), window, center, periodic };
+        let reach = window_reach(&value, &along)?;
+        let min_periods = least_values(min_periods, window)?;
         if fold == Fold::Count {
             value.labels.drop_units();
         }
-        let after = if center { (window - 1) / 2 } else { 0 };
-        let reach = Reach { axis, before: window - 1 - after, after, periodic };
         self.stencil(value, StencilKind::Rolling { fold, min_periods }, &[reach])
     }
 
@@ -179,7 +169,7 @@ impl Lowering<'_> {
         unit: Option<&str>,
     ) -> Result<Value> {
         ensure!(matches!(edge_order, 1 | 2), Invalid, "edge_order is 1 or 2, not {edge_order}");
-        let unit = nanoseconds(unit.unwrap_or("s"))?;
+        let per = nanoseconds(unit.unwrap_or("s"))?;
         let coord = value.labels.coord(name);
         let axis = match coord.as_ref().map(|coord| &coord.dims[..]) {
             None => value.along(name)?,
@@ -195,15 +185,21 @@ impl Lowering<'_> {
         let mut places = positions(coord.as_ref(), len)?;
         if let Some(step) = coord.as_ref().map(time_step).transpose()?.flatten() {
             let first = places[0];
-            places.iter_mut().for_each(|x| *x = (*x - first) * step as f64 / unit as f64);
+            places.iter_mut().for_each(|x| *x = (*x - first) * step as f64 / per as f64);
+        } else {
+            ensure!(
+                unit.is_none(),
+                Invalid,
+                "{name:?} does not hold dates; leave out datetime_unit"
+            );
         }
         value.labels.attrs = Default::default();
         let kind = StencilKind::Gradient { coordinate: places.into(), edge_order };
         self.stencil(value, kind, &[around(axis, edge_order.into(), false)])
     }
 
-    pub(super) fn weights(&mut self, value: Value, given: &Weights) -> Result<Value> {
-        let Weights { dims, shape, weights, edges, skipna } = given;
+    pub(super) fn weights(&mut self, value: Value, step: &Weights) -> Result<Value> {
+        let Weights { dims, shape, weights, edges, .. } = step;
         ensure!(
             !dims.is_empty() && shape.len() == dims.len() && edges.len() == dims.len(),
             Invalid,
@@ -229,8 +225,62 @@ impl Lowering<'_> {
             |&(axis, i): &(_, usize)| around(axis, shape[i] / 2, edges[i] == Edge::Periodic);
         let reaches: Vec<_> = order.iter().map(reach).collect();
         let edges = order.iter().map(|&(_, i)| edges[i]).collect();
-        self.stencil(value, StencilKind::Weights { weights, edges, skipna: *skipna }, &reaches)
+        let kind = match missing_taps(step)? {
+            MissingTaps::Propagate => StencilKind::Weights { weights, edges, skipna: false },
+            MissingTaps::Zero => StencilKind::Weights { weights, edges, skipna: true },
+            MissingTaps::Rescale => {
+                StencilKind::CompensatedWeights { weights, edges, rule: Compensation::Rescale }
+            }
+            MissingTaps::Center => {
+                StencilKind::CompensatedWeights { weights, edges, rule: Compensation::Center }
+            }
+        };
+        self.stencil(value, kind, &reaches)
     }
+}
+
+/// The rule that a stencil's `skipna` and `missing` ask for, if it suits the weights.
+fn missing_taps(step: &Weights) -> Result<MissingTaps> {
+    let rule = match step.missing {
+        Some(rule) => rule,
+        None if step.skipna => MissingTaps::Rescale,
+        None => MissingTaps::Propagate,
+    };
+    ensure!(
+        !(step.skipna && rule == MissingTaps::Propagate),
+        Invalid,
+        "skipna and missing=\"propagate\" disagree; give one"
+    );
+    let has_both_signs =
+        step.weights.iter().any(|&it| it > 0.0) && step.weights.iter().any(|&it| it < 0.0);
+    ensure!(
+        !(has_both_signs && rule == MissingTaps::Rescale),
+        Invalid,
+        "weights of both signs cannot be rescaled where a neighbour is missing; choose \
+         missing=\"center\" to give it the cell's own value, so that nothing flows through a coast, \
+         or missing=\"zero\" to count it as 0"
+    );
+    Ok(rule)
+}
+
+/// How far a rolling window looks.
+pub(super) fn window_reach(value: &Value, along: &RollingWindow) -> Result<Reach> {
+    let RollingWindow { ref dim, window, center, periodic } = *along;
+    let (axis, most) = (value.along(dim)?, limits::WINDOW);
+    ensure!((1..=most).contains(&window), Invalid, "a window has 1 to {most} cells, not {window}");
+    let after = if center { (window - 1) / 2 } else { 0 };
+    Ok(Reach { axis, before: window - 1 - after, after, periodic })
+}
+
+/// The fewest values that give a result, in a window of so many cells.
+pub(super) fn least_values(min_periods: Option<u64>, cells: u64) -> Result<u64> {
+    let least = min_periods.unwrap_or(cells);
+    ensure!(
+        (1..=cells).contains(&least),
+        Invalid,
+        "min_periods must be from 1 to the window's {cells}, not {least}"
+    );
+    Ok(least)
 }
 
 fn around(axis: usize, width: u64, periodic: bool) -> Reach {

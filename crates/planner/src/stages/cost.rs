@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Action, DType, Function, Layout, Node, StencilKind, Table};
+use halocline_core::{Action, DType, Function, Layout, Node, Reach, StencilKind, Table};
 
 use super::{can_overflow, traffic};
 use crate::graph::{Graph, Id};
@@ -93,7 +93,15 @@ fn each_cell(node: &Node) -> f64 {
             StencilKind::Interpolate { .. } => 2.0 * PASS,
             StencilKind::Stack(_) => unreachable!("stacks are made once stages are cut"),
             StencilKind::Shift { .. } => MAP,
-            StencilKind::Weights { weights, .. } => {
+            StencilKind::Variance(_) => match stencil.reaches.split_last() {
+                Some((last, others @ [_, ..])) => {
+                    let cells = |reach: &Reach| (reach.before + 1 + reach.after) as f64;
+                    2.0 * TAP * (others.iter().map(cells).product::<f64>() + cells(last))
+                }
+                _ => 3.0 * PASS,
+            },
+            StencilKind::Weights { weights, .. }
+            | StencilKind::CompensatedWeights { weights, .. } => {
                 TAP * weights.iter().filter(|&&weight| weight != 0.0).count() as f64
             }
         },

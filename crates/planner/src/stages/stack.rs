@@ -76,7 +76,10 @@ fn action(node: &Node) -> Option<LayerAction> {
             _ => Some(LayerAction::Map(map.clone())),
         },
         Action::Stencil(
-            it @ Stencil { kind: Smooth { .. } | Gradient { .. } | Weights { .. }, .. },
+            it @ Stencil {
+                kind: Smooth { .. } | Gradient { .. } | Weights { .. } | CompensatedWeights { .. },
+                ..
+            },
         ) => Some(LayerAction::Stencil(it.clone())),
         _ => None,
     }

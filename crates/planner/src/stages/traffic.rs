@@ -37,14 +37,25 @@ pub fn has_room(reaches: &[Reach], reads: &Region, layout: &Layout) -> bool {
     halo_cells(reaches, reads, layout) <= limits::HALO_BYTES / size_of::<f64>() as u64
 }
 
-/// What one tile holds of a rolling window that goes round its axis more than once.
+/// What one tile holds of a rolling window that goes round its axis more than once, or that has
+/// several axes, and so is padded beyond their edges.
 fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
     let Reach { axis, before, after, periodic } = stencil.reaches[0];
     let laps = periodic && before + after > reads.len(axis);
     let across = (0..reads.rank()).filter(|&other| other != axis);
     let face: u64 = across.map(|other| layout.cuts[other].tile.min(reads.len(other))).product();
     match stencil.kind {
-        StencilKind::Rolling { .. } if laps => face * (before + after) * size_of::<f64>() as u64,
+        StencilKind::Variance(_) if stencil.reaches.len() > 1 => {
+            let side = |axis: usize| {
+                let reach = stencil.reaches.iter().find(|reach| reach.axis == axis);
+                let margin = reach.map_or(0, |reach| reach.before + reach.after);
+                layout.cuts[axis].tile.min(reads.len(axis)) + margin
+            };
+            (0..reads.rank()).map(side).product::<u64>() * size_of::<f64>() as u64
+        }
+        StencilKind::Rolling { .. } | StencilKind::Variance(_) if laps => {
+            face * (before + after) * size_of::<f64>() as u64
+        }
         _ => 0,
     }
 }

@@ -161,6 +161,7 @@ impl Draw<'_> {
                 let max_gap = self.rng.bool().then_some(gap);
                 json!({"op": "interpolate_na", "dim": dim, "max_gap": max_gap, "limit": limit, "use_coordinate": use_coordinate})
             }
+            8 if self.rng.bool() => self.variance(&array, width),
             6..=8 => {
                 let some = self.rng.u64(1..=width);
                 json!({
@@ -190,14 +191,31 @@ impl Draw<'_> {
         })
     }
 
+    fn variance(&mut self, array: &Array, width: u64) -> Value {
+        let most = self.pick(&[1, 1, 2, 3]);
+        let window = |draw: &mut Self, dim| {
+            let width = if most == 1 { width } else { draw.rng.u64(1..=4) };
+            json!({"dim": dim, "window": width, "center": draw.rng.bool(), "periodic": draw.one_in(4)})
+        };
+        let windows = Vec::from_iter(self.dims(array, most).into_iter().map(|it| window(self, it)));
+        json!({
+            "op": self.pick(&["rolling_var", "rolling_std"]), "windows": windows,
+            "min_periods": self.pick(&[None, Some(1), Some(2)]), "ddof": self.rng.u8(..2),
+        })
+    }
+
     fn stencil(&mut self, array: &Array) -> Value {
         let most = self.pick(&[1, 2, 2, 3]);
         let dims = self.dims(array, most);
         let sides: &[u64] = if most < 3 { &[1, 3, 3, 5, 7] } else { &[1, 3] };
         let shape = Vec::from_iter(dims.iter().map(|_| self.pick(sides)));
         let edges = Vec::from_iter(dims.iter().map(|_| self.pick(&EDGES)));
-        let weights = (0..shape.iter().product()).map(|_| self.pick(&[0.0, 0.0, 1.0, -4.0, 0.3]));
+        let (skipna, missing) =
+            (self.rng.bool(), self.pick(&[None, None, Some("center"), Some("zero")]));
+        // Only weights of one sign can be rescaled.
+        let large = if skipna && missing.is_none() { 4.0 } else { -4.0 };
+        let weights = (0..shape.iter().product()).map(|_| self.pick(&[0.0, 0.0, 1.0, large, 0.3]));
         let weights = Vec::from_iter(weights);
-        json!({"op": "stencil", "dims": dims, "shape": shape, "weights": weights, "edges": edges, "skipna": self.rng.bool()})
+        json!({"op": "stencil", "dims": dims, "shape": shape, "weights": weights, "edges": edges, "skipna": skipna, "missing": missing})
     }
 }

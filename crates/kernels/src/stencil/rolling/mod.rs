@@ -7,16 +7,17 @@
 
 mod folds;
 mod gaps;
+mod moments;
 mod plan;
 mod rows;
 
-use std::{array::from_fn, ops::Range};
+use std::ops::Range;
 
-use halocline_core::{Fold, Reach};
+use halocline_core::{Fold, Reach, Variance};
 
-pub(super) use self::gaps::Gaps;
+pub(super) use self::{folds::Partial, gaps::Gaps, moments::Moments};
 use self::{
-    folds::{Extreme, Partial, Rule, Shelf, Slots, Sum},
+    folds::{Counted, Extreme, Shelf, Slots, Sum},
     plan::{Known, Plan},
     rows::{Copies, Rows, Strips},
 };
@@ -32,7 +33,7 @@ const STRIP: usize = 64;
 /// With fewer cells than this across the axis, each is folded alone.
 const FEW: u64 = 4;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(super) struct Rolling {
     pub reach: Reach,
     pub fold: Fold,
@@ -50,23 +51,31 @@ pub(super) struct Room {
     gaps: Buffer,
 }
 
-impl Rolling {
-    fn width(&self) -> i64 {
-        (self.reach.before + 1 + self.reach.after) as i64
-    }
+/// The cells in a window.
+fn width(reach: &Reach) -> i64 {
+    (reach.before + 1 + reach.after) as i64
+}
 
+/// Whether a tile has so few cells across the axis that each is folded alone.
+fn is_thin(source: Source, axis: usize) -> bool {
+    let inner = &source.window.inner;
+    inner.cells() / inner.len(axis) < FEW
+}
+
+impl Rolling {
     pub fn run<F: Float>(self, source: Source, output: &mut [F], room: &mut Room) {
-        let inner = &source.window.inner;
-        let is_few = inner.cells() / inner.len(self.reach.axis) < FEW;
+        let reach = self.reach;
         macro_rules! by {
             ($rule:ty, $strip:expr) => {
-                match is_few {
-                    true => self.tile::<$rule, F, 1>(source, output, room),
-                    false => self.tile::<$rule, F, { $strip }>(source, output, room),
+                match is_thin(source, reach.axis) {
+                    true => tile::<Counted<$rule, 1>, F, 1>(reach, &self, source, output, room),
+                    false => tile::<Counted<$rule, { $strip }>, F, { $strip }>(
+                        reach, &self, source, output, room,
+                    ),
                 }
             };
         }
-        let is_whole = self.min_periods == self.width() as u64;
+        let is_whole = self.min_periods == width(&reach) as u64;
         let is_widest = Width::current() == Width::Avx512;
         match self.fold {
             Fold::Sum | Fold::Mean if is_whole && is_widest => by!(Sum<false>, STRIP),
@@ -77,51 +86,55 @@ impl Rolling {
             Fold::Max => by!(Extreme<true>, STRIP),
         }
     }
+}
 
-    fn tile<R: Rule, F: Float, const L: usize>(
-        self,
-        source: Source,
-        output: &mut [F],
-        room: &mut Room,
-    ) {
-        let (Reach { axis, before, .. }, inner) = (self.reach, &source.window.inner);
-        let first =
-            (inner.0[axis].start - source.window.domain.0[axis].start) as i64 - before as i64;
-        let (len, strips) = (inner.len(axis) as usize, Strips::new(inner, axis, L));
-        let plan = room.known.plan((self, inner.with(axis, 0..0), L), first..first + len as i64);
-        let marks = &room.known.marks[..];
-        let mut job = Job {
-            rolling: self,
-            rows: Rows::new(source, &self.reach, &strips, plan.rows(marks), &mut room.copies),
-            tails: room.tails.slots::<L>(len.min(plan.width as usize)),
-            marked: room.marks.slots(strips.count() * marks.len()),
-            heads: room.heads.slots(strips.count()),
-            blocks: &plan.blocks(),
-            marks,
-            plan: &plan,
-        };
-        strips.write(len, &mut room.turned, output, |starts, to, pitch| {
-            vectorised!(|_| for (strip, &start) in starts.iter().enumerate() {
-                job.strip::<R>(strip, &mut to[start..], pitch);
-            })
-        });
-    }
-
-    #[inline(always)]
-    fn conclude<R: Rule, F: Float, const L: usize>(&self, all: &Partial<L>) -> [F; L] {
-        let count = |at: usize| if R::COUNTS { all.counts[at].into() } else { self.width() as f64 };
-        let values: [F; L] = match self.fold {
-            Fold::Mean => from_fn(|at| F::round(all.values[at] / count(at))),
-            Fold::Count => from_fn(|at| F::round(count(at))),
-            _ => from_fn(|at| F::round(all.values[at])),
-        };
-        let has_few = |at: usize| R::COUNTS && all.counts[at] < self.min_periods as i32;
-        from_fn(|at| if has_few(at) { F::MISSING } else { values[at].canonical() })
+/// The variance of a window along one axis.
+pub(super) fn variance<F: Float>(
+    reach: Reach,
+    goal: &Variance,
+    source: Source,
+    output: &mut [F],
+    room: &mut Room,
+) {
+    // Moments take four times the registers of a sum.
+    const L: usize = STRIP / 4;
+    match is_thin(source, reach.axis) {
+        true => tile::<Moments<1>, F, 1>(reach, goal, source, output, room),
+        false => tile::<Moments<L>, F, L>(reach, goal, source, output, room),
     }
 }
 
-struct Job<'a, F, const L: usize> {
-    rolling: Rolling,
+fn tile<P: Partial<L>, F: Float, const L: usize>(
+    reach: Reach,
+    goal: &P::Goal,
+    source: Source,
+    output: &mut [F],
+    room: &mut Room,
+) {
+    let (Reach { axis, before, .. }, inner) = (reach, &source.window.inner);
+    let first = (inner.0[axis].start - source.window.domain.0[axis].start) as i64 - before as i64;
+    let (len, strips) = (inner.len(axis) as usize, Strips::new(inner, axis, L));
+    let plan = room.known.plan((reach, inner.with(axis, 0..0), L), first..first + len as i64);
+    let marks = &room.known.marks[..];
+    let mut job = Job::<P, F, L> {
+        goal,
+        rows: Rows::new(source, &reach, &strips, plan.rows(marks), &mut room.copies),
+        tails: room.tails.slots::<P, L>(len.min(plan.width as usize)),
+        marked: room.marks.slots::<P, L>(strips.count() * marks.len()),
+        heads: room.heads.slots::<P, L>(strips.count()),
+        blocks: &plan.blocks(),
+        marks,
+        plan: &plan,
+    };
+    strips.write(len, &mut room.turned, output, |starts, to, pitch| {
+        vectorised!(|_| for (strip, &start) in starts.iter().enumerate() {
+            job.strip(strip, &mut to[start..], pitch);
+        })
+    });
+}
+
+struct Job<'a, P: Partial<L>, F, const L: usize> {
+    goal: &'a P::Goal,
     plan: &'a Plan,
     blocks: &'a [(Range<i64>, i64)],
     marks: &'a [i64],
@@ -133,51 +146,47 @@ struct Job<'a, F, const L: usize> {
     heads: Slots<'a, L>,
 }
 
-impl<F: Float, const L: usize> Job<'_, F, L> {
+impl<P: Partial<L>, F: Float, const L: usize> Job<'_, P, F, L> {
     #[inline(always)]
-    fn strip<R: Rule>(&mut self, strip: usize, output: &mut [F], pitch: usize) {
+    fn strip(&mut self, strip: usize, output: &mut [F], pitch: usize) {
         let Plan { starts: Range { start: first, end: last }, width, .. } = *self.plan;
         for &(Range { start, end }, block_end) in self.blocks {
-            let mut tail = if end == last {
-                self.last_tail::<R>(strip, block_end)
-            } else {
-                Partial::empty::<R>()
-            };
+            let mut tail = if end == last { self.last_tail(strip, block_end) } else { P::empty() };
             for row in (start..end).rev() {
-                tail = self.row::<R>(strip, row).then::<R>(&tail);
-                self.tails.set::<R>((row - start) as usize, &tail);
+                tail = self.row(strip, row).then(&tail);
+                tail.set(&mut self.tails, (row - start) as usize);
             }
             let (mut head, mut next) = match self.plan.head.filter(|_| start == first) {
-                Some(row) => (self.heads.get::<R>(strip), row),
-                None => (Partial::empty::<R>(), block_end),
+                Some(row) => (P::get(&self.heads, strip), row),
+                None => (P::empty(), block_end),
             };
             for row in start..end {
                 while next < row + width {
-                    head = head.then::<R>(&self.row::<R>(strip, next));
+                    head = head.then(&self.row(strip, next));
                     next += 1;
                 }
-                let all = self.tails.get::<R>((row - start) as usize).then::<R>(&head);
-                let cells = self.rolling.conclude::<R, F, L>(&all);
+                let all = P::get(&self.tails, (row - start) as usize).then(&head);
+                let cells = all.conclude(self.goal);
                 output[(row - first) as usize * pitch..][..L].copy_from_slice(&cells);
             }
             if end == last {
-                self.heads.set::<R>(strip, &head);
+                head.set(&mut self.heads, strip);
             }
         }
     }
 
     /// The fold of the rows from the tile's last start to the end of its block.
     #[inline(always)]
-    fn last_tail<R: Rule>(&mut self, strip: usize, block_end: i64) -> Partial<L> {
+    fn last_tail(&mut self, strip: usize, block_end: i64) -> P {
         let slot = |mark: usize| strip * self.marks.len() + mark;
         let (mut tail, end, mut next) = match self.plan.mark {
-            Some(mark) => (self.marked.get::<R>(slot(mark)), self.marks[mark], mark + 1),
-            None => (Partial::empty::<R>(), block_end, 0),
+            Some(mark) => (P::get(&self.marked, slot(mark)), self.marks[mark], mark + 1),
+            None => (P::empty(), block_end, 0),
         };
         for row in (self.plan.starts.end..end).rev() {
-            tail = self.row::<R>(strip, row).then::<R>(&tail);
+            tail = self.row(strip, row).then(&tail);
             if self.marks.get(next) == Some(&row) {
-                self.marked.set::<R>(slot(next), &tail);
+                tail.set(&mut self.marked, slot(next));
                 next += 1;
             }
         }
@@ -185,7 +194,7 @@ impl<F: Float, const L: usize> Job<'_, F, L> {
     }
 
     #[inline(always)]
-    fn row<R: Rule>(&self, strip: usize, row: i64) -> Partial<L> {
-        Partial::of::<R, F>(self.rows.get(strip, row))
+    fn row(&self, strip: usize, row: i64) -> P {
+        P::of(self.rows.get(strip, row))
     }
 }

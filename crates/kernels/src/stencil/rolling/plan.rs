@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use halocline_core::Region;
+use halocline_core::{Reach, Region};
 
-use super::Rolling;
+use super::width;
 
 /// Marks are at least this many rows apart, however short a tile is.
 const SPACING: i64 = 16;
 
 /// What partial folds are of: the window, the cells across the axis, and the length of a strip.
-type Lane = (Rolling, Region, usize);
+type Lane = (Reach, Region, usize);
 
 /// The partial folds that are on the shelves.
 #[derive(Default)]
@@ -38,7 +38,7 @@ pub(super) struct Plan {
 impl Known {
     /// Plans a tile, and becomes what is known once that is done.
     pub fn plan(&mut self, lane: Lane, starts: Range<i64>) -> Plan {
-        let (width, lane) = (lane.0.width(), Some(lane));
+        let (width, lane) = (width(&lane.0), Some(lane));
         if self.lane != lane {
             *self = Self { lane, ..Self::default() };
         }
