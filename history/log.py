@@ -26,6 +26,7 @@ STEPS = """
     not_equal less less_equal greater greater_equal and or xor negative abs sqrt invert isnull
     notnull where fillna clip astype open values cumsum+reset cumsum+by mean+by subtract+by
     sum+by min+by max+by count+by greater+by fillna+by smooth+long isel+drop rename drop_vars
+    rolling_var rolling_std
 """.split()  # noqa: SIM905
 """The kinds of step that a recording must exercise."""
 _FAULTS = ("unavailable", "full", "corrupt")

@@ -192,8 +192,8 @@ class Draft:
             }
             step |= {flag: rng.random() < 0.4 for flag in ("center", "periodic")}
             step["fold"] = rng.choice(FOLDS)
-            if rng.random() < 0.25:
-                step = self._variance(step)
+        elif op in ("rolling_var", "rolling_std"):
+            step = {"op": op, **self._variance(self._along("rolling"))}
         elif op == "shift":
             step |= {"by": rng.choice([1, -1, 2, -9, 37]), "fill_value": rng.choice([None, 0])}
         elif op == "diff":
@@ -209,8 +209,11 @@ class Draft:
         rng = self._rng
         windows = [{key: rolling[key] for key in ("dim", "window", "center", "periodic")}]
         windows += [{"dim": dim, "window": 3} for dim in self._dims(1) if dim != rolling["dim"]]
-        op, least = rng.choice(["rolling_var", "rolling_std"]), rolling["min_periods"]
-        return {"op": op, "windows": windows, "min_periods": least, "ddof": rng.choice([0, 1])}
+        return {
+            "windows": windows,
+            "min_periods": rolling["min_periods"],
+            "ddof": rng.randint(0, 1),
+        }
 
     def _kernel(self, op: str) -> Json:
         rng, dims = self._rng, self._dims(2)

@@ -118,7 +118,7 @@ def _variance(array: Array, step: Json) -> Cells:
     count, _, total, squares = whole
     variance = np.maximum(squares - total * (total / count), 0.0) / (count - ddof)
     variance = np.where((count >= least) & (count > ddof), variance, np.nan)
-    return np.sqrt(variance) if step["op"] == "rolling_std" else variance
+    return np.asarray(np.sqrt(variance) if step["op"] == "rolling_std" else variance)
 
 
 def _gradient(array: Array, step: Json) -> Cells:

@@ -45,6 +45,8 @@ class Backend(BackendEntrypoint):
                 if cluster is None and Path(given, "cluster.json").is_file():
                     raise Invalid(f"{given} is a cluster; name an array: {Path(given, 'NAME')}")
                 place, _, name = os.fspath(given).rpartition("/")
+                if place and cluster is not None:
+                    raise Invalid(f"{given} names its cluster; leave out cluster=")
                 given = connect(place or cluster, token).open(name)
             if not isinstance(given, Plan):
                 raise Invalid(f"give a halocline.Array or an array's name, not {given!r:.60}")
@@ -66,6 +68,8 @@ class Backend(BackendEntrypoint):
             return xr.Dataset(variables, array.drop_vars(others).coords).set_coords(others)
 
         items = filename_or_obj if isinstance(filename_or_obj, list | tuple) else [filename_or_obj]
+        if all(isinstance(it, Plan) for it in items) and (cluster, token) != (None, None):
+            raise Invalid("an Array has its own cluster and token; leave out cluster= and token=")
         merged = xr.merge(map(variable, items), compat="equals", join="exact")
         merged = merged if decode_coords else merged.reset_coords()
         dropped = [drop_variables] if isinstance(drop_variables, str) else drop_variables or []

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import sys
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import numpy as np
@@ -75,6 +75,9 @@ def values(given: Any) -> Step:
 
 
 def names(dims: str | Iterable[str]) -> list[str]:
+    """One name or several. A mapping is refused, since its values would be ignored."""
+    if isinstance(dims, Mapping) or not isinstance(dims, Iterable):
+        raise Invalid(f"give a name or a list of names, not {dims!r:.60}")
     return [dims] if isinstance(dims, str) else list(dims)
 
 

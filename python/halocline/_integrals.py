@@ -39,9 +39,13 @@ class Integrals(Builder):
         if coord.ndim != 1 or coord.dtype.kind in "SU":
             raise Invalid(f"{name!r} must be numbers or times along one dimension")
         if coord.dtype.kind in "biuf":
-            return coord.dims[0], np.diff(coord.values.astype(float))
+            if unit is not None:
+                raise Invalid(f"{name!r} does not hold times; leave out datetime_unit")
+            # Python's integers neither wrap nor round when they are subtracted.
+            exact = coord.values.astype(float if coord.dtype.kind == "f" else object)
+            return coord.dims[0], np.diff(exact).astype(float)
         try:
-            one = np.timedelta64(1, unit or "s").astype("m8[ns]", casting="safe")  # type: ignore[call-overload]
+            one = np.timedelta64(1, "s" if unit is None else unit).astype("m8[ns]", casting="safe")  # type: ignore[call-overload]
         except TypeError:
             raise Invalid(f"datetime_unit is W, D, h, m, s, ms, us or ns, not {unit!r}") from None
         steps = np.diff(coord.values)

@@ -52,5 +52,8 @@ class Naming(Builder):
         self, coords: str | Iterable[str], *, errors: Literal["raise", "ignore"] = "raise"
     ) -> Plan:
         """Drops coordinates."""
-        dropped = [it for it in names(coords) if errors == "raise" or it in self._itself.coords]
+        if errors not in ("raise", "ignore"):
+            raise Invalid(f'errors is "raise" or "ignore", not {errors!r:.40}')
+        given = names(coords.keys() if isinstance(coords, Mapping) else coords)
+        dropped = [it for it in given if errors == "raise" or it in self._itself.coords]
         return self._then("drop_vars", names=dropped) if dropped else self._itself

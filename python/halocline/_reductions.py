@@ -5,14 +5,16 @@ from __future__ import annotations
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 from types import EllipsisType
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from numpy.typing import DTypeLike
 
 from ._builder import Operand, names
 from ._lacking import Familiar
 from ._operators import Operators
 from ._scans import Missing
+from ._variance import narrowed, variance
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -27,6 +29,11 @@ class Reductions(Familiar, ABC):
     Without it, a plan loses all its dimensions, and groups lose the one that they divide.
     Missing cells are left out, or with `skipna=False` make the result missing.
     """
+
+    @property
+    @abstractmethod
+    def _dtype(self) -> np.dtype[Any]:
+        """The type of the cells."""
 
     @abstractmethod
     def _reduce(self, op: str, dim: Dims, **arguments: object) -> Plan: ...
@@ -50,17 +57,12 @@ class Reductions(Familiar, ABC):
         return self._fold("mean", dim, skipna)
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None, ddof: int = 0) -> Plan:
-        """The squared distances from the mean, over the count less `ddof`. It reads twice."""
-        squares = self._less(self.mean(dim))._mapped(lambda x: x**2)
-        variance = squares.mean(dim, skipna=skipna)
-        if not ddof:
-            return variance
-        count = self.count(dim)
-        return (variance * (count / (count - ddof))).where(count > ddof).astype(variance.dtype)
+        """The squared distances from the mean, over the count less `ddof`, computed in float64."""
+        return narrowed(self._variance(dim, skipna, ddof), self._dtype)
 
     def std(self, dim: Dims = None, *, skipna: bool | None = None, ddof: int = 0) -> Plan:
         """The square root of `var`."""
-        return self.var(dim, skipna=skipna, ddof=ddof)._then("sqrt")
+        return narrowed(self._variance(dim, skipna, ddof)._then("sqrt"), self._dtype)
 
     def min(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The least value."""
@@ -81,6 +83,13 @@ class Reductions(Familiar, ABC):
     def all(self, dim: Dims = None) -> Plan:
         """Whether no cell is 0."""
         return self._mapped(lambda x: x != 0).min(dim)
+
+    def _variance(self, dim: Dims, skipna: bool | None, ddof: int) -> Plan:
+        result = variance(self, self._dtype, dim, skipna)
+        if ddof == 0:
+            return result
+        count = self.count(dim)
+        return (result * (count / (count - ddof))).where(count > ddof)
 
     def _fold(self, op: str, dim: Dims, skipna: bool | None, **arguments: object) -> Plan:
         result = self._reduce(op, dim, **arguments)
@@ -114,7 +123,7 @@ class GroupBy(Reductions, Operators):
     def cumsum(
         self,
         dim: str | None = None,
-        missing: Missing = "skip",
+        missing: Missing | None = None,
         dtype: DTypeLike | None = None,
         reverse: bool = False,
         *,
@@ -130,6 +139,10 @@ class GroupBy(Reductions, Operators):
 
     def __repr__(self) -> str:
         return f"<halocline.GroupBy {self._subject._step} by {self._by}>"
+
+    @property
+    def _dtype(self) -> np.dtype[Any]:
+        return self._subject.dtype
 
     def _reduce(self, op: str, dim: Dims, **arguments: object) -> Plan:
         dims = self._subject.dims if dim is ... else dim

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 from ._lacking import Familiar
+from ._variance import narrowed
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -45,54 +46,44 @@ class Rolling(Familiar):
         return self._fold("count")
 
     def var(self, ddof: int = 0) -> Plan:
-        """The mean square less the squared mean, in float64.
-
-        The error is some 1e-16 of the mean square, so first subtract any large offset.
-        """
-        wide = self._subject.astype(float)
-        square, mean = self._over(wide**2).mean(), self._over(wide).mean()
-        variance = (square - mean**2).clip(min=0)
-        if ddof:
-            count = self._over(wide).count()
-            variance = (variance * (count / (count - ddof))).where(count > ddof)
-        return self._narrowed(variance)
+        """The squared distances from each window's mean, over its count less `ddof`."""
+        return self._variance("rolling_var", ddof)
 
     def std(self, ddof: int = 0) -> Plan:
         """The square root of `var`."""
-        return self.var(ddof)._then("sqrt")
+        return self._variance("rolling_std", ddof)
 
     def __repr__(self) -> str:
         widths = ", ".join(f"{dim}={axis['window']}" for dim, axis in self._axes.items())
         return f"<halocline.Rolling {widths}>"
 
-    def _over(self, subject: Plan) -> Rolling:
-        return Rolling(subject, self._axes, self._min_periods)
-
-    def _narrowed(self, result: Plan) -> Plan:
-        dtype = self._subject.dtype
-        return result.astype(dtype) if dtype.kind == "f" else result
+    def _variance(self, op: str, ddof: int) -> Plan:
+        windows = [{"dim": dim, **axis} for dim, axis in self._axes.items()]
+        return self._subject._then(op, windows=windows, min_periods=self._min_periods, ddof=ddof)
 
     def _fold(self, fold: str) -> Plan:
         if len(self._axes) == 1:
-            return self._each_axis(self._subject, fold, self._min_periods)
+            return self._along(self._subject, next(iter(self._axes)), fold, self._min_periods)
         cells = math.prod(axis["window"] for axis in self._axes.values())
         least = cells if self._min_periods is None else self._min_periods
         if not 1 <= least <= cells:
             raise Invalid(f"min_periods must be from 1 to the window's {cells} cells, not {least}")
-        count = self._each_axis(self._subject.notnull(), "sum")
-        if fold == "count":
-            result = count
-        elif fold in ("min", "max"):
-            result = self._each_axis(self._subject, fold)
-        else:
-            total = self._each_axis(self._subject.astype(float), "sum")
-            result = total / count if fold == "mean" else total
-        return self._narrowed(result.where(count >= least))
+        is_sum = fold in ("sum", "mean")
+        result = self._subject.astype(float) if is_sum else self._subject
+        count = self._subject.notnull()
+        for done, dim in enumerate(self._axes):
+            if is_sum and done:
+                # The next sum would leave out the NaN of inf + -inf. It makes the count -inf.
+                count = count.where(result.notnull() | (count <= 0), -math.inf)
+            count = self._along(count, dim, "sum")
+            result = (
+                count if fold == "count" else self._along(result, dim, "sum" if is_sum else fold)
+            )
+        result = result / count if fold == "mean" else result
+        return narrowed(result.where(count >= least), self._subject.dtype)
 
-    def _each_axis(self, plan: Plan, fold: str, min_periods: int | None = 1) -> Plan:
-        for dim, axis in self._axes.items():
-            plan = plan._then("rolling", dim=dim, **axis, min_periods=min_periods, fold=fold)
-        return plan
+    def _along(self, plan: Plan, dim: str, fold: str, min_periods: int | None = 1) -> Plan:
+        return plan._then("rolling", dim=dim, **self._axes[dim], min_periods=min_periods, fold=fold)
 
 
 class Cumulative(Familiar):
@@ -118,7 +109,7 @@ class Cumulative(Familiar):
         """The mean of the values so far."""
         subject = self._subject
         mean = subject.astype(float).cumsum(self._dim) / subject.notnull().cumsum(self._dim)
-        return mean.astype(subject.dtype) if subject.dtype.kind == "f" else mean
+        return narrowed(mean, subject.dtype)
 
     def __repr__(self) -> str:
         return f"<halocline.Cumulative {self._dim}>"

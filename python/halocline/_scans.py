@@ -24,7 +24,7 @@ class Scans(Builder):
     def cumsum(
         self,
         dim: str | Iterable[str] | None = None,
-        missing: Missing = "skip",
+        missing: Missing | None = None,
         dtype: DTypeLike | None = None,
         reverse: bool = False,
         reset: Operand | None = None,
@@ -38,8 +38,9 @@ class Scans(Builder):
 
         Args:
             dim: The dimension to sum along. It is needed if there are several.
-            missing: For `N,2,N,3`, "skip" gives `N,2,2,5`; "keep" `N,2,N,5`, as pandas does;
-                "zero" `0,2,2,5`, as xarray's `cumsum` does; and "propagate" `N,N,N,N`, as NumPy.
+            missing: For `N,2,N,3`, "skip", the default, gives `N,2,2,5`; "keep" `N,2,N,5`, as
+                pandas does; "zero" `0,2,2,5`, as xarray's `cumsum` does; and "propagate"
+                `N,N,N,N`, as NumPy does.
             dtype: float32 or float64, or else the source's type. Floats are added in float64 and
                 rounded once. Integers are exact: int64 or uint64, and an overflow fails the job.
             reverse: Sum from the end of the axis to its start.
@@ -95,16 +96,16 @@ class Scans(Builder):
     def _cumsum(
         self,
         dim: str,
-        missing: Missing,
+        missing: Missing | None,
         dtype: DTypeLike | None,
         reverse: bool,
         skipna: bool | None,
         **restart: object,
     ) -> Plan:
-        if skipna is not None and not skipna:
-            if missing not in ("skip", "propagate"):
-                raise Invalid(f"skipna=False and missing={missing!r} disagree; give one")
-            missing = "propagate"
+        if missing is None:
+            missing = "propagate" if skipna is False else "skip"
+        elif skipna is not None and skipna == (missing == "propagate"):
+            raise Invalid(f"skipna={skipna} and missing={missing!r} disagree; give one")
         name = None if dtype is None else type_name(dtype)
         given = {how: it for how, it in restart.items() if it is not None}
         return self._then("cumsum", dim=dim, missing=missing, dtype=name, reverse=reverse, **given)

@@ -4,6 +4,7 @@ from datetime import timedelta
 from typing import Any
 
 from ._session import Json, Session, request_id, route
+from ._strict import Strict
 
 #: Text such as `"7d"` or `"never"`, a period, or a number of seconds.
 Ttl = str | timedelta | float
@@ -16,7 +17,7 @@ def ttl_text(ttl: Ttl | None) -> str | None:
     return ttl if ttl is None or isinstance(ttl, str) else f"{ttl:.3f}s"
 
 
-class Space:
+class Space(Strict):
     """The part of a client that docs/space.md describes. Sizes are of one copy, compressed."""
 
     _session: Session

@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from collections.abc import Callable
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
 
 from ._builder import Operand
 from ._lacking import Familiar
 from ._reductions import Dims
+from ._variance import narrowed, variance
 
 if TYPE_CHECKING:
     from .plan import Plan
@@ -23,33 +28,69 @@ class Weighted(Familiar):
         self._weights = weights
 
     def sum(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
-        """The total of each value times its weight. It is missing where there are no values."""
-        return (self._subject * self._weights).sum(dim, skipna=skipna)
+        """The total of each value times its weight. It is missing where there are no values.
+
+        With integers on both sides it is exact, and an overflow fails the job.
+        """
+        if self._dtype.kind != "f":
+            return self._exact_products().sum(dim, skipna=skipna)
+        products = self._subject.astype(float) * self._weights
+        return products.sum(dim, skipna=skipna).astype(self._dtype)
 
     def sum_of_weights(self, dim: Dims = None) -> Plan:
         """The total weight of the cells that have a value. It is missing where that is 0."""
-        # Unlike a product, this does not take on the units of the weights.
-        weights = self._subject.notnull().where(self._subject.isnull(), self._weights)
-        return weights.sum(dim).where(lambda total: total != 0)
+        return _total(self._counted(), dim)
 
     def mean(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
-        """The one total divided by the other."""
+        """The one total divided by the other, computed in float64."""
         import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
 
         weights = self._weights
         if isinstance(weights, xr.DataArray):
             # Their units cancel, so they must not dispute the subject's.
             weights = xr.DataArray(weights.data, weights.coords, weights.dims)
-        return (self._subject * weights).sum(dim, skipna=skipna) / self.sum_of_weights(dim)
+        total = (self._subject.astype(float) * weights).sum(dim, skipna=skipna)
+        return narrowed(total / _total(self._counted().astype(float), dim), self._dtype)
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The weighted mean of the squared distances from the weighted mean."""
-        squares = (self._subject - self.mean(dim)) ** 2
-        return Weighted(squares, self._weights).mean(dim, skipna=skipna)
+        return narrowed(variance(self, self._subject.dtype, dim, skipna), self._dtype)
 
     def std(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The square root of `var`."""
-        return self.var(dim, skipna=skipna)._then("sqrt")
+        wide = variance(self, self._subject.dtype, dim, skipna)
+        return narrowed(wide._then("sqrt"), self._dtype)
 
     def __repr__(self) -> str:
         return f"<halocline.Weighted {self._subject._step}>"
+
+    @cached_property
+    def _dtype(self) -> np.dtype[Any]:
+        """The type that values and weights have in common."""
+        return (self._subject * self._weights).dtype
+
+    def _counted(self) -> Plan:
+        """Each cell's weight, or 0. Unlike a product, it does not take on the weights' units."""
+        return self._subject.notnull().where(self._subject.isnull(), self._weights)
+
+    def _exact_products(self) -> Plan:
+        """The products of integers, in 64 bits. One that does not fit fails the job."""
+        wide = "uint64" if self._dtype.kind == "u" else "int64"
+        products = self._subject.astype(wide) * self._weights
+        if self._dtype.itemsize < 8:
+            return products
+        # A product that has wrapped is a multiple of 2**64 from the true one. No int64 holds that
+        # distance, so converting it fails the job. Any other distance is a small rounding error.
+        error = (self._subject.astype(float) * self._weights - products).astype("int64")
+        # The condition is always true, and is there so that the result depends on the conversion.
+        return products.where(error == error, 0)
+
+    def _mapped(self, function: Callable[[Plan], Plan]) -> Weighted:
+        return Weighted(function(self._subject), self._weights)
+
+    def _less(self, totals: Plan) -> Weighted:
+        return Weighted(self._subject - totals, self._weights)
+
+
+def _total(weights: Plan, dim: Dims) -> Plan:
+    return weights.sum(dim).where(lambda total: total != 0)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
@@ -10,12 +10,14 @@ from numpy.typing import ArrayLike
 
 from ._builder import Builder, Operand, names
 from ._rolling import Rolling
+from ._strict import flag
 from .errors import Invalid
 
 if TYPE_CHECKING:
     from .plan import Plan
 
 Edge = Literal["missing", "zero", "nearest", "mirror_about_cell", "mirror_about_edge", "periodic"]
+MissingTaps = Literal["propagate", "rescale", "center", "zero"]
 
 
 class Windows(Builder):
@@ -25,7 +27,7 @@ class Windows(Builder):
         self,
         dims: Sequence[str],
         passes: int = 1,
-        periodic: str | Sequence[str] = (),
+        periodic: bool | str | Sequence[str] | Mapping[str, bool] = (),
         center_weight: float = 1.0,
     ) -> Plan:
         """The 5-point mean over two dimensions. Missing cells stay missing, and weigh nothing.
@@ -33,11 +35,14 @@ class Windows(Builder):
         Args:
             dims: The two dimensions.
             passes: How many times to apply it.
-            periodic: Those of `dims` that wrap round, such as longitude.
+            periodic: Those of `dims` that wrap round, such as longitude. True means both, and a
+                mapping says it of each by name.
             center_weight: The centre's weight. Each neighbour weighs 1.
         """
-        arguments = {"passes": passes, "periodic": names(periodic), "center_weight": center_weight}
-        return self._then("smooth", dims=names(dims), **arguments)
+        both = names(dims)
+        wrapping = _chosen("periodic", periodic, both)
+        arguments = {"passes": passes, "periodic": wrapping, "center_weight": center_weight}
+        return self._then("smooth", dims=both, **arguments)
 
     def rolling(
         self,
@@ -45,7 +50,7 @@ class Windows(Builder):
         /,
         min_periods: int | None = None,
         center: bool | Mapping[str, bool] = False,
-        periodic: bool | str | Sequence[str] = False,
+        periodic: bool | str | Sequence[str] | Mapping[str, bool] = False,
         **window: int,
     ) -> Rolling:
         """A moving window, as in `rolling(time=84).sum()` or `rolling(lat=3, lon=3).mean()`.
@@ -55,18 +60,16 @@ class Windows(Builder):
             min_periods: A result is missing unless it has this many values: all, unless given.
             center: Puts the window around its cell, on all dimensions or by name. Otherwise it
                 ends there.
-            periodic: The dimensions that wrap round, or True for all.
+            periodic: The dimensions that wrap round, or True for all, or a mapping by name.
             **window: Each dimension, and the window's width in cells.
         """
         widths = {**(dim or {}), **window}
         if not widths:
             raise Invalid("rolling needs a dimension and a width, as in time=7")
-        wrapping = names(widths if periodic is True else periodic or ())
-        centered = center if isinstance(center, Mapping) else dict.fromkeys(widths, center)
-        if others := [name for name in (*wrapping, *centered) if name not in widths]:
-            raise Invalid(f"the window has no dimension {others[0]!r}; it has {', '.join(widths)}")
+        wrapping = _chosen("periodic", periodic, widths)
+        centered = _chosen("center", center, widths)
         axes = {
-            name: {"window": n, "center": centered.get(name, False), "periodic": name in wrapping}
+            name: {"window": n, "center": name in centered, "periodic": name in wrapping}
             for name, n in widths.items()
         }
         return Rolling(self._itself, axes, min_periods)
@@ -82,8 +85,10 @@ class Windows(Builder):
 
         Cells from beyond the edge are `fill_value`, or else missing.
         """
-        plan = self._itself
-        for dim, by in {**(shifts or {}), **more}.items():
+        plan, distances = self._itself, {**(shifts or {}), **more}
+        if not distances and fill_value is not None:
+            raise Invalid("shift needs a dimension and a distance, as in time=1")
+        for dim, by in distances.items():
             plan = plan._then("shift", dim=dim, by=by, fill_value=self._operand(fill_value))
         return plan
 
@@ -109,7 +114,9 @@ class Windows(Builder):
         weights: ArrayLike,
         dims: str | Sequence[str] | None = None,
         edges: Edge | Mapping[str, Edge] = "missing",
-        skipna: bool = False,
+        skipna: bool | None = None,
+        *,
+        missing: MissingTaps | None = None,
     ) -> Plan:
         """The weighted sum of the cells around each cell. The weights are not flipped.
 
@@ -119,13 +126,28 @@ class Windows(Builder):
             edges: What lies beyond an axis that starts `a b c`, for all dimensions or by name:
                 "missing", "zero", "nearest" (`a a | a b c`), "mirror_about_cell" (`c b | a b c`),
                 "mirror_about_edge" (`b a | a b c`) or "periodic".
-            skipna: Missing neighbours add nothing. Otherwise they make the result missing.
+            skipna: True means `missing="rescale"`.
+            missing: What a missing neighbour does. With "propagate", the default, it makes the
+                result missing. With "rescale" it is left out, and the other weights are scaled back
+                to the full sum; they must not have both signs. With "center" it takes the cell's
+                own value, and with "zero" it counts as 0. Under these three, a missing cell stays
+                missing.
         """
+        if skipna is False and missing not in (None, "propagate"):
+            raise Invalid(f"skipna=False and missing={missing!r} disagree; give one")
+        if isinstance(dims, set | frozenset):
+            raise Invalid(
+                "a set has no order; give dims as a list, in the order of the weights' axes"
+            )
+        if not isinstance(edges, str | Mapping):
+            raise Invalid('edges is one rule, or rules by name, as in {"lon": "periodic"}')
         own = names(getattr(weights, "dims", ()))
         dims = own if dims is None else names(dims)
         if own and own != dims:
             raise Invalid(f"dims {dims} are not the weights', {own}; leave them out")
         try:
+            if np.ma.is_masked(weights) or np.iscomplexobj(weights):
+                raise TypeError("some are masked or complex")
             kernel = np.asarray(weights, np.float64)
         except (TypeError, ValueError) as cause:
             raise Invalid(f"the weights are not an array of numbers: {cause}") from None
@@ -136,6 +158,19 @@ class Windows(Builder):
         if others := [dim for dim in rules if dim not in dims]:
             raise Invalid(f"edges names {others[0]!r}, and the weights have {', '.join(dims)}")
         cells = {"shape": list(kernel.shape), "weights": kernel.ravel().tolist()}
-        return self._then(
-            "stencil", dims=dims, **cells, edges=[rules[dim] for dim in dims], skipna=skipna
-        )
+        gaps = {"skipna": bool(skipna), "missing": missing}
+        return self._then("stencil", dims=dims, **cells, edges=[rules[it] for it in dims], **gaps)
+
+
+def _chosen(argument: str, given: Any, dims: Iterable[str]) -> list[str]:
+    """Those of `dims` that an argument picks: all or none, some names, or a flag for each name."""
+    if isinstance(given, Mapping):
+        flags = {dim: flag(f"{argument}[{dim!r}]", it) for dim, it in given.items()}
+    elif isinstance(given, Iterable):
+        flags = dict.fromkeys(names(given), True)
+    else:
+        flags = dict.fromkeys(dims, given is not None and flag(argument, given))
+    if others := [dim for dim in flags if dim not in dims]:
+        known = ", ".join(dims)
+        raise Invalid(f"{argument} names {others[0]!r}, but the window's dimensions are {known}")
+    return [dim for dim, is_chosen in flags.items() if is_chosen]

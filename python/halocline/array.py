@@ -5,8 +5,10 @@ from functools import cached_property
 from typing import Any
 
 from ._files import export
+from ._frozen import frozen
 from ._graph import Step
 from ._session import Json, Session, route
+from ._strict import INSTEAD
 from .plan import Plan
 
 
@@ -29,13 +31,13 @@ class Array(Plan):
     @property
     def made_by(self) -> dict[str, Any]:
         """How it was made: its `kind`, and for a job's output the source, version and steps."""
-        return dict(self._source["made_by"])
+        return frozen(self._source["made_by"])
 
     @cached_property
     def attrs(self) -> dict[str, Any]:
-        """Its attributes."""
+        """Its attributes. To change them, use `assign_attrs`."""
         known = self._source
-        return dict((known if "attrs" in known else self._call("GET"))["attrs"])
+        return frozen((known if "attrs" in known else self._call("GET"))["attrs"], INSTEAD["attrs"])
 
     def zarr_url(self, expires_in: int | None = None) -> str:
         """A read-only URL of this version for any Zarr client. Whoever has it can read it.

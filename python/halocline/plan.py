@@ -19,6 +19,7 @@ from ._builder import Operand
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
+from ._frozen import frozen
 from ._graph import Step
 from ._indexing import Indexing, by_name
 from ._integrals import Integrals
@@ -27,6 +28,7 @@ from ._reductions import Dims, GroupBy, Reductions, listed
 from ._scans import Scans
 from ._session import Json, _encode, request_id, route
 from ._space import Ttl, ttl_text
+from ._strict import INSTEAD
 from ._weighted import Weighted
 from ._windows import Windows
 from .errors import HaloclineError, Invalid, NotFound
@@ -59,7 +61,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     @property
     def sizes(self) -> dict[str, int]:
         """The length of each dimension, by name."""
-        return dict(zip(self.dims, self.shape, strict=True))
+        return frozen(dict(zip(self.dims, self.shape, strict=True)))
 
     @property
     def ndim(self) -> int:
@@ -78,8 +80,8 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
 
     @cached_property
     def attrs(self) -> dict[str, Any]:
-        """Its attributes."""
-        return dict(self._outline.attrs)
+        """Its attributes. To change them, use `assign_attrs`."""
+        return frozen(self._outline.attrs, INSTEAD["attrs"])
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -99,7 +101,9 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     @property
     def coords(self) -> Mapping[Any, xr.DataArray]:
         """Its coordinates. `plan["lat"]`, `plan.lat` and `plan["time.month"]` give one."""
-        return self._outline.coords
+        from ._coordinates import Coordinates  # noqa: PLC0415 - xarray is slow to import.
+
+        return Coordinates(self._outline.copy(deep=False))
 
     def groupby(self, group: str | xr.DataArray) -> GroupBy:
         """Groups cells by a part of their date: "time.month", or `plan.time.dt.dayofyear`."""
@@ -134,6 +138,8 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         earlier work, for measuring. With a `ttl` such as `"7d"`, the result is removed that long
         after its commit.
         """
+        if not isinstance(output, str):
+            raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
         return self._submit(output=output, reuse=reuse, ttl=ttl_text(ttl))
 
     def compute(self) -> xr.DataArray:
@@ -153,8 +159,11 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
 
     @property
     def values(self) -> NDArray[Any]:
-        """The cells, as a NumPy array. A plan that does more than select is computed."""
-        return self.compute().values if self._operation else self.read()
+        """The cells, as a read-only NumPy array. A plan that does more than select is computed."""
+        cells = self.compute().values if self._operation else self.read()
+        # In xarray, writing to these changes the array. Here that would be lost without a word.
+        cells.flags.writeable = False
+        return cells
 
     @property
     def plot(self) -> Any:
@@ -235,14 +244,17 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         if not isinstance(key, str):
             return self.isel(by_name(self.dims, key))
         try:
-            return self._outline[key]
+            return self.coords[key]
         except KeyError:
             known = ", ".join(map(str, self.coords)) or "none"
             raise NotFound(f"no coordinate {key!r}; the array has {known}") from None
 
+    def __setitem__(self, key: object, value: object) -> None:
+        self._refuse_change("coords" if isinstance(key, str) else "values")
+
     def __getattr__(self, name: str) -> Any:
         if not name.startswith("_"):
-            if name in self.dims or name in self.coords:
+            if name in self.dims or name in self._outline.coords:
                 return self[name]
             if name in self.attrs:
                 return self.attrs[name]
@@ -315,6 +327,10 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
             if self[by := f"{dim}.{group.name}"].variable.equals(group.variable):
                 return by
         raise Invalid('groupby takes a part of the array\'s own dates, such as "time.month"')
+
+    @property
+    def _dtype(self) -> np.dtype[Any]:
+        return self.dtype
 
     def _reduce(self, op: str, dim: Dims, **arguments: object) -> Plan:
         return self._then(op, dims=listed(dim), **arguments)
