@@ -3,6 +3,7 @@
 import datetime
 import operator
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,9 @@ from .errors import Invalid
 
 #: JSON's numbers are exact up to here.
 EXACT_INTEGERS = 1 << 53
+
+#: A time that is missing. The cluster refuses it as a label.
+MISSING = "NaT"
 
 #: What a selection takes on each dimension of its source. One index drops the dimension.
 Key = dict[str, range | int]
@@ -56,20 +60,36 @@ def pick(dim: str, selection: Any, end: Callable[[Any], object]) -> object:
 
 
 def index(value: Any) -> int:
-    try:
-        return operator.index(_scalar(value))
-    except TypeError:
-        raise Invalid(f"isel takes whole numbers, not {value!r}; use sel for labels") from None
+    with suppress(TypeError):
+        if not isinstance(value, bool):
+            return operator.index(_scalar(value))
+    raise Invalid(f"isel takes whole numbers, not {value!r}; use sel for labels")
+
+
+class Copied(str):
+    """A label that was taken out of a DataArray, as `sst.time[-1]` is, rather than typed."""
+
+    __slots__ = ()
 
 
 def label(value: Any) -> object:
     """A number, or text. A time becomes an exact instant, and not the period that it starts."""
-    value = _scalar(value)
+    if value is None:
+        return None
+    written = _written(_scalar(value))
+    return Copied(written) if hasattr(value, "coords") and isinstance(written, str) else written
+
+
+def _written(value: Any) -> object:
     if hasattr(value, "asm8"):
         value = value.asm8  # pandas' times have nanoseconds.
     if isinstance(value, datetime.datetime) and value.tzinfo is not None:
         value = value.astimezone(datetime.UTC).replace(tzinfo=None)
     match value:
+        case None:
+            return MISSING  # This is how a coordinate of cftime's dates holds one.
+        case np.datetime64() | np.timedelta64() if np.isnat(value):
+            return MISSING
         case datetime.timedelta() | np.timedelta64():
             return f"{np.timedelta64(value).astype('m8[ns]').astype(int)}ns"
         case np.datetime64():
