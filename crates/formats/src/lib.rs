@@ -17,7 +17,9 @@ mod read;
 mod series;
 mod write;
 
-pub use cf::{DateParts, Frequency, chain, dates, duration, is_time, label, positions, time_step};
+pub use cf::{
+    DateParts, Frequency, Ticks, chain, dates, duration, is_time, label, positions, time_step,
+};
 pub use grid::default_chunks;
 pub use integrity::Checksum;
 pub use locate::locate;

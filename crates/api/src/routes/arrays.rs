@@ -6,7 +6,8 @@ use axum::{Extension, Json, body::Body, extract::State, http::header, response::
 use bytes::Bytes;
 use futures::stream;
 use halocline_catalog::{Act, User, Version};
-use halocline_core::{Region, Result, ensure, limits};
+use halocline_core::{CoordValues, Region, Result, ensure, limits};
+use halocline_formats::{Ticks, is_time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -15,7 +16,7 @@ use crate::{
     Api, blocking,
     extract::{Path, Query},
     failure::Reply,
-    model::{ArrayInfo, Labels, Ranges, Verification},
+    model::{ArrayInfo, Coord, Labels, Ranges, Verification},
     present,
 };
 
@@ -54,12 +55,31 @@ pub async fn labels(
     let version = api.catalog().open(&name, which.version).await?;
     let stored = api.catalog().labels(&version.labels).await?;
     // The values are held as base64, and again in the JSON text.
-    let room = api.engine.reserve(3 * present::label_bytes(&stored)).await;
+    let room = api.engine.reserve(3 * present::label_bytes(&stored) + date_bytes(&stored)).await;
     let json = blocking(move || -> Result<_> {
-        let labels = Labels::from(present::labels(&version, &stored)?);
+        let labels = with_dates(present::labels(&version, &stored)?);
         Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
     });
     Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json.await?)))
+}
+
+/// Labels for a client, with the dates that each time coordinate stands for.
+pub fn with_dates(labels: halocline_core::Labels) -> Labels {
+    let shown = |coord: halocline_core::Coord| match Ticks::of(&coord) {
+        Some(it) => Coord::from(coord).with_dates(it.calendar, it.unit, &it.counts, &it.units),
+        None => coord.into(),
+    };
+    Labels { attrs: labels.attrs, coords: labels.coords.into_iter().map(shown).collect() }
+}
+
+/// About how much memory [`with_dates`] takes while it reads the times.
+fn date_bytes(labels: &halocline_core::Labels) -> u64 {
+    const BYTES_A_DATE: usize = 128;
+    let counts = labels.coords.iter().map(|coord| match &coord.values {
+        CoordValues::Numbers(dtype, bytes) if is_time(&coord.attrs) => bytes.len() / dtype.size(),
+        _ => 0,
+    });
+    (counts.sum::<usize>() * BYTES_A_DATE) as u64
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -153,7 +153,7 @@ impl Prepared {
             schema: (&calculation.output).into(),
             source_box,
             stages: stages.into_iter().map(present::stage).collect(),
-            labels: with_labels.then(|| self.labels()).transpose()?.map(Into::into),
+            labels: with_labels.then(|| self.labels()).transpose()?.map(super::arrays::with_dates),
         })
     }
 }

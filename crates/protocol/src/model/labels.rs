@@ -38,6 +38,33 @@ pub struct Coord {
     #[serde(default)]
     #[schema(value_type = Object)]
     pub attrs: Attrs,
+    /// The dates that the cluster reads in it, if it gives any. An upload ignores this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dates: Option<Dates>,
+}
+
+/// A time coordinate's dates, so that a client need not read its units.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Dates {
+    /// `standard`, `proleptic_gregorian`, `julian`, `noleap`, `all_leap` or `360_day`.
+    pub calendar: String,
+    /// `nanoseconds` if NumPy's `datetime64[ns]` holds the dates, and otherwise `microseconds`.
+    pub unit: String,
+    /// Base64 of little-endian int64 counts since 1970-01-01. The least int64 is a missing time.
+    pub data: String,
+    /// CF units in which other programs can write these dates.
+    pub units: String,
+}
+
+impl Coord {
+    /// Adds its dates, which are `counts` of a `unit` since 1970-01-01.
+    pub fn with_dates(self, calendar: &str, unit: &str, counts: &[i64], units: &str) -> Self {
+        let bytes: Vec<u8> = counts.iter().flat_map(|count| count.to_le_bytes()).collect();
+        let data = BASE64_STANDARD.encode(bytes);
+        let dates =
+            Dates { calendar: calendar.into(), unit: unit.into(), data, units: units.into() };
+        Self { dates: Some(dates), ..self }
+    }
 }
 
 impl From<halocline_core::Labels> for Labels {
@@ -63,7 +90,15 @@ impl From<halocline_core::Coord> for Coord {
             }
             CoordValues::Text(names) => (None, None, Some(names)),
         };
-        Self { name: coord.name, dims: coord.dims, dtype, data, text, attrs: coord.attrs }
+        Self {
+            name: coord.name,
+            dims: coord.dims,
+            dtype,
+            data,
+            text,
+            attrs: coord.attrs,
+            dates: None,
+        }
     }
 }
 
@@ -71,7 +106,7 @@ impl TryFrom<Coord> for halocline_core::Coord {
     type Error = Error;
 
     fn try_from(coord: Coord) -> Result<Self, Error> {
-        let Coord { name, dims, dtype, data, text, attrs } = coord;
+        let Coord { name, dims, dtype, data, text, attrs, dates: _ } = coord;
         let values = match (dtype, data, text) {
             (Some(dtype), Some(data), None) => {
                 let bytes = BASE64_STANDARD.decode(data).map_err(|cause| {
