@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use halocline_core::{CoordValues, DType, Label, LabelRange, Labels, Lookup, Pick, Result, Schema};
+use halocline_core::{
+    CoordValues, DType, Label, LabelRange, Labels, Lookup, Method, Pick, Result, Schema,
+};
 use halocline_formats::locate;
 use serde_json::{Value, json};
 
@@ -155,4 +157,50 @@ fn time_that_gives_no_dates_is_selected_by_number() {
     let sel = steps("hour since 0000-01-01 00:00:00", "standard");
     assert_eq!(sel("366", "1096"), Ok(366..1097));
     assert_refused(sel("0001-01", ""), &["0000-01-01", "select by number"]);
+}
+
+/// Selects on longitudes that are 10 degrees apart.
+fn on_longitudes(
+    first: i32,
+    count: i32,
+    pick: Pick<Label, LabelRange>,
+) -> Result<Pick<u64, Range<u64>>> {
+    let values = Vec::from_iter((0..count).map(|k| first + 10 * k));
+    let lon = coord("x", &["x"], numbers(DType::Int32, &values), json!({"units": "degrees_east"}));
+    let schema = Schema::new(texts(&["x"]), DType::Bool, &[count as u64], vec![1]).unwrap();
+    let lookup = Lookup { pick: &pick, method: Some(Method::Nearest), tolerance: None };
+    locate(&Labels { coords: vec![lon], ..Labels::default() }, &schema, "x", lookup)
+}
+
+fn from_to(start: f64, stop: f64) -> Pick<Label, LabelRange> {
+    Pick::Range(LabelRange { start: Some(Label::Number(start)), stop: Some(Label::Number(stop)) })
+}
+
+#[test]
+fn nobody_is_told_to_swap_the_ends_on_a_circle() {
+    for first in [-180, 0] {
+        let refusal = on_longitudes(first, 36, from_to(160.0, -150.0)).unwrap_err().message;
+        assert!(refusal.contains("each side") && !refusal.contains("swap"), "{refusal}");
+    }
+    assert_refused(on_longitudes(0, 6, from_to(40.0, 20.0)), &["swap the ends"]);
+}
+
+#[test]
+fn a_longitude_that_is_numbered_otherwise_is_not_passed_over() {
+    assert_refused(on_longitudes(0, 36, Pick::One(Label::Number(-150.0))), &["written 210"]);
+    assert_refused(on_longitudes(-180, 36, Pick::One(Label::Number(330.0))), &["written -30"]);
+    assert_refused(on_longitudes(0, 36, from_to(-30.0, 30.0)), &["leave out", "340"]);
+    assert_refused(on_longitudes(-180, 36, from_to(160.0, 210.0)), &["leave out", "-180"]);
+    assert_eq!(on_longitudes(0, 36, Pick::One(Label::Number(-2.0))), Ok(Pick::One(0)));
+    assert_eq!(on_longitudes(0, 36, from_to(-5.0, 30.0)), Ok(Pick::Range(0..4)));
+    assert_eq!(on_longitudes(0, 36, from_to(300.0, 360.0)), Ok(Pick::Range(30..36)));
+    assert_eq!(on_longitudes(0, 36, from_to(-400.0, 400.0)), Ok(Pick::Range(0..36)));
+    assert_eq!(on_longitudes(0, 6, from_to(-30.0, 30.0)), Ok(Pick::Range(0..4)));
+}
+
+#[test]
+fn years_before_the_first_are_written_and_read() {
+    let sel = steps("days since -0002-01-01", "julian");
+    assert_eq!(sel("-0001", "0001"), Ok(365..1096));
+    assert_refused(sel("2999", ""), &["(-0002-01-01 to 0004-06-22)"]);
 }
