@@ -2,6 +2,7 @@
 
 mod access;
 mod parting;
+mod scrutiny;
 mod space;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -28,6 +28,7 @@ mod model;
 mod node;
 mod racks;
 mod rounds;
+mod scrutiny;
 mod sites;
 mod space;
 mod state;
@@ -46,6 +47,7 @@ pub use files::FORMAT;
 pub use listing::{JobFilter, Listing};
 pub use model::*;
 pub use racks::Racks;
+pub use scrutiny::{Dispute, Sanction, Scrutiny, Suspicion};
 pub use sites::{Sites, recipe};
 pub use space::*;
 pub use status::{

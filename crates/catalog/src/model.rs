@@ -8,7 +8,7 @@ use halocline_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Ttl;
+use crate::{Scrutiny, Ttl};
 
 /// A set of keepers. Versions name groups, so losing a node changes a few groups and no version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -244,8 +244,12 @@ pub struct Job {
     pub ended_ms: Option<u64>,
     /// The node that coordinates it. An upload has none until all its cells are in.
     pub coordinator: Option<Peer>,
-    /// Raised at each change of coordinator. Only the holder of the current one can end the job.
+    /// Raised at each change of coordinator, and when the job must start again. Only the holder of
+    /// the current one can end the job.
     pub fence: u64,
+    /// What it knows about nodes that miscalculate.
+    #[serde(default)]
+    pub scrutiny: Scrutiny,
     /// How it stands.
     pub state: JobState,
     /// What it cost. Filled in when it ends.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{AccessChange, Retention, Step};
 use crate::{
-    Act, Acted, Badge, Course, Disks, GroupId, Job, Outcome, Stats, Submission, User, Verdict,
+    Act, Acted, Badge, Course, Disks, Dispute, GroupId, Job, Outcome, Stats, Submission, User,
+    Verdict,
 };
 
 /// A change, stamped by the leader.
@@ -84,6 +85,11 @@ pub(crate) enum Change {
         fence: u64,
         outcome: Outcome,
         stats: Stats,
+    },
+    /// `silent` are the nodes that cannot be counted on to take an outvoted node's data.
+    Dispute {
+        dispute: Dispute,
+        silent: BTreeSet<NodeId>,
     },
     Cancel {
         job: JobId,

@@ -48,9 +48,9 @@ impl State {
                 }
             },
         }
-        let job = self.job_mut(id);
-        job.stats = stats;
-        Ok(Verdict::Ended(Box::new(job.clone())))
+        self.job_mut(id).stats = stats;
+        self.count_disagreements(id);
+        Ok(Verdict::Ended(Box::new(self.jobs[&id].as_ref().clone())))
     }
 
     /// The name may have changed hands since the job was admitted, and its size was only a guess.

@@ -26,7 +26,8 @@ impl State {
         silent: &BTreeSet<NodeId>,
     ) -> Result<()> {
         let node = self.nodes.get(&id).ok_or_else(|| error!(NotFound, "there is no node {id}"))?;
-        if node.course == course {
+        let clears_suspicion = course == Course::Stay && self.suspicion(id).is_some();
+        if node.course == course && !clears_suspicion {
             return Ok(());
         }
         let addr = &node.addr;
@@ -46,6 +47,9 @@ impl State {
         self.roster_stamp += 1;
         let (stamp, node) = (self.roster_stamp, self.node_mut(id));
         (node.course, node.steered_at) = (course, stamp);
+        if clears_suspicion {
+            self.clear_suspect(id);
+        }
         if is_active {
             self.enlist(id);
         }

@@ -121,6 +121,7 @@ impl State {
             ended_ms: None,
             coordinator: holder.map(|_| self.peer(node)),
             fence: 1,
+            scrutiny: self.scrutiny(),
             state: JobState::Running,
             stats: Stats::default(),
         });

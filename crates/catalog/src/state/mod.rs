@@ -24,6 +24,7 @@ mod plan;
 mod racks;
 mod recent;
 mod room;
+mod suspects;
 #[cfg(test)]
 mod tests;
 mod tidy;
@@ -68,6 +69,7 @@ pub(crate) struct State {
     draining: BTreeSet<NodeId>,
     /// Those that are still taking their share, and since when.
     growing: BTreeMap<NodeId, u64>,
+    suspects: suspects::Suspects,
     last_group: u32,
     groups: BTreeMap<GroupId, Arc<groups::Group>>,
     /// The strays, and every group that is short, filling, moving, or has former members.
@@ -122,6 +124,11 @@ impl State {
             }
             Change::Finish { job, fence, outcome, stats } => {
                 return self.finish(job, fence, outcome, stats, wall_ms).map(Applied::Verdict);
+            }
+            Change::Dispute { dispute, silent } => {
+                let job = dispute.job;
+                self.dispute(dispute, &silent, wall_ms);
+                return self.job(job).cloned().map(Applied::Job);
             }
             Change::Cancel { job, user } => {
                 return self.cancel(job, &user, wall_ms).map(Applied::Job);

@@ -8,6 +8,7 @@ mod owners;
 mod plans;
 mod racks;
 mod room;
+mod suspects;
 
 use std::sync::Arc;
 

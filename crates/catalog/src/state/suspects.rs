@@ -1,0 +1,140 @@
+//! Naming the nodes that miscalculate, and keeping what they may have spoiled out of commits.
+//!
+//! A wrong halo or total spreads into bricks that sound nodes compute, under keys that look right.
+//! So the work to distrust is not on one node, and cannot be listed. Instead every key includes an
+//! *epoch*. Raising it hides all earlier work from reuse, and running jobs start again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{JobId, NodeId, error};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::{Course, Dispute, Sanction, Scrutiny, Suspicion};
+
+/// A bug that made sound nodes disagree would otherwise drain the whole cluster.
+const MOST_SET_ASIDE: usize = 2;
+/// A job fails once this many of its attempts have ended in a dispute.
+const MOST_DISPUTED_ATTEMPTS: u32 = 3;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Suspects {
+    epoch: u32,
+    nodes: BTreeMap<NodeId, Suspicion>,
+}
+
+impl State {
+    /// What a job that starts now is told.
+    pub(super) fn scrutiny(&self) -> Scrutiny {
+        let suspects = self.suspects.nodes.iter().map(|(&id, it)| (id, it.sanction)).collect();
+        Scrutiny { epoch: self.suspects.epoch, suspects, ..Scrutiny::default() }
+    }
+
+    pub fn suspicion(&self, id: NodeId) -> Option<Suspicion> {
+        self.suspects.nodes.get(&id).copied()
+    }
+
+    /// Acts on a dispute. A repeated report changes nothing, since the job then lists its nodes as
+    /// outvoted, and has moved on to another attempt if it had to.
+    pub(super) fn dispute(&mut self, dispute: Dispute, silent: &BTreeSet<NodeId>, wall_ms: u64) {
+        let Dispute { job: id, attempt, outvoted, is_settled, what } = dispute;
+        let Ok(job) = self.job(id).cloned() else { return };
+        let mut has_named = false;
+        for &node in outvoted.difference(&job.scrutiny.outvoted) {
+            self.job_mut(id).scrutiny.outvoted.insert(node);
+            has_named |= self.name_suspect(node, id, silent);
+        }
+        let is_spoiled = !is_settled && attempt == job.scrutiny.attempt;
+        if is_spoiled {
+            self.job_mut(id).scrutiny.own_restarts += 1;
+            self.give_up_if_hopeless(id, &what, wall_ms);
+            if !self.running.contains_key(&id) {
+                self.job_mut(id).scrutiny.attempt += 1;
+            }
+        }
+        if !has_named && !is_spoiled {
+            return;
+        }
+        self.suspects.epoch += 1;
+        for other in Vec::from_iter(self.running.keys().copied()) {
+            if other != id || is_spoiled || attempt != job.scrutiny.attempt {
+                self.start_again(other);
+            }
+        }
+        self.job_mut(id).scrutiny.suspects = self.scrutiny().suspects;
+    }
+
+    /// Puts a node under suspicion. False if it was already, or is unknown.
+    fn name_suspect(&mut self, id: NodeId, job: JobId, silent: &BTreeSet<NodeId>) -> bool {
+        if self.suspects.nodes.contains_key(&id) || !self.nodes.contains_key(&id) {
+            return false;
+        }
+        self.forget_departed_suspects();
+        let sanctions = self.suspects.nodes.values().map(|it| it.sanction);
+        let has_room = sanctions.filter(|&it| it == Sanction::SetAside).count() < MOST_SET_ASIDE;
+        let sanction = if has_room { Sanction::SetAside } else { Sanction::Watched };
+        self.suspects.nodes.insert(id, Suspicion { job, sanction });
+        if sanction == Sanction::SetAside {
+            // A cluster that cannot spare the node refuses the drain, and the node keeps its data.
+            drop(self.steer(id, Course::Drain, self.roster_stamp, silent));
+        }
+        // An operator's order from before this moment must not clear it.
+        self.roster_stamp += 1;
+        self.node_mut(id).steered_at = self.roster_stamp;
+        true
+    }
+
+    /// Drops the suspects that an operator has removed, or replaced by a new node at their address.
+    fn forget_departed_suspects(&mut self) {
+        let has_departed = |id: &NodeId| {
+            let Some(node) = self.nodes.get(id) else { return true };
+            let is_replaced = || self.active_nodes().any(|(_, other)| other.addr == node.addr);
+            node.retired && (node.course == Course::Remove || is_replaced())
+        };
+        let departed: Vec<_> = self.suspects.nodes.keys().copied().filter(has_departed).collect();
+        for id in departed {
+            self.suspects.nodes.remove(&id);
+        }
+    }
+
+    /// Trusts a node again. What it computed while under suspicion must not be reused.
+    pub(super) fn clear_suspect(&mut self, id: NodeId) {
+        if self.suspects.nodes.remove(&id).is_some() {
+            self.suspects.epoch += 1;
+        }
+    }
+
+    /// Fails a job that cannot start again. Only an upload's client has its cells.
+    fn give_up_if_hopeless(&mut self, id: JobId, what: &str, wall_ms: u64) {
+        let job = &self.jobs[&id];
+        let is_hopeless =
+            job.scrutiny.own_restarts >= MOST_DISPUTED_ATTEMPTS || job.submission.is_upload();
+        if is_hopeless && self.running.contains_key(&id) {
+            let error = error!(Corrupt, "{what}, and no majority settled it; check their hardware");
+            self.fail(id, error, wall_ms);
+            self.count_disagreements(id);
+        }
+    }
+
+    /// Gives a running job the present epoch. Its raised fence keeps what it has computed so far
+    /// from being committed, and makes its coordinator begin again. An upload computes nothing.
+    fn start_again(&mut self, id: JobId) {
+        if self.jobs[&id].submission.is_upload() {
+            return;
+        }
+        let Scrutiny { epoch, suspects, .. } = self.scrutiny();
+        let job = self.job_mut(id);
+        job.fence += 1;
+        job.scrutiny.attempt += 1;
+        job.scrutiny.epoch = epoch;
+        job.scrutiny.suspects = suspects;
+    }
+
+    /// Writes the count into the stats of a job that has ended. Its last coordinator saw only some.
+    pub(super) fn count_disagreements(&mut self, id: JobId) {
+        let count = self.jobs[&id].scrutiny.disagreements();
+        if count > 0 {
+            self.job_mut(id).stats.counts.insert("disagreements".into(), count);
+        }
+    }
+}
