@@ -167,8 +167,19 @@ def test_an_upload_is_hidden_until_it_is_finished(
     assert client[name].read().tobytes() == b"abc"
 
 
-def test_the_floor_is_for_the_administrator(http: Http, client: halocline.Client) -> None:
-    path = f"/v1/arrays/{client.put(fresh(), np.ones(1000)).name}/floor"
-    assert Http(http.url, client.create_token("cy"))("POST", path)[0] == 403
-    floor = http.ok("POST", path)
-    assert floor["seconds"] == min(run["seconds"] for run in floor["runs"])
+def test_measuring_hardware_is_for_the_administrator(http: Http, client: halocline.Client) -> None:
+    array = f"/v1/arrays/{client.put(fresh(), np.ones(1000)).name}"
+    test = {"read_bytes": 0, "write_bytes": 1 << 20}
+    stranger = Http(http.url, client.create_token("cy"))
+    for call in [
+        ("GET", "/v1/hardware/usage"),
+        ("POST", "/v1/hardware/network-test"),
+        ("POST", f"{array}/evict"),
+        ("POST", f"{array}/disk-test", test),
+    ]:
+        assert stranger(*call)[0] == 403
+        assert http.ok(*call)
+    written = sum(node["bytes"] for node in http.ok("POST", f"{array}/disk-test", test))
+    assert 1 << 20 <= written < 1.1 * (1 << 20)
+    for too_much, cause in [("read_bytes", "more than"), ("write_bytes", "too little")]:
+        assert cause in http("POST", f"{array}/disk-test", test | {too_much: 1 << 60})[1]["message"]

@@ -6,6 +6,7 @@ mod browsers;
 mod cluster;
 mod edit;
 mod files;
+mod hardware;
 mod inspect;
 mod jobs;
 mod lists;
@@ -55,7 +56,10 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(access::urls, access::revoke_urls))
         .routes(routes!(browsers::authority))
         .routes(routes!(browsers::create_session))
-        .routes(routes!(cluster::floor))
+        .routes(routes!(hardware::node_usage))
+        .routes(routes!(hardware::evict))
+        .routes(routes!(hardware::test_disks))
+        .routes(routes!(hardware::test_network))
         .routes(routes!(nodes::drain, nodes::undo_drain))
         .routes(routes!(nodes::remove_node))
         .routes(routes!(nodes::can_stop))

@@ -5,7 +5,8 @@ use reqwest::Method;
 
 use super::{Call, Client, request_id};
 use crate::model::{
-    self, ArrayInfo, ArraySchema, Floor, Page, Plan, UrlRequest, Verification, ZarrUrl,
+    self, ArrayInfo, ArraySchema, DiskTest, NodeTiming, NodeUsage, Page, Plan, UrlRequest,
+    Verification, ZarrUrl,
 };
 
 impl Client {
@@ -59,10 +60,24 @@ impl Client {
         self.json(about(array, Method::POST, "url").json(request)).await
     }
 
-    /// Times the nodes just reading a version and writing it. It needs the administrator's token.
-    pub async fn floor(&self, array: &ArrayInfo, direct_only: bool) -> Result<Floor> {
-        self.json(about(array, Method::POST, "floor").query("direct_only", direct_only).long())
-            .await
+    /// What each live node's process has used since it started.
+    pub async fn node_usage(&self) -> Result<Vec<NodeUsage>> {
+        self.json(Call::get(&["hardware", "usage"])).await
+    }
+
+    /// Drops a version from every node's page cache.
+    pub async fn evict(&self, array: &ArrayInfo) -> Result<Vec<NodeTiming>> {
+        self.json(about(array, Method::POST, "evict").long()).await
+    }
+
+    /// Times the nodes as they read from a version's files while writing scratch files.
+    pub async fn test_disks(&self, array: &ArrayInfo, test: &DiskTest) -> Result<Vec<NodeTiming>> {
+        self.json(about(array, Method::POST, "disk-test").json(test).long()).await
+    }
+
+    /// Times every live node as it downloads from others.
+    pub async fn test_network(&self) -> Result<Vec<NodeTiming>> {
+        self.json(Call::post(&["hardware", "network-test"]).long()).await
     }
 
     /// What these steps would make. Nothing runs.

@@ -9,8 +9,8 @@ use halocline_store::{Account, Store, Totals};
 use parking_lot::Mutex;
 
 use crate::{
-    Outside, Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs, peers::Peers,
-    upkeep::Alarms,
+    Outside, Probe, Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs,
+    peers::Peers, upkeep::Alarms,
 };
 
 /// A handle to a running node.
@@ -25,6 +25,7 @@ pub struct Node {
     pub(crate) store: Store,
     pub(crate) totals: Totals,
     pub(crate) peers: Peers,
+    pub(crate) probe: Probe,
     pub(crate) memory: Memory,
     pub(crate) alarms: Arc<Alarms>,
     /// The stages that it works on as a keeper.
@@ -57,14 +58,21 @@ impl Engine {
         let (machine, compress, listener) = (platform.clone(), settings.compress, alarms.clone());
         let opening = platform.workers.io(move || -> Result<_> {
             let totals = Totals::open(machine.disk.clone())?;
-            crate::floor::clear(&*machine.disk);
             crate::outside::clear(&*machine.disk);
             Ok((Store::open(machine, compress, move |shard| listener.damage(shard))?, totals))
         });
         let (store, totals) = opening.await?;
         let memory = Memory::divide(settings.memory_bytes);
+        let peers = Peers::new(platform.network.clone(), catalog.clone());
+        let probe = Probe {
+            platform: platform.clone(),
+            catalog: catalog.clone(),
+            store: store.clone(),
+            peers: peers.clone(),
+        };
         let engine = Self(Arc::new(Node {
-            peers: Peers::new(platform.network.clone(), catalog.clone()),
+            peers,
+            probe,
             runs: Runs::new(memory.memo_bytes),
             posts: Mutex::default(),
             lifetime: errand(0),
@@ -87,6 +95,11 @@ impl Engine {
     /// The catalog, as this node reaches it.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// Measures the cluster's hardware.
+    pub fn probe(&self) -> &Probe {
+        &self.probe
     }
 
     /// Waits for room for a client's upload or read.

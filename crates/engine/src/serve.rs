@@ -8,7 +8,7 @@ use halocline_core::{NodeId, Result, ensure};
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
-    Engine,
+    Engine, Probe,
     transfer::BATCH_BYTES,
     wire::{Call, Message},
 };
@@ -64,8 +64,9 @@ impl Engine {
             Message::GetImported(call) => reply(call, |call| self.serve_imported(call)).await,
             Message::Perform(call) => reply(call, |call| self.perform(call)).await,
             Message::Check(call) => reply(call, |call| self.check(call)).await,
-            Message::Floor(call) => reply(call, |call| self.run_floor(call)).await,
-            Message::ClearFloor(call) => reply(call, |_| self.clear_floor()).await,
+            Message::RunTest(call) => reply(call, |call| self.probe.run_here(call.test)).await,
+            Message::GetFiller(call) => reply(call, |_| async { Ok(Probe::filler()) }).await,
+            Message::GetUsage(call) => reply(call, |_| async { Ok(self.probe.usage_here()) }).await,
         }
     }
 }

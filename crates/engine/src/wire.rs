@@ -13,7 +13,12 @@ use halocline_platform::Channel;
 use halocline_store::{Buffer, Contents, Counts, Entry, Page, Spent};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Chore, Inspection, Phase, Progress, keeper::Marks, transfer::WholeShard};
+use crate::{
+    Chore, Inspection, Phase, Progress,
+    keeper::Marks,
+    probe::{NodeUsage, Test, Timing},
+    transfer::WholeShard,
+};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -112,11 +117,13 @@ calls! {
     /// Has a keeper read its whole copy of a shard. The reply lists the bricks that are sound.
     Control Check { shard: ShardId, page: Digest } -> Vec<BrickId>;
 
-    /// Has a keeper read these shards and write as many plain bytes. The reply is the time taken.
-    Control Floor { shards: Vec<(ShardId, Digest)>, direct: bool, writers: u32 } -> Duration;
+    /// Has a node test its hardware.
+    Control RunTest { test: Test } -> Timing;
 
-    /// Deletes what [`Floor`] wrote.
-    Control ClearFloor {} -> ();
+    /// Asks for bytes that mean nothing, to time the network.
+    Bulk GetFiller {} -> Bytes;
+
+    Control GetUsage {} -> NodeUsage;
 }
 
 /// One try at one stage. A stage is tried again only if its keepers disagree.

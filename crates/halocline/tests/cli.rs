@@ -303,11 +303,45 @@ fn benchmarks_check_their_answers_and_purge_what_they_made() {
             (&run["checked_share"], &run["stats"]["chunks_reused"]),
             (&json!(1.0), &json!(0))
         );
-        assert!(run["floor_multiple"].is_f64());
+        let limit = &report["limits"][run["op"].as_str().unwrap()];
+        let [seconds, least, multiple] =
+            [&run["seconds"], &limit["seconds"], &run["limit_multiple"]]
+                .map(|it| it.as_f64().unwrap());
+        assert_eq!(multiple, seconds / least);
+        assert_eq!(limit["bytes_read"], report["setup"]["source"]["stored_bytes"]);
+        assert_eq!(limit["bytes_written"], run["output_bytes"].as_u64().unwrap() * 5 / 4);
+        assert!(run["cpu_ms_per_gib"].as_f64().unwrap() > 0.0);
+    }
+    for part in ["disk_read", "disk_write", "network"] {
+        assert!(report["hardware"][part]["slowest_mb_per_second"].as_f64().unwrap() > 0.0);
     }
     let day = shell.json(&format!("bench day {data} --jobs 30"));
     assert_eq!((&day["busy"]["small"]["jobs"], &day["failed"]), (&json!(30), &json!(0)));
     assert_eq!(shell.json("ls").as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_benchmark_reads_every_copy_from_disk_unless_it_is_warm() {
+    let shell = Shell::with_sea("up --nodes 5");
+    shell.json("generate big --shape time=256,lat=90,lon=200 --chunks time=8");
+    let copies_read = |flags: &str| {
+        let report = shell.json(&format!("bench --source big --ops cummax --repeats 2 {flags}"));
+        let runs = report["runs"].as_array().unwrap().iter();
+        runs.map(|run| run["copies_read"].as_f64().unwrap()).collect::<Vec<_>>()
+    };
+    let warm = copies_read("--warm --no-floor");
+    assert!(warm.iter().all(|&copies| copies < 0.5), "{warm:?}");
+    let cold = copies_read("--no-limit");
+    assert!(cold.iter().all(|&copies| copies > 2.7), "{cold:?}");
+}
+
+#[test]
+fn a_benchmark_that_cannot_be_cold_fails_and_says_why() {
+    let shell = Shell(TempDir::with_prefix_in("cli-", "/dev/shm").unwrap());
+    shell.json("up --nodes 1 --copies 1");
+    let bench = "bench --shape time=256,lat=90,lon=200 --chunks time=8 --ops cummax --repeats 1";
+    shell.refuses(bench, "cummax was not cold");
+    assert_eq!(shell.json(&format!("{bench} --warm"))["cold"], false);
 }
 
 #[test]

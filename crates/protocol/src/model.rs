@@ -6,6 +6,7 @@ mod access;
 mod arrays;
 mod cluster;
 mod files;
+mod hardware;
 mod inspect;
 mod jobs;
 mod labels;
@@ -19,8 +20,9 @@ pub use access::{
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, PlannedStage, Ranges, UrlRequest, Verification,
 };
-pub use cluster::{Floor, FloorRun, Health, Node, NodeId, Outlook, Phase, Racks, Status};
+pub use cluster::{Health, Node, NodeId, Outlook, Phase, Racks, Status};
 pub use files::{Export, NewExport, NewImport};
+pub use hardware::{DiskTest, NodeTiming, NodeUsage};
 pub use inspect::{Bricks, Explanation, NodeTime, Span};
 pub use jobs::{
     FinishUpload, Generate, Job, JobState, NewUpload, Part, PartReceipt, Plan, Progress, Resubmit,

@@ -11,9 +11,9 @@ use utoipa::IntoParams;
 
 use crate::{
     Api,
-    extract::{Admin, Path, Query},
+    extract::Query,
     failure::Reply,
-    model::{Floor, FloorRun, Health, Node, Racks, Status},
+    model::{Health, Node, Racks, Status},
     node_url, present,
 };
 
@@ -106,35 +106,4 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         racks,
         nodes: nodes.collect(),
     }))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-pub struct Ways {
-    /// The version, or else the current one.
-    version: Option<u64>,
-    /// Whether to leave out the ways that write through the page cache.
-    #[serde(default)]
-    direct_only: bool,
-}
-
-/// Times the nodes as they just read a version and write its copies. For the administrator only.
-#[utoipa::path(post, path = "/v1/arrays/{name}/floor", params(("name" = String, Path), Ways),
-    responses((status = OK, body = Floor)))]
-pub async fn floor(
-    State(api): State<Api>,
-    _: Admin,
-    Path(name): Path<String>,
-    Query(ways): Query<Ways>,
-) -> Reply<Json<Floor>> {
-    let version = api.catalog().open(&name, ways.version).await?;
-    let runs = api.engine.floor(&version, ways.direct_only).await?;
-    let seconds = runs.iter().map(|run| run.seconds).reduce(f64::min).unwrap_or_default();
-    let runs = runs.into_iter().map(|run| FloorRun {
-        direct: run.direct,
-        writers: run.writers,
-        seconds: run.seconds,
-        node_seconds: run.node_seconds,
-    });
-    Ok(Json(Floor { seconds, runs: runs.collect() }))
 }

@@ -58,6 +58,8 @@ enum Preset {
     Long,
     /// 3.3 GB in 200,000 chunks, 20,000 along time
     Lab,
+    /// 52 GB with 50 levels, in 256 chunks of 203 MB
+    Deep,
 }
 
 impl Preset {
@@ -66,6 +68,7 @@ impl Preset {
             Self::Wide => ([1024, 4, 256, 1024], [32, 4, 128, 256]),
             Self::Long => ([160_000, 1, 32, 64], [8, 1, 32, 64]),
             Self::Lab => ([80_000, 1, 64, 160], [4, 1, 32, 32]),
+            Self::Deep => ([2048, 50, 256, 496], [8, 50, 256, 496]),
         };
         let dims = ["time", "depth", "lat", "lon"].map(String::from).into();
         Schema::new(dims, DType::Float32, &shape, chunks.into())

@@ -1,12 +1,14 @@
 //! `bench`: timings of a running cluster, with every answer checked.
 //!
-//! Every timed job is cold (no reuse) and is timed from submit to committed. All that a benchmark
+//! Every job runs with reuse off, and is timed from submit to committed. All that a benchmark
 //! makes has a name with its own prefix, and is purged at the end, however it ends. Only what
 //! `--keep` names is left.
 
 mod check;
+mod cost;
 mod data;
 mod day;
+mod limit;
 mod operation;
 mod part;
 mod pieces;
@@ -55,6 +57,8 @@ enum Command {
     },
     /// Compare an output with the sequential reference, or one machine's part of it
     Check(part::Options),
+    /// Measure the disks, the network, and the limit of a job on an existing array
+    Limit(limit::Options),
 }
 
 /// What every benchmark runs on.
@@ -89,6 +93,7 @@ impl Arguments {
                 measure(client, out, data, async |bench| day.run(bench).await).await
             }
             Some(Command::Check(part)) => part.run(client, out).await,
+            Some(Command::Limit(limit)) => limit.run(client, out).await,
         }
     }
 }
@@ -125,7 +130,7 @@ impl Bench<'_> {
 
     /// Runs a step on the whole source. Returns the committed job, and the seconds that it took.
     async fn time(&self, step: &Step, output: &str) -> Result<(Job, f64)> {
-        let request = cold(&self.source, vec![step.clone()], output);
+        let request = without_reuse(&self.source, vec![step.clone()], output);
         let start = Instant::now();
         let job = self.client.run(&request).await?;
         let seconds = start.elapsed().as_secs_f64();
@@ -140,7 +145,7 @@ impl Bench<'_> {
     }
 }
 
-fn cold(source: &ArrayInfo, steps: Vec<Step>, output: &str) -> Submit {
+fn without_reuse(source: &ArrayInfo, steps: Vec<Step>, output: &str) -> Submit {
     Submit { reuse: false, ..Client::request(source, steps, output) }
 }
 

@@ -15,9 +15,10 @@ use tokio::{
 };
 
 use super::{
-    Bench, Check, Coverage, Operation, Space, cold, purge_all,
+    Bench, Check, Coverage, Operation, Space, purge_all,
     schedule::{Arrival, Schedule, USERS},
     waits::Waits,
+    without_reuse,
 };
 use crate::{
     client::{Client, committed},
@@ -123,7 +124,8 @@ impl<'a> Traffic<'a> {
         for (number, arrival) in arrivals.enumerate() {
             let ((source, step), due) = (self.work(&arrival)?, start + arrival.at);
             let steps = vec![isel(&source.schema.dims, &arrival.window), step];
-            let request = cold(source, steps, &self.bench.name(format_args!("job-{number}")));
+            let request =
+                without_reuse(source, steps, &self.bench.name(format_args!("job-{number}")));
             tokio::select! {
                 biased;
                 () = &mut until => break,

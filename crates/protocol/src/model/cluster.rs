@@ -126,25 +126,3 @@ pub struct NodeId {
     /// Its id.
     pub id: String,
 }
-
-/// The time that the nodes need just to read a version and write every copy to synced files.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Floor {
-    /// The best run's time.
-    pub seconds: f64,
-    /// One for each way of writing.
-    pub runs: Vec<FloorRun>,
-}
-
-/// One way of writing, timed on all nodes at once.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct FloorRun {
-    /// Whether it bypassed the page cache.
-    pub direct: bool,
-    /// Writers on each node.
-    pub writers: u32,
-    /// The time until the last node finished.
-    pub seconds: f64,
-    /// Each node's time.
-    pub node_seconds: Vec<f64>,
-}
