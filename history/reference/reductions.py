@@ -42,9 +42,10 @@ def _of_groups_with_cells(array: Array, step: Json) -> Array:
     if op in ("min", "max"):
         beats = np.less if op == "min" else np.greater
         return over(cells, lambda lines, members, *_: extreme(lines[members], beats)[-1])
-    if op == "sum" and cells.dtype.kind != "f":
-        return over(cells, _exact)
     counts = over(~np.isnan(cells), _exact)
+    if op == "sum" and cells.dtype.kind != "f":
+        require(counts.cells.min() >= (step.get("min_count") or 0), "integers cannot be missing")
+        return over(cells, _exact)
     if op == "count":
         return counts
     sums = over(np.where(np.isnan(cells), 0.0, cells.astype("float64")), _rounded).cells

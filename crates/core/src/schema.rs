@@ -64,8 +64,10 @@ impl Schema {
 
     /// A new array like this one, with other chunk lengths on some dimensions.
     pub fn rechunked<'a>(&self, lengths: impl IntoIterator<Item = (&'a str, u64)>) -> Result<Self> {
-        let mut chunks = self.chunks.clone();
+        let (mut chunks, mut given) = (self.chunks.clone(), Vec::new());
         for (dim, cells) in lengths {
+            ensure!(!given.contains(&dim), Invalid, "the chunk length of {dim:?} is given twice");
+            given.push(dim);
             chunks[self.axis(dim)?] = cells;
         }
         Self::new(self.dims.clone(), self.dtype, &self.region.shape(), chunks)

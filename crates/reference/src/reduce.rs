@@ -75,7 +75,11 @@ impl Array {
                 Ok(best(fold, line.iter().flatten().copied()).expect("a group has a cell"))
             }),
             "count" => counts(),
-            "sum" if !self.dtype.is_float() => over.add(self.clone(), self.dtype.of_sums()),
+            "sum" if !self.dtype.is_float() => {
+                let has_enough = counts()?.floats().iter().all(|&count| count >= min_count as f64);
+                require(has_enough, "a sum of integers cannot be missing")?;
+                over.add(self.clone(), self.dtype.of_sums())
+            }
             _ => {
                 let values = self.floats().into_iter().map(|x| if x.is_nan() { 0.0 } else { x });
                 let values = self.with_cells(DType::Float64, &Vec::from_iter(values));

@@ -1,6 +1,11 @@
 //! The arguments of selections.
 
-use serde::{Deserialize, Serialize};
+use std::{fmt, marker::PhantomData};
+
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{MapAccess, Visitor, value::MapAccessDeserializer},
+};
 
 /// What a selection takes on one dimension.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,7 +14,27 @@ pub enum Pick<O, R> {
     /// One place. The dimension is dropped.
     One(O),
     /// A range. The dimension stays.
+    #[serde(deserialize_with = "by_field_names", bound(deserialize = "R: Deserialize<'de>"))]
     Range(R),
+}
+
+/// Reads a struct from a map only. Serde would also take the list `[3, 7]` for a start and a stop,
+/// where a user of xarray means two cells.
+fn by_field_names<'de, R: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<R, D::Error> {
+    struct Fields<R>(PhantomData<R>);
+
+    impl<'de, R: Deserialize<'de>> Visitor<'de> for Fields<R> {
+        type Value = R;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a start and a stop, by name")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<R, A::Error> {
+            R::deserialize(MapAccessDeserializer::new(fields))
+        }
+    }
+    from.deserialize_map(Fields(PhantomData))
 }
 
 /// What a single label finds when the coordinate does not have it.

@@ -22,10 +22,13 @@ mod totals;
 mod usage;
 pub(crate) mod values;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{self, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::Result;
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand, parser::ValueSource};
 use halocline_core::{ErrorKind, error};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
@@ -51,6 +54,32 @@ struct Arguments {
     json: bool,
     #[command(subcommand)]
     command: Command,
+}
+
+impl Arguments {
+    /// Refuses a `--cluster` that was typed for a command which would not use it.
+    fn checked(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let arguments = Self::from_arg_matches(matches)?;
+        let is_typed = matches.value_source("cluster") == Some(ValueSource::CommandLine);
+        let Some(cluster) = arguments.cluster.as_ref().filter(|_| is_typed) else {
+            return Ok(arguments);
+        };
+        let complaint = match &arguments.command {
+            Command::Demo | Command::Init { .. } => {
+                "this command makes a new cluster, so it takes no --cluster"
+            }
+            Command::Node(nodes::Arguments { options: Some(_), .. }) => {
+                "a node takes no --cluster; it finds the others by --join"
+            }
+            Command::Up { dir: Some(dir), .. } | Command::Down { dir: Some(dir) }
+                if path::absolute(dir).ok() != path::absolute(cluster).ok() =>
+            {
+                "--cluster and --dir name different folders; give one"
+            }
+            _ => return Ok(arguments),
+        };
+        Err(Self::command().error(clap::error::ErrorKind::ArgumentConflict, complaint))
+    }
 }
 
 #[derive(Subcommand)]
@@ -128,16 +157,12 @@ impl std::error::Error for Shown {}
 /// Runs the command that this process was given.
 pub fn main() -> ExitCode {
     let matches = config::parse(Arguments::command(), std::env::args_os().collect());
-    let arguments =
-        matches.and_then(|it| Arguments::from_arg_matches(&it)).unwrap_or_else(|wrong| {
-            if wrong.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-                show_error(
-                    ErrorKind::Invalid,
-                    wrong.to_string().trim_start_matches("error: ").trim(),
-                );
-            }
-            wrong.exit()
-        });
+    let arguments = matches.and_then(|it| Arguments::checked(&it)).unwrap_or_else(|wrong| {
+        if wrong.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+            show_error(ErrorKind::Invalid, wrong.to_string().trim_start_matches("error: ").trim());
+        }
+        wrong.exit()
+    });
     let json = arguments.json;
     let Err(failure) = run(arguments) else { return ExitCode::SUCCESS };
     let message = format!("{failure:#}");

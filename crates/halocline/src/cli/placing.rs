@@ -1,5 +1,7 @@
 //! `--append-dim` and `--region`.
 
+use std::collections::BTreeMap;
+
 use crate::{client::Placing, model::Where};
 
 #[derive(clap::Args)]
@@ -28,6 +30,12 @@ fn region(text: &str) -> Result<Where, &'static str> {
         let (start, stop) = range.split_once(':')?;
         Some((dim.trim().to_owned(), [start.parse().ok()?, stop.parse().ok()?]))
     };
-    let ranges = text.split(',').map(range).collect::<Option<_>>();
-    ranges.map(Where::Indices).ok_or("give auto, or DIM=START:STOP as in time=10:11")
+    let mut ranges = BTreeMap::new();
+    for part in text.split(',') {
+        let (dim, range) = range(part).ok_or("give auto, or DIM=START:STOP as in time=10:11")?;
+        if ranges.insert(dim, range).is_some() {
+            return Err("a dimension is given twice, but a region is one box");
+        }
+    }
+    Ok(Where::Indices(ranges))
 }

@@ -45,7 +45,13 @@ impl clap::FromArgMatches for Selection {
         let mut steps: Vec<_> = placed("isel").chain(placed("sel")).collect();
         steps.sort_by_key(|&(place, _)| place);
         let mut steps: Vec<Step> = steps.into_iter().map(|(_, step)| step.clone()).collect();
-        for step in &mut steps {
+        // The method is for single labels. With none, it goes to the ranges, which refuse it.
+        let is_single = |step: &Step| match step {
+            Step::Sel { ranges, .. } => ranges.values().any(|it| matches!(it, Pick::One(_))),
+            _ => false,
+        };
+        let has_single = steps.iter().any(is_single);
+        for step in steps.iter_mut().filter(|step| is_single(step) || !has_single) {
             if let Step::Sel { method, tolerance, .. } = step {
                 *method = matches.get_one("method").copied();
                 *tolerance = matches.get_one("tolerance").cloned().map(Label::Text);

@@ -128,7 +128,15 @@ fn secrets(dir: &Path, remembered: &Remembered) -> Result<Secrets> {
 /// Known nodes keep their addresses.
 fn addresses(dir: &Path, known: &[Node], count: usize, first: Option<u16>) -> Result<Vec<String>> {
     let ports = match first {
-        _ if count == known.len() => Vec::new(),
+        Some(first) if count == known.len() => {
+            ensure!(
+                known[0].url.ends_with(&format!(":{first}")),
+                "this cluster's nodes keep their ports, and node 0 is at {}; leave out --port",
+                known[0].url
+            );
+            Vec::new()
+        }
+        None if count == known.len() => Vec::new(),
         Some(first) => ports::counted_from(first, known.len()..count)?,
         None => ports::claim(dir, count - known.len())?,
     };

@@ -1,6 +1,6 @@
 //! `sum`, `mean`, `min`, `max` and `count`, over any dimensions and by groups.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{
     Action, DType, Fold, Function, Index, Layout, Reduce, Region, Result, Totals, ensure, limits,
@@ -62,6 +62,9 @@ impl Lowering<'_> {
         }
         axes.sort_by_key(|along| std::cmp::Reverse(along.axis));
         let min_count = totals.min_count.unwrap_or(1);
+        if !value.schema.dtype.is_float() {
+            check_min_count(&frame.region, &axes, min_count)?;
+        }
         let mut node = frame.totals(value.node, fold, &axes, min_count)?;
         if let Some(groups) = &groups {
             node = frame.with_empty_periods(node, groups.axis, &groups.results())?;
@@ -77,6 +80,24 @@ impl Lowering<'_> {
         }
         Ok(value.with(&self.graph, node))
     }
+}
+
+/// A sum of integers cannot be missing, so each total must have the values that `min_count` asks for.
+fn check_min_count(region: &Region, axes: &[Along], min_count: u64) -> Result<()> {
+    let fewest_along = |along: &Along| {
+        let Some(groups) = &along.groups else { return region.len(along.axis) };
+        let mut sizes = BTreeMap::new();
+        groups.iter().for_each(|group| *sizes.entry(group).or_default() += 1);
+        sizes.into_values().min().unwrap_or_default()
+    };
+    let fewest: u64 = axes.iter().map(fewest_along).product();
+    ensure!(
+        min_count <= fewest,
+        Invalid,
+        "a total has {fewest} values, fewer than min_count, but a sum of integers cannot be \
+         missing; convert the array to a float with astype"
+    );
+    Ok(())
 }
 
 /// With its empty periods, a result can be longer than its source, whose layout it has to keep.

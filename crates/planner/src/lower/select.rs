@@ -23,6 +23,12 @@ pub fn by_label(
     method: Option<Method>,
     tolerance: Option<&Label>,
 ) -> Result<Value> {
+    ensure!(
+        (method.is_none() && tolerance.is_none())
+            || ranges.values().any(|it| matches!(it, Pick::One(_))),
+        Invalid,
+        "a method and a tolerance find a single label, and a range does not use them; leave them out"
+    );
     for (dim, pick) in ranges {
         let coords = value.labels.index(dim).into_iter().collect();
         let (labels, lookup) =
