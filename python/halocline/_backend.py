@@ -8,6 +8,7 @@ from typing import Any
 import xarray as xr
 from xarray.backends import BackendEntrypoint
 
+from ._dates import as_numbers
 from .client import connect
 from .errors import Invalid
 from .plan import Plan
@@ -50,12 +51,14 @@ class Backend(BackendEntrypoint):
                 given = connect(place or cluster, token).open(name)
             if not isinstance(given, Plan):
                 raise Invalid(f"give a halocline.Array or an array's name, not {given!r:.60}")
-            array = given.to_xarray(decode_times=is_default)
+            array = given.to_xarray(decode_times=decode_times is not False)
             if array.name in array.dims or array.name in array.coords:
                 array = array.rename({array.name: f"{array.name}_coord"})
             source = {"source": array.encoding["source"]}
             if not is_default:
-                stored = array.to_dataset()
+                # xarray is given the cluster's dates as plain numbers, and not the stored units.
+                numbers = {k: as_numbers(it.variable, str(k)) for k, it in array.coords.items()}
+                stored = array.assign_coords(numbers).to_dataset()
                 array = xr.decode_cf(stored, use_cftime=use_cftime, **times)[array.name]  # type: ignore[arg-type]
 
             def pinned(it: xr.Variable) -> xr.Variable:

@@ -48,6 +48,8 @@ class Integrals(Builder):
             one = np.timedelta64(1, "s" if unit is None else unit).astype("m8[ns]", casting="safe")  # type: ignore[call-overload]
         except TypeError:
             raise Invalid(f"datetime_unit is W, D, h, m, s, ms, us or ns, not {unit!r}") from None
+        if coord.isnull().any():
+            raise Invalid(f"cannot measure along {name!r}: it has missing values")
         steps = np.diff(coord.values)
         return coord.dims[0], (steps.astype("m8[us]") if steps.dtype == object else steps) / one
 

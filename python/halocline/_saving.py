@@ -1,11 +1,15 @@
-"""What a saved plan will not follow, although its author may expect it to."""
+"""Saving a plan: writing its file, and saying what it will not follow as its arrays grow."""
 
 from __future__ import annotations
 
+import os
 import re
+import shutil
 import warnings
 from collections.abc import Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING
+from uuid import uuid4
 
 from ._graph import Step
 from ._select import Copied, label
@@ -15,6 +19,22 @@ if TYPE_CHECKING:
 
 #: How the client writes a date object. Nobody types a date like this.
 INSTANT = re.compile(r".*T.*\.\d{9}")
+
+
+def replace_file(path: str | os.PathLike[str], contents: bytes) -> None:
+    """Writes a file whole or not at all, so that a failure leaves the earlier plan as it was."""
+    target = Path(path).resolve()
+    draft = target.with_name(f".halocline-plan-{uuid4().hex}")
+    try:
+        with draft.open("xb") as file:
+            file.write(contents)
+            file.flush()
+            os.fsync(file.fileno())
+        if target.exists():
+            shutil.copymode(target, draft)
+        draft.replace(target)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def warn_of_fixed_times(plan: Plan) -> None:

@@ -8,7 +8,6 @@ import re
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
@@ -25,6 +24,7 @@ from ._indexing import Indexing, by_name
 from ._integrals import Integrals
 from ._naming import Naming
 from ._reductions import Dims, GroupBy, Reductions, listed
+from ._saving import replace_file, warn_of_fixed_times
 from ._scans import Scans
 from ._session import Json, _encode, request_id, route
 from ._space import Ttl, ttl_text
@@ -113,7 +113,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Groups cells by period, as in `resample(time="MS").mean()`.
 
         A period is as in pandas: `YS`, `QS-DEC`, `3MS`, `YE`, `QE`, `ME`, `7D`, `6h` and the like.
-        Unlike in xarray, one that has no cells is left out.
+        As in xarray, a reduction gives a missing value for each period that has no cells.
         """
         periods = {**(indexer or {}), **more}
         if len(periods) != 1 or not re.fullmatch(r"\d*([A-Z].*|h)", str(*periods.values())):
@@ -184,9 +184,11 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Writes the plan as JSON, for `halocline run`.
 
         Each run reads the versions that are current then, except of arrays opened by number.
+        Labels are saved as they are now, so it warns of a time that was copied from such an array.
         """
         self._ask()
-        Path(path).write_bytes(_encode(_graph.request(self._step, follow=True), indent=1) + b"\n")
+        warn_of_fixed_times(self)
+        replace_file(path, _encode(_graph.request(self._step, follow=True), indent=1) + b"\n")
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""

@@ -51,10 +51,13 @@ pub(super) fn calendar(Coord { attrs, .. }: &Coord) -> Result<Calendar> {
     text(attrs, "calendar").unwrap_or("standard").parse()
 }
 
-/// The nanoseconds in one unit of a coordinate, if it holds dates.
+/// The nanoseconds in one unit of a coordinate, if clients show it as dates or durations.
 pub fn time_step(coord: &Coord) -> Result<Option<i128>> {
-    let Some(units) = text(&coord.attrs, "units").filter(|_| is_time(&coord.attrs)) else {
-        return Ok(None);
-    };
-    Ok(Some(TimeUnits::parse(units, calendar(coord)?)?.step))
+    let units = text(&coord.attrs, "units").unwrap_or_default();
+    if is_time(&coord.attrs) {
+        return Ok(Some(TimeUnits::parse(units, calendar(coord)?)?.step));
+    }
+    // xarray marks what it shows as durations. The unit behind them was its own choice.
+    let is_marked = text(&coord.attrs, "dtype").is_some_and(|it| it.starts_with("timedelta64"));
+    Ok(TimeUnits::elapsed(units).filter(|_| is_marked).map(|units| units.step))
 }

@@ -65,10 +65,8 @@ impl<'a> Scale<'a> {
             let first = self.settle(units, length, self.dtype.is_float());
             return Ok(Bound::Time { units, first, last: first });
         }
-        // xarray marks what it shows as durations. The unit behind them was its own choice.
-        let mark = cf::text(&self.coord.attrs, "dtype").unwrap_or_default();
         ensure!(
-            elapsed.is_none() || !mark.starts_with("timedelta64"),
+            elapsed.is_none() || cf::time_step(self.coord)?.is_none(),
             Invalid,
             "{typed} is not a duration such as \"36h\"; for a position, use isel"
         );

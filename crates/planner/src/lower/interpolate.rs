@@ -14,6 +14,10 @@ const STENCIL_TILES: u64 = 8;
 pub fn positions(coord: Option<&Coord>, len: u64) -> Result<Vec<f64>> {
     graph::check_size(0, len * 8)?;
     let Some(coord) = coord else { return Ok((0..len).map(|index| index as f64).collect()) };
+    if time_step(coord).is_ok_and(|step| step.is_some()) {
+        halocline_formats::positions(coord, coord)
+            .map_err(|cause| error!(Invalid, "cannot measure along {:?}: {cause}", coord.name))?;
+    }
     // Integers that float64 would round, such as nanoseconds since 1970, count from the first.
     let is_large = |x| matches!(x, Weak::Integer(x) if x.abs() > 1 << f64::MANTISSA_DIGITS);
     let origin = match numbers(coord)?.next() {
@@ -104,7 +108,10 @@ fn width(gap: &Label, coord: Option<&Coord>, places: &[f64]) -> Result<f64> {
         (None, Label::Text(text), Some(unit)) => (text, unit),
         // Users never see the unit in which dates are stored.
         (.., Some(_)) => {
-            return Err(error!(Invalid, "along dates, max_gap needs a unit, such as 5D"));
+            return Err(error!(
+                Invalid,
+                "along dates or durations, max_gap needs a unit, such as 5D"
+            ));
         }
         _ => {
             return Err(error!(
