@@ -10,23 +10,30 @@ import numpy as np
 import xarray as xr
 from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
 
+from ._marks import Marks, masked_coord, unpacked
 from ._session import Json
-from ._upload import Source, _stored_type
+from ._upload import Source
 from .errors import Invalid
 
-PACKING = {"_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"}
 #: The cluster's limit on the values in a plan. More are not worth computing to have them refused.
 INLINE_BYTES = 1 << 20
 
 
-def source_of(array: xr.DataArray) -> Source:
+def source_of(array: xr.DataArray, valid_range: bool = True) -> Source:
     """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
-    variable = _unpacked(array.variable)
-    coords = [_encode_coord(str(name), coord.variable) for name, coord in array.coords.items()]
-    labels = {"attrs": plain(variable.attrs), "coords": coords}
-    chunks = [max(lengths) for lengths in array.chunks] if array.chunks else None
+    variable, marks = unpacked(array.variable), Marks(array.variable, valid_range)
+    coords = [
+        _encode_coord(str(name), masked_coord(str(name), coord.variable, marks, valid_range))
+        for name, coord in array.coords.items()
+    ]
     return Source(
-        variable, [str(dim) for dim in array.dims], chunks, labels, packing=_packing(variable)
+        variable,
+        [str(dim) for dim in array.dims],
+        chunks=[max(lengths) for lengths in array.chunks] if array.chunks else None,
+        labels={"attrs": plain(variable.attrs), "coords": coords},
+        packing=_packing(variable),
+        variable=None if array.name is None else str(array.name),
+        marks=marks,
     )
 
 
@@ -38,8 +45,10 @@ def inline(array: xr.DataArray) -> Json:
             "store it with put, and use the stored array"
         )
     source = source_of(array)
-    dtype = _stored_type(source.cells)
-    data = base64.b64encode(source.cells.values.astype(dtype).tobytes()).decode()
+    dtype = source.dtype
+    data = base64.b64encode(source.read(tuple(map(range, array.shape))).tobytes()).decode()
+    if source.marks:
+        source.marks.conclude("drop that attribute", trust_any=False)
     cells = {"dims": source.dims, "shape": list(array.shape), "dtype": dtype.name, "data": data}
     return cells | source.labels
 
@@ -62,15 +71,7 @@ def _packing(variable: xr.Variable) -> str | None:
     return None
 
 
-def _unpacked(variable: xr.Variable) -> xr.Variable:
-    if PACKING.isdisjoint(variable.attrs):
-        return variable
-    alone = xr.Dataset({"": variable.to_base_variable()})
-    return xr.decode_cf(alone, decode_times=False, decode_timedelta=False)[""].variable
-
-
 def _encode_coord(name: str, variable: xr.Variable) -> Json:
-    variable = _unpacked(variable.to_base_variable()).compute()
     # Only these say what the numbers mean. The rest of an encoding is about some file.
     variable.encoding = {k: v for k, v in variable.encoding.items() if k in ("units", "calendar")}
     variable = CFTimedeltaCoder().encode(CFDatetimeCoder().encode(variable, name), name)

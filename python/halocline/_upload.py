@@ -5,7 +5,7 @@ import sys
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 from ._session import Json, Session, request_id, route
 from ._spool import Box, chunk_edges, each_part
 from .errors import HaloclineError, Invalid
+
+if TYPE_CHECKING:
+    from ._marks import Marks
 
 Chunks = Sequence[int] | Mapping[str, int] | None
 
@@ -28,6 +31,35 @@ class Source:
     placing: Json = field(default_factory=dict)
     packing: str | None = None
     ttl: str | None = None
+    #: The name of the variable that the cells come from, to which later writes are held.
+    variable: str | None = None
+    #: What is still to be masked in a DataArray's cells.
+    marks: "Marks | None" = None
+    #: The type of the array that the cells are written to, if it exists.
+    onto: np.dtype[Any] | None = None
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        """The type in which the cells are sent."""
+        dtype = _stored_type(self.cells)
+        keeps_integers = self.onto is not None and self.onto.kind != "f"
+        if self.marks and self.marks.has_range and not keeps_integers:
+            return np.promote_types(dtype, np.float32)
+        return dtype
+
+    def read(self, box: Box) -> NDArray[Any]:
+        """The cells of a box, as they are sent."""
+        dtype = self.dtype
+        cells = _plain_cells(self.cells[tuple(slice(a.start, a.stop) for a in box)], dtype)
+        if self.marks is None:
+            return cells
+        cells = self.marks.apply(cells, box)
+        if cells.dtype != dtype:
+            raise Invalid(
+                f"some cells lie outside the valid range, and an array of {dtype} cannot mark them "
+                "as missing; put the whole array again, or keep them with valid_range=False"
+            )
+        return cells
 
     @classmethod
     def of(cls, values: Any, dims: Sequence[str] | None) -> "Source":
@@ -51,7 +83,7 @@ def chunk_lengths(chunks: Chunks, dims: Sequence[str], shape: Sequence[int]) -> 
 
 def upload(session: Session, name: str, source: Source) -> Json:
     """Sends every part and asks for the commit. Returns the job's record."""
-    dtype, native = _stored_type(source.cells), session.native()
+    dtype, native = source.dtype, session.native()
     request = {
         "request_id": request_id(),
         "output": name,
@@ -61,21 +93,21 @@ def upload(session: Session, name: str, source: Source) -> Json:
         "chunks": chunk_lengths(source.chunks, source.dims, source.cells.shape),
         "labels": source.labels,
         "ttl": source.ttl,
+        "variable": source.variable,
     }
     started = session.call("POST", route("uploads"), request | source.placing)
     job = started["job"]["id"]
 
     parts = started["parts"]
 
-    def compute(box: Box) -> NDArray[Any]:
-        return _plain_cells(source.cells[tuple(slice(a.start, a.stop) for a in box)], dtype)
-
     def send(number: int, cells: NDArray[Any]) -> str:
         return native.send(started, parts[number], source.packing, cells)
 
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
-        receipts = {"hashes": each_part(boxes, chunk_edges(source.cells), compute, dtype, send)}
+        receipts = {"hashes": each_part(boxes, chunk_edges(source.cells), source.read, dtype, send)}
+        if source.marks:
+            source.marks.conclude("give valid_range=False")
         record: Json = session.call("POST", route("uploads", job, "finish"), receipts, math.inf)
     except BaseException:
         with suppress(HaloclineError):

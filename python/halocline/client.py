@@ -101,6 +101,8 @@ class Client(AccessCalls, Space):
         append_dim: str | None = None,
         region: Region = None,
         ttl: Ttl | None = None,
+        valid_range: bool = True,
+        assume_same: bool = False,
     ) -> Array:
         """Stores `values` as the next version of `name`. On any error, nothing is stored.
 
@@ -115,19 +117,24 @@ class Client(AccessCalls, Space):
             region: Replaces a box of the array: `"auto"` finds it by the values' coordinates,
                 and `{"time": slice(10, 11)}` gives indices.
             ttl: Removes the array this long after its commit: `"7d"`, a period, or seconds.
+            valid_range: Whether a DataArray's cells outside its `valid_range`, `valid_min` or
+                `valid_max` become NaN. A warning says how many did.
+            assume_same: Writes to an array although its name, units or level differ from the
+                values'. Nothing is converted.
         """
         dims = [dims] if isinstance(dims, str) else dims
         base = None if append_dim is None and region is None else self.open(name)
         if isinstance(values, str | os.PathLike):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")
-        values = values.to_xarray() if isinstance(values, Plan) else values
+        # A stored array's name is not that of its variable.
+        values = values.to_xarray().rename(None) if isinstance(values, Plan) else values
         xarray = sys.modules.get("xarray")
         if xarray and isinstance(values, xarray.Dataset):
             raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
         if xarray and isinstance(values, xarray.DataArray):
             from ._labels import source_of  # noqa: PLC0415 - xarray is slow to import.
 
-            source = source_of(values if base is None else aligned(values, base.dims))
+            source = source_of(values if base is None else aligned(values, base.dims), valid_range)
             if dims is not None and list(dims) != source.dims:
                 raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
         else:
@@ -139,6 +146,7 @@ class Client(AccessCalls, Space):
         if chunks is not None and chunk_lengths(chunks, base.dims, base.shape) != list(base.chunks):
             raise Invalid(f"{name} keeps its chunks, {base.chunks}; leave chunks out")
         source.placing = placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
+        source.placing["assume_same"], source.onto = bool(assume_same), base.dtype
         return Job(self._session, edit(self._session, name, source)).result()
 
     def import_files(
@@ -152,6 +160,8 @@ class Client(AccessCalls, Space):
         append_dim: str | None = None,
         region: Region = None,
         ttl: Ttl | None = None,
+        valid_range: bool = True,
+        assume_same: bool = False,
     ) -> Job:
         """Has the nodes read NetCDF files or Zarr stores. Returns once every header is checked.
 
@@ -165,10 +175,13 @@ class Client(AccessCalls, Space):
             append_dim: As for `put`.
             region: As for `put`.
             ttl: As for `put`.
+            valid_range: As for `put`.
+            assume_same: As for `put`, and among the files too.
         """
         sizes = {} if region is None else self.open(name).sizes
         options = {"variable": variable, "concat_dim": concat_dim, "chunks": dict(chunks or {})}
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
+        options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         return Job(self._session, start_import(self._session, name, sources, options))
 
     def generate(

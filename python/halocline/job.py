@@ -59,6 +59,7 @@ class Job:
             record = self._refresh(wait=min(max(deadline - time.monotonic(), 0), POLL_SECONDS))
             match record["state"]:
                 case "committed":
+                    _report_masked(record)
                     return _announced(Array(self._session, record["result"]))
                 case "cancelled":
                     raise JobCancelled(f"job {self.id} was cancelled", self.id)
@@ -95,6 +96,20 @@ class Job:
         if record["state"] == "running":
             record = self._record = self._session.call("GET", route("jobs", self.id, wait=wait))
         return record
+
+
+def _report_masked(record: Json) -> None:
+    """Warns of what a valid range has done to an import, since a range can be stale."""
+    stats, remedy = record["stats"], "if that range is wrong, import again with valid_range=False"
+    if masked := stats.get("cells_masked"):
+        cells = f"{masked:,} cell{'s' * (masked > 1)}"
+        warnings.warn(f"masked {cells} outside the valid range; {remedy}", stacklevel=3)
+    if record["request"].get("has_valid_range") and stats.get("chunks_reused"):
+        warnings.warn(
+            "the reused chunks were not read again, so any of their cells that the valid range "
+            f"masked are not counted; {remedy}",
+            stacklevel=3,
+        )
 
 
 def _announced(array: Array) -> Array:

@@ -93,7 +93,7 @@ def test_an_output_drops_ranges_that_are_no_longer_true(client: halocline.Client
     attrs = {"units": "K", "valid_range": [0, 3], "actual_range": [1, 2]}
     x = ("x", [5, 6, 7], {"actual_range": [5, 7]})
     array = client.put(fresh(), xr.DataArray([1, 2, 2], {"x": x}, attrs=attrs))
-    assert array.attrs == attrs
+    assert array.attrs == {"units": "K", "actual_range": [1, 2]}
     total = run(array.cumsum("x"))
     assert (set(total.attrs), total.to_xarray().x.attrs) == ({"units", "history"}, x[2])
     part = run(total.isel(x=slice(1, None))).to_xarray()

@@ -66,6 +66,9 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
 /// is left out here.
 pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
+    attrs.shift_remove(Labels::SOURCE_VARIABLE);
+    // Release 0.1.0 stored a file's valid range as it was, even in packed units.
+    Labels::drop_valid_range(&mut attrs);
     if matches!(origin(&version.description)?, Origin::Derive { .. } | Origin::Edit { .. }) {
         drop_ranges(&mut attrs);
         history::record(version, &mut attrs);
@@ -79,6 +82,7 @@ pub fn labels(version: &Version, stored: &Labels) -> Result<Labels> {
     let mut labels = stored.select(whole, schema)?;
     labels.attrs = attrs(version, stored)?;
     for (coord, stored) in labels.coords.iter_mut().zip(&stored.coords) {
+        Labels::drop_valid_range(&mut coord.attrs);
         if stored.project(schema, whole)? != stored.project(schema, &schema.region)? {
             drop_ranges(&mut coord.attrs);
         }

@@ -78,6 +78,8 @@ impl Client {
             ttl: None,
             append_dim: placing.append_dim.clone(),
             region: placing.region.clone(),
+            variable: None,
+            assume_same: false,
         }
     }
 

@@ -8,23 +8,21 @@ use crate::{DType, Region, Result, Schema, copy_cells, ensure, limits};
 /// Attributes, as JSON.
 pub type Attrs = serde_json::Map<String, serde_json::Value>;
 
-/// Attributes that state the range of the values that they were written for.
-const RANGE_ATTRS: [&str; 10] = [
+/// Attributes, besides a valid range, that are true only of the values that they were written for.
+const VALUE_ATTRS: [&str; 7] = [
     "actual_range",
     "actual_min",
     "actual_max",
     "data_min",
     "data_max",
-    "valid_range",
-    "valid_min",
-    "valid_max",
-    "unpacked_valid_range",
     "least_significant_digit",
+    Labels::SOURCE_VARIABLE,
 ];
 
 /// Leaves out the attributes that other values make false.
 pub fn drop_ranges(attrs: &mut Attrs) {
-    attrs.retain(|name, _| !RANGE_ATTRS.contains(&name.as_str()));
+    Labels::drop_valid_range(attrs);
+    attrs.retain(|name, _| !VALUE_ATTRS.contains(&name.as_str()));
 }
 
 /// What describes an array's cells.
@@ -85,6 +83,19 @@ impl Coord {
 }
 
 impl Labels {
+    /// The stored attribute that records which variable the cells came from. Users never see it.
+    pub const SOURCE_VARIABLE: &str = "halocline:variable";
+
+    /// The attributes that tell a reader to mask the values outside a range.
+    pub const VALID_RANGE: [&str; 4] =
+        ["valid_range", "valid_min", "valid_max", "unpacked_valid_range"];
+
+    /// Leaves out a valid range. Like a fill value it describes a file's stored numbers, and a
+    /// reader who applied it to the decoded values might mask them all.
+    pub fn drop_valid_range(attrs: &mut Attrs) {
+        attrs.retain(|name, _| !Self::VALID_RANGE.contains(&name.as_str()));
+    }
+
     /// Refuses labels that do not fit the array, and returns their stored form.
     pub fn encode(&self, schema: &Schema) -> Result<Vec<u8>> {
         let (count, most) = (self.coords.len(), limits::COORDS);

@@ -1,12 +1,18 @@
 //! Planning an import on all the nodes, and reading by its plan.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
 use halocline_core::{Digest, Error, Labels, Op, Packing, Region, Result, Schema, ensure};
 use halocline_engine::{Engine, Intake, Reading};
-use halocline_formats::{Header, Question, Reader, Survey};
+use halocline_formats::{Header, Question, Reader, Series, Survey};
 
 use crate::{Gateway, gateway::Work};
 
@@ -23,6 +29,10 @@ pub struct Import {
     pub labels: Labels,
     /// The number of files.
     pub files: usize,
+    /// The variable's name in the first file, if it has one.
+    pub variable: Option<String>,
+    /// Whether a valid range can mask some of its cells.
+    pub has_range: bool,
 }
 
 impl Gateway {
@@ -32,12 +42,11 @@ impl Gateway {
         engine: &Engine,
         user: &str,
         sources: &[String],
-        (variable, dim): (Option<String>, Option<String>),
+        question: Question,
     ) -> Result<Import> {
         let sources: Vec<PathBuf> = sources.iter().map(Into::into).collect();
         let survey = self.blocking(move |gateway| {
-            let survey =
-                Survey::new(&gateway.files(), &sources, variable.as_deref(), dim.as_deref())?;
+            let survey = Survey::new(&gateway.files(), &sources, question)?;
             let odd = survey.paths.iter().find(|path| path.to_str().is_none());
             ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
             Ok::<_, Error>(survey)
@@ -55,10 +64,12 @@ impl Gateway {
             let (series, labels) = survey.finish(&gateway.files(), headers)?;
             // Every node fetches the plan, and its paths are much alike.
             let plan = zstd::encode_all(&postcard::to_stdvec(&series)?[..], 0)?;
-            Ok((plan, series.files(), series.schema, labels))
+            Ok((plan, series, labels))
         });
-        let (plan, files, schema, labels) = finishing.await?;
-        Ok(Import { op: engine.plan_import(&plan).await?, schema, labels, files })
+        let (plan, series, labels) = finishing.await?;
+        let (op, files) = (engine.plan_import(&plan).await?, series.files());
+        let Series { schema, variable, has_range, .. } = series;
+        Ok(Import { op, schema, labels, files, variable, has_range })
     }
 
     pub(crate) async fn read_headers(
@@ -97,11 +108,19 @@ impl Intake for Planned {
         self.reader.series.packings(region)
     }
 
-    fn reading(&self) -> Reading {
+    fn reading(&self, masked: Arc<AtomicU64>) -> Reading {
         let (gateway, pass) = (self.gateway.clone(), Arc::new(self.reader.pass()));
+        let masked_labels = self.reader.series.masked_labels;
         Arc::new(move |region| {
-            let pass = pass.clone();
-            gateway.blocking(move |_| pass.read(1, &region))
+            let (pass, masked) = (pass.clone(), masked.clone());
+            gateway.blocking(move |_| {
+                let cells = pass.read(1, &region)?;
+                // The coordinates' cells are counted with the array's first.
+                let is_first = region.start().iter().all(|&index| index == 0);
+                let labels = if is_first { masked_labels } else { 0 };
+                masked.fetch_add(cells.masked + labels, Ordering::Relaxed);
+                Ok(cells.bytes)
+            })
         })
     }
 }

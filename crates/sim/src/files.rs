@@ -60,7 +60,7 @@ impl Intake for Series {
         vec![Packing::PLAIN]
     }
 
-    fn reading(&self) -> Reading {
+    fn reading(&self, _: Arc<std::sync::atomic::AtomicU64>) -> Reading {
         let series = self.clone();
         Arc::new(move |region| std::future::ready(Ok(series.read(&region))).boxed())
     }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{ErrorKind, Result, ensure, error};
+use halocline_catalog::Version;
+use halocline_core::{ErrorKind, Labels, Result, ensure, error, limits};
 use halocline_engine::{Edit, Work};
 use halocline_formats::Labelled;
 
@@ -12,17 +13,45 @@ use crate::{
     present,
 };
 
+/// Where a request puts its cells, and what it says of them.
+pub struct Aim {
+    pub append_dim: Option<String>,
+    pub region: Option<Where>,
+    /// The name of the variable that they come from.
+    pub variable: Option<String>,
+    /// Whether the user vouches that they measure what the array does.
+    pub assume_same: bool,
+}
+
+/// The version that an append or a region write starts from.
+pub async fn base(api: &Api, name: &str) -> Result<Version> {
+    api.catalog().open(name, None).await.map_err(|cause| match cause.kind {
+        ErrorKind::NotFound => error!(NotFound, "{cause}; store its first part as a new array"),
+        _ => cause,
+    })
+}
+
+fn record_variable(labels: &mut Labels, variable: Option<&str>) {
+    if let Some(variable) = variable.filter(|name| name.len() <= limits::NAME_BYTES) {
+        labels.attrs.insert(Labels::SOURCE_VARIABLE.into(), variable.into());
+    }
+}
+
 /// Turns the making of a new array into an append to `name` or a write to a region of it, if the
 /// request asks for either.
 pub async fn aim(
     api: &Api,
     name: &str,
-    (append_dim, region): (Option<String>, Option<Where>),
+    Aim { append_dim, region, variable, assume_same }: Aim,
     (origin, work): (Origin, Work),
 ) -> Result<(Origin, Work)> {
     let is_edit = append_dim.is_some() || region.is_some();
     let (op, sent, sent_labels) = match work {
         Work::Create { op, schema, labels } if is_edit => (op, schema, labels),
+        Work::Create { op, schema, mut labels } => {
+            record_variable(&mut labels, variable.as_deref());
+            return Ok((origin, Work::Create { op, schema, labels }));
+        }
         work => return Ok((origin, work)),
     };
     ensure!(
@@ -30,22 +59,34 @@ pub async fn aim(
         Invalid,
         "append, or write to a region, but not both at once"
     );
-    let base = api.catalog().open(name, None).await.map_err(|cause| match cause.kind {
-        ErrorKind::NotFound => error!(NotFound, "{cause}; store its first part as a new array"),
-        _ => cause,
-    })?;
+    let base = base(api, name).await?;
     let stored = api.catalog().labels(&base.labels).await?;
     blocking(move || {
         let own = present::labels(&base, &stored)?;
-        let has = Labelled { schema: &base.schema, labels: &own };
-        let new = Labelled { schema: &sent, labels: &sent_labels };
+        // A job's output shares its source's stored labels, and is another variable.
+        let is_output = matches!(present::origin(&base.description)?, Origin::Derive { .. });
+        let recorded = stored
+            .attrs
+            .get(Labels::SOURCE_VARIABLE)
+            .and_then(|it| it.as_str())
+            .filter(|_| !is_output);
+        // Cells that bear the array's own name are taken to be its variable.
+        let sent_name = variable.as_deref();
+        let known = if sent_name == Some(&base.name) { sent_name } else { recorded };
+        let has = Labelled { schema: &base.schema, labels: &own, variable: known };
+        let new = Labelled { schema: &sent, labels: &sent_labels, variable: sent_name };
         let refuse = |what, cause| error!(Invalid, "cannot {what} {:?}: {cause}", base.name);
+        if !assume_same {
+            let what = if append_dim.is_some() { "append to" } else { "write to" };
+            has.check_meaning(new, append_dim.as_deref()).map_err(|cause| refuse(what, cause))?;
+        }
         let (schema, labels, written) = match (&append_dim, region) {
             (Some(dim), _) => {
                 let (schema, mut labels, written) =
                     has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
                 let extended = labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
                 extended.for_each(|coord| halocline_core::drop_ranges(&mut coord.attrs));
+                record_variable(&mut labels, sent_name.filter(|_| assume_same).or(recorded));
                 (schema, Some(labels), written)
             }
             (None, region) => {

@@ -4,6 +4,7 @@ use axum::{Extension, Json, extract::State};
 use halocline_catalog::User;
 use halocline_core::{Result, check_name};
 use halocline_engine::Work;
+use halocline_formats::Question;
 use halocline_outside::Import;
 
 use super::{edit, jobs::Wait, space::ttl_if_given, submit::Order};
@@ -39,14 +40,25 @@ pub async fn import(
 async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, Work)> {
     let NewImport { output, mut sources, variable, concat_dim, chunks, append_dim, region, .. } =
         request;
-    let wanted = (variable.clone(), concat_dim.or_else(|| append_dim.clone()));
-    let Import { op, schema, labels, files } =
-        api.gateway.plan(&api.engine, &user.name, &sources, wanted).await?;
+    let mut onto = None;
+    if append_dim.is_some() || region.is_some() {
+        onto = Some(edit::base(api, &output).await?.schema.dtype);
+    }
+    let question = Question {
+        variable: variable.clone(),
+        dim: concat_dim.or_else(|| append_dim.clone()),
+        no_valid_range: request.no_valid_range,
+        onto,
+        assume_same: request.assume_same,
+    };
+    let Import { op, schema, labels, files, variable: found, has_range } =
+        api.gateway.plan(&api.engine, &user.name, &sources, question).await?;
     let schema = schema.rechunked(chunks.iter().map(|(dim, &cells)| (dim.as_str(), cells)))?;
     sources.truncate(RECORDED_SOURCES);
-    let origin = Origin::Import { sources, files: files as u64, variable };
-    edit::aim(api, &output, (append_dim, region), (origin, Work::Create { op, schema, labels }))
-        .await
+    let origin =
+        Origin::Import { sources, files: files as u64, variable, has_valid_range: has_range };
+    let aim = edit::Aim { append_dim, region, variable: found, assume_same: request.assume_same };
+    edit::aim(api, &output, aim, (origin, Work::Create { op, schema, labels })).await
 }
 
 /// Starts an export, or reports on it if it is running on this node.

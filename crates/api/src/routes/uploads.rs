@@ -38,13 +38,16 @@ pub async fn create_upload(
         labels,
         append_dim,
         region,
+        variable,
+        assume_same,
         ttl,
     } = upload;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let labels = blocking(|| labels.try_into()).await?;
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
-    let prepared = edit::aim(&api, &output, (append_dim, region), prepared).await;
+    let aim = edit::Aim { append_dim, region, variable, assume_same };
+    let prepared = edit::aim(&api, &output, aim, prepared).await;
     let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.upload_parts(job.id).await?,

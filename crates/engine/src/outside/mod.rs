@@ -12,7 +12,7 @@ mod lots;
 mod spool;
 mod supply;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use bytes::Bytes;
 pub use chores::Chore;
@@ -41,8 +41,9 @@ pub trait Intake: Send + Sync + 'static {
     /// The packings of the files that hold a region, in order.
     fn packings(&self, region: &Region) -> Vec<Packing>;
 
-    /// Starts on a lot. What one read decompresses in passing is kept for the others.
-    fn reading(&self) -> Reading;
+    /// Starts on a lot. What one read decompresses in passing is kept for the others. Each read
+    /// adds to `masked` the number of its cells that lay outside their file's valid range.
+    fn reading(&self, masked: Arc<AtomicU64>) -> Reading;
 }
 
 /// Gives the cells of a region, in C order.

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -132,7 +135,9 @@ impl Supply {
     }
 
     async fn read_lot(&self, lot: u64) -> Result<Arc<Spool>> {
-        let (spool, reading) = (Spool::new(self.engine.platform.clone()), self.intake.reading());
+        let (spool, masked) =
+            (Spool::new(self.engine.platform.clone()), Arc::<AtomicU64>::default());
+        let reading = self.intake.reading(masked.clone());
         let cells = LOAD_BYTES.min(self.memory.bytes()) / self.dtype.size() as u64;
         let loads = self.lots.loads(lot, cells);
         let bytes = loads.iter().map(|load| self.bytes(&load.region())).max().unwrap_or(0);
@@ -145,6 +150,7 @@ impl Supply {
         }
         self.engine.platform.host.reached("import.lot_read");
         self.account.add("lots_read", 1);
+        self.account.add("cells_masked", masked.load(Ordering::Relaxed));
         self.make_room(spool.bytes());
         Ok(spool)
     }

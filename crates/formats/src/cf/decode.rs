@@ -1,40 +1,73 @@
 //! Masking and unpacking, with xarray's types and roundings.
 
-use std::collections::BTreeMap;
-
 use bytemuck::Pod;
 use bytes::Bytes;
-use halocline_core::{Attrs, DType, Packing, Result, ensure, error};
+use halocline_core::{Attrs, DType, Labels, Packing, Result, drop_ranges, ensure, error};
 use num_traits::AsPrimitive;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::text;
+use super::{
+    marks::{Declared, Valid},
+    text,
+};
 use crate::numbers::{cells, with_type};
 
-/// The attributes that decide what a stored number means.
-pub const PACKING: [&str; 5] =
+const PACKING: [&str; 5] =
     ["_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"];
 
 /// The values that 16 bits can have.
 const PATTERNS: usize = 1 << 16;
 
-const SIGNS: [(DType, DType); 4] = [
-    (DType::Int8, DType::UInt8),
-    (DType::Int16, DType::UInt16),
-    (DType::Int32, DType::UInt32),
-    (DType::Int64, DType::UInt64),
-];
+/// The NaNs of cells that a valid range has masked, until [`settle`] counts them. Files are read
+/// in blocks that overlap and are read again, so only the last reader can count each cell once.
+const INVALID_32: [u8; 4] = 0x7fc5_a17e_u32.to_le_bytes();
+const INVALID_64: [u8; 8] = 0x7ff8_b42f_c000_0000_u64.to_le_bytes();
 
-/// The attributes without those that say how values were stored, which a reader would apply again.
-pub fn strip_encoding(attrs: &Attrs) -> Attrs {
+/// Whether an attribute decides what a stored number means.
+pub fn decides_values(name: &str) -> bool {
+    PACKING.contains(&name) || Labels::VALID_RANGE.contains(&name)
+}
+
+fn drop_encoding(attrs: &mut Attrs) {
     let encodes = |name: &str, value: &Value| match name {
         "_Encoding" | "least_significant_digit" | "_ARRAY_DIMENSIONS" | "coordinates" => true,
         "dtype" => value == "bool",
         _ => PACKING.contains(&name),
     };
+    attrs.retain(|name, value| !encodes(name, value));
+}
+
+/// The attributes that a file of ours can carry. A reader would decode the values again by the
+/// encoding, and a range may describe more or fewer cells than the file has.
+pub fn strip_encoding(attrs: &Attrs) -> Attrs {
     let mut kept = attrs.clone();
-    kept.retain(|name, value| !encodes(name, value));
+    drop_encoding(&mut kept);
+    drop_ranges(&mut kept);
     kept
+}
+
+/// The attributes of a file's variable that are still true once it is decoded.
+pub fn decoded_attrs(attrs: &Attrs) -> Attrs {
+    let mut kept = attrs.clone();
+    drop_encoding(&mut kept);
+    Labels::drop_valid_range(&mut kept);
+    // Writers disagree on whether the other ranges are in packed units.
+    if ["scale_factor", "add_offset", "_Unsigned"].iter().any(|name| attrs.contains_key(*name)) {
+        drop_ranges(&mut kept);
+    }
+    kept
+}
+
+/// What to do with cells outside a variable's valid range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ranges {
+    /// They become NaN, so integers become floats.
+    Mask,
+    /// As `Mask`, but plain integers keep their type, and such a cell among them is an error.
+    KeepIntegers,
+    /// They are kept.
+    Ignore,
 }
 
 /// Turns one variable's stored cells into its values.
@@ -47,38 +80,42 @@ pub struct Decoder {
     /// The type of a stored cell, after `_Unsigned`.
     pub stored: DType,
     fills: Vec<f64>,
+    valid: Option<Valid>,
     scale: Option<f64>,
     offset: Option<f64>,
 }
 
+/// Decoded cells.
+pub struct Decoded {
+    /// Little-endian values.
+    pub cells: Vec<u8>,
+    /// Whether a valid range masked any. If so, they must go through [`settle`].
+    pub has_invalid: bool,
+}
+
 impl Decoder {
-    /// `types` holds the attributes' types, where the format records them.
-    pub fn new(declared: DType, attrs: &Attrs, types: &BTreeMap<String, DType>) -> Result<Self> {
+    pub fn new(variable: Declared, ranges: Ranges) -> Result<Self> {
+        let Declared { dtype: declared, attrs, attr_types: types, .. } = variable;
         if declared == DType::Bool || text(attrs, "dtype") == Some("bool") {
-            let (fills, scale, offset) = (Vec::new(), None, None);
             return Ok(Self {
                 dtype: DType::Bool,
                 declared,
                 stored: declared,
-                fills,
-                scale,
-                offset,
+                fills: Vec::new(),
+                valid: None,
+                scale: None,
+                offset: None,
             });
         }
-        let stored =
-            SIGNS.into_iter().find_map(|(signed, unsigned)| match text(attrs, "_Unsigned")? {
-                "true" => (declared == signed).then_some(unsigned),
-                "false" => (declared == unsigned).then_some(signed),
-                _ => None,
-            });
-        let stored = stored.unwrap_or(declared);
-        let single = |name: &str| types.get(name) == Some(&DType::Float32);
-        let fills = fills(declared, stored, attrs, single("missing_value"));
-        let (scale, offset) = (factor(attrs, "scale_factor")?, factor(attrs, "add_offset")?);
+        let (stored, mut fills) = (variable.stored(), variable.fills());
+        let valid = variable.valid().filter(|_| ranges != Ranges::Ignore);
+        let (scale, offset) = (factor(variable, "scale_factor")?, factor(variable, "add_offset")?);
 
+        let single = |name: &str| types.get(name) == Some(&DType::Float32);
         let has_fill = attrs.contains_key("_FillValue") || attrs.contains_key("missing_value");
+        let masks = !fills.is_empty() || valid.is_some() && ranges == Ranges::Mask;
         let dtype = match (scale, offset) {
-            (None, None) if fills.is_empty() || stored.is_float() => stored,
+            (None, None) if !masks || stored.is_float() => stored,
             (None, None) if stored.size() <= 2 => DType::Float32,
             // xarray picks the type as it masks, and a fill of NaN leaves nothing to mask.
             _ if stored.is_float() && has_fill && fills.is_empty() => stored,
@@ -87,23 +124,22 @@ impl Decoder {
             _ if single("scale_factor") && single("add_offset") => DType::Float32,
             _ => DType::Float64,
         };
+        fills.extend(variable.float_fill());
         // NumPy gives a number with no type of its own the type of the array that it meets.
         let meet = |name: &str, x: f64| if types.contains_key(name) { x } else { round(dtype, x) };
         let scale = scale.map(|x| meet("scale_factor", x));
-        Ok(Self {
-            dtype,
-            declared,
-            stored,
-            fills,
-            scale,
-            offset: offset.map(|x| meet("add_offset", x)),
-        })
+        let offset = offset.map(|x| meet("add_offset", x));
+        Ok(Self { dtype, declared, stored, fills, valid, scale, offset })
+    }
+
+    /// Whether a valid range can mask some of its cells.
+    pub fn has_range(&self) -> bool {
+        self.valid.is_some()
     }
 
     /// Whether decoding would change any of these cells' values.
     pub fn changes(&self, stored: &[u8]) -> bool {
-        self.scale.or(self.offset).is_some()
-            || with_type!(self.stored, T => cells::<T>(stored).any(|x| self.masks(x.as_())))
+        self.scale.or(self.offset).is_some() || self.has_fills(stored) || self.has_invalid(stored)
     }
 
     /// How it turns integers into floats, if it does.
@@ -114,14 +150,57 @@ impl Decoder {
     }
 
     /// Decodes little-endian cells.
-    pub fn decode(&self, stored: Bytes) -> Vec<u8> {
+    pub fn decode(&self, stored: Bytes) -> Result<Decoded> {
+        let Some(valid) = self.valid.filter(|_| self.has_invalid(&stored)) else {
+            return Ok(Decoded { cells: self.values(stored), has_invalid: false });
+        };
+        ensure!(
+            self.dtype.is_float(),
+            Invalid,
+            "it has cells outside its valid range, and an array of {} cannot mark them as missing; \
+             import the whole series again, or keep those cells with --no-valid-range",
+            self.dtype
+        );
+        let mark: &[u8] = if self.dtype == DType::Float32 { &INVALID_32 } else { &INVALID_64 };
+        let mut values = self.values(stored.clone());
+        with_type!(self.stored, T => {
+            for (to, x) in values.chunks_exact_mut(mark.len()).zip(cells::<T>(&stored)) {
+                if valid.excludes(x.as_()) && !self.fills.contains(&x.as_()) {
+                    to.copy_from_slice(mark);
+                }
+            }
+        });
+        Ok(Decoded { cells: values, has_invalid: true })
+    }
+
+    fn has_fills(&self, stored: &[u8]) -> bool {
+        self.fills.iter().any(|&fill| self.has_any(stored, |x| x == fill))
+    }
+
+    /// Whether any cell is outside the valid range, and is not a fill.
+    fn has_invalid(&self, stored: &[u8]) -> bool {
+        let Some(valid) = self.valid else { return false };
+        // Land is usually a fill outside the range, so the first test must be quick to pass over it.
+        let fill = self.fills.first().copied().unwrap_or(f64::NAN);
+        self.has_any(stored, |x| valid.excludes(x) & (x != fill))
+            && self.has_any(stored, |x| valid.excludes(x) && !self.fills.contains(&x))
+    }
+
+    /// It tests every cell, because a loop with no early exit is vectorised.
+    fn has_any(&self, stored: &[u8], test: impl Fn(f64) -> bool) -> bool {
+        with_type!(self.stored, T => cells::<T>(stored).fold(false, |any, x| any | test(x.as_())))
+    }
+
+    /// The cells, unpacked and with their fills masked.
+    fn values(&self, stored: Bytes) -> Vec<u8> {
         let is_many = self.stored.size() == 2 && stored.len() / 2 > 2 * PATTERNS;
+        let is_plain = self.dtype == self.stored && self.scale.or(self.offset).is_none();
         match self.dtype {
             DType::Bool => {
                 let cells = stored.chunks_exact(self.stored.size());
                 cells.map(|cell| u8::from(cell.iter().any(|&byte| byte != 0))).collect()
             }
-            _ if self.fills.is_empty() && self.scale.or(self.offset).is_none() => stored.into(),
+            _ if is_plain && !self.has_fills(&stored) => stored.into(),
             DType::Float32 if self.is_single() => self.unpack_shorts(&stored),
             DType::Float32 if is_many => self.look_up::<4>(&stored),
             _ if is_many => self.look_up::<8>(&stored),
@@ -152,14 +231,10 @@ impl Decoder {
 
     /// Decodes every 16-bit pattern once, to values of `SIZE` bytes, and looks the cells up.
     fn look_up<const SIZE: usize>(&self, stored: &[u8]) -> Vec<u8> {
-        let table = self.decode((0..=u16::MAX).flat_map(u16::to_le_bytes).collect());
+        let table = self.values((0..=u16::MAX).flat_map(u16::to_le_bytes).collect());
         let table = &table.as_chunks::<SIZE>().0[..PATTERNS];
         let cells = stored.as_chunks().0.iter().map(|&cell| usize::from(u16::from_le_bytes(cell)));
         cells.map(|cell| table[cell]).collect::<Vec<_>>().into_flattened()
-    }
-
-    fn masks(&self, x: f64) -> bool {
-        self.fills.contains(&x)
     }
 
     /// Casts, scales and offsets, rounding to `U` after each.
@@ -186,22 +261,21 @@ impl Decoder {
     }
 }
 
-/// The stored values that mean "missing", apart from NaN.
-fn fills(declared: DType, stored: DType, attrs: &Attrs, missing_is_single: bool) -> Vec<f64> {
-    let span = 2f64.powi(8 * stored.size() as i32);
-    let resigned = |x: f64| match stored.is_unsigned() {
-        _ if stored == declared => x,
-        true if x < 0.0 => x + span,
-        false if x >= span / 2.0 => x - span,
-        _ => x,
-    };
-    let fills = numbers(attrs, "_FillValue").map(|x| round(stored, resigned(x)));
-    // NumPy 2 compares float32 cells with a float64 `missing_value` in float64.
-    let missing = numbers(attrs, "missing_value");
-    let missing = missing.map(|x| if missing_is_single { round(stored, x) } else { x });
-    let mut fills: Vec<_> = fills.chain(missing).filter(|x| !x.is_nan()).collect();
-    fills.dedup();
-    fills
+/// Counts the cells that a valid range has masked, and makes them ordinary NaNs.
+pub fn settle(dtype: DType, cells: &mut [u8]) -> u64 {
+    fn replace<const SIZE: usize>(cells: &mut [u8], from: [u8; SIZE], to: [u8; SIZE]) -> u64 {
+        let mut count = 0;
+        for cell in cells.as_chunks_mut().0.iter_mut().filter(|cell| **cell == from) {
+            *cell = to;
+            count += 1;
+        }
+        count
+    }
+    match dtype {
+        DType::Float32 => replace(cells, INVALID_32, f32::NAN.to_le_bytes()),
+        DType::Float64 => replace(cells, INVALID_64, f64::NAN.to_le_bytes()),
+        _ => 0,
+    }
 }
 
 /// The nearest value of the type, if it is float32 and has one.
@@ -210,20 +284,11 @@ fn round(dtype: DType, x: f64) -> f64 {
     if fits { f64::from(x as f32) } else { x }
 }
 
-fn factor(attrs: &Attrs, name: &str) -> Result<Option<f64>> {
-    let Some(value) = attrs.get(name) else { return Ok(None) };
-    let mut numbers = numbers(attrs, name);
-    let first = numbers.next().ok_or_else(|| error!(Invalid, "{name} is {value}, not a number"))?;
-    ensure!(numbers.next().is_none(), Invalid, "{name} is {value}, not one number");
-    Ok(Some(first))
-}
-
-/// An attribute's numbers. JSON has NaN and the infinities only as text.
-fn numbers<'a>(attrs: &'a Attrs, name: &str) -> impl Iterator<Item = f64> + use<'a> {
-    let values = match attrs.get(name) {
-        Some(Value::Array(values)) => values.as_slice(),
-        one => one.map(std::slice::from_ref).unwrap_or_default(),
-    };
-    let special = |value: &Value| value.as_str()?.parse().ok().filter(|x: &f64| !x.is_finite());
-    values.iter().filter_map(move |value| value.as_f64().or_else(|| special(value)))
+fn factor(variable: Declared, name: &str) -> Result<Option<f64>> {
+    let Some(value) = variable.attrs.get(name) else { return Ok(None) };
+    match variable.numbers(name)[..] {
+        [only] if only.value.is_finite() => Ok(Some(only.value)),
+        [_, _, ..] => Err(error!(Invalid, "{name} is {value}, not one number")),
+        _ => Err(error!(Invalid, "{name} is {value}, not a number")),
+    }
 }

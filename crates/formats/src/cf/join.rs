@@ -3,7 +3,7 @@
 use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
 use num_traits::AsPrimitive;
 
-use super::{Calendar, TimeUnits, dates::calendar, is_time, text, time::write_date};
+use super::{Calendar, TimeUnits, dates::calendar, is_time, text, written::write_date};
 use crate::numbers::{cast, cells, common_type, with_type};
 
 /// The units that times fall back on, when they are not round numbers of the first file's.
@@ -19,8 +19,8 @@ fn units(coord: &Coord) -> (Option<&str>, Option<&str>) {
     (text(&coord.attrs, "units"), text(&coord.attrs, "calendar"))
 }
 
-/// Whether the same number means the same in both.
-fn is_alike(coord: &Coord, like: &Coord) -> bool {
+/// Whether neither needs its times converted to be compared with the other.
+pub fn is_alike(coord: &Coord, like: &Coord) -> bool {
     units(coord) == units(like) || !(counts_time(coord) || counts_time(like))
 }
 

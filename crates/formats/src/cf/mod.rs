@@ -1,25 +1,31 @@
-//! The CF conventions: packed values, calendars and time units.
+//! The CF conventions: packed values, units, calendars and times.
 
 mod calendar;
 mod dates;
 mod decode;
 mod join;
+mod marks;
+mod meaning;
 mod periods;
 mod portable;
 mod ticks;
 mod time;
 mod timeline;
+mod units;
 mod written;
 
 pub use calendar::Calendar;
 pub use dates::{DateParts, dates, time_step};
-pub use decode::{Decoder, PACKING, strip_encoding};
-pub use join::{Position, chain, counts_time, label, positions};
+pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
+pub use join::{Position, chain, counts_time, is_alike, label, positions};
+pub use marks::Declared;
+pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::portable;
 pub use ticks::Ticks;
 pub use time::{TimeUnits, duration};
 pub use timeline::{Timeline, counts};
+pub use units::same_unit;
 pub use written::Date;
 
 use halocline_core::Attrs;

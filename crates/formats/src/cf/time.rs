@@ -2,7 +2,6 @@
 
 use halocline_core::{Result, error};
 
-pub(super) use super::written::write_date;
 use super::{Calendar, Date};
 
 pub const MICROSECOND: i128 = 1_000;

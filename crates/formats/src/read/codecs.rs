@@ -4,13 +4,9 @@ use std::{
     any::Any,
     borrow::Cow,
     io::{self, Read},
-    num::Wrapping,
-    ops::Add,
     sync::{Arc, Once},
 };
 
-use bytemuck::Pod;
-use serde_json::Value;
 use zarrs::{
     array::{
         ArrayBytesRaw, BytesRepresentation, BytesToBytesCodecTraits, Codec, CodecError,
@@ -27,8 +23,10 @@ use zarrs::{
     plugin::{ExtensionName, ZarrVersion},
 };
 
-use super::stored::CHUNK_BYTES;
-use crate::numbers::cells;
+use super::{
+    filters::{self, Filter},
+    stored::CHUNK_BYTES,
+};
 
 /// The largest chunk, with room for its checksum.
 pub const DECODED_BYTES: usize = 2 * CHUNK_BYTES as usize;
@@ -67,41 +65,8 @@ fn lz4(bytes: &[u8]) -> io::Result<Vec<u8>> {
     lz4_flex::block::decompress(block, size).map_err(io::Error::other)
 }
 
-/// Undoes numcodecs' Delta, which stores each cell less the one before it.
-fn running_sum<T: Pod + Default + Add<Output = T>>(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    let mut sums: Vec<T> = cells(bytes).collect();
-    (1..sums.len()).for_each(|i| sums[i] = sums[i - 1] + sums[i]);
-    Ok(bytemuck::cast_slice(&sums).to_vec())
-}
-
-/// The Delta of little-endian cells that keep their type.
-fn delta(settings: &Configuration) -> Option<Decompress> {
-    let dtype = settings.get("dtype")?.as_str()?;
-    let stored = settings.get("astype").and_then(Value::as_str).unwrap_or(dtype);
-    Some(match dtype {
-        _ if stored != dtype => return None,
-        "|i1" | "|u1" => running_sum::<Wrapping<u8>>,
-        "<i2" | "<u2" => running_sum::<Wrapping<u16>>,
-        "<i4" | "<u4" => running_sum::<Wrapping<u32>>,
-        "<i8" | "<u8" => running_sum::<Wrapping<u64>>,
-        "<f4" => running_sum::<f32>,
-        "<f8" => running_sum::<f64>,
-        _ => return None,
-    })
-}
-
-/// Leaves out the v2 filters that only round cells as they are written, and so have nothing to undo.
-pub fn drop_roundings(metadata: &mut Value) {
-    let only_rounds = |filter: &Value| {
-        filter["id"] == "bitround"
-            || filter["id"] == "quantize" && filter["astype"] == filter["dtype"]
-    };
-    if let Some(Value::Array(filters)) = metadata.get_mut("filters") {
-        filters.retain(|filter| !only_rounds(filter));
-    }
-}
-
-fn claimed(size: usize) -> io::Result<usize> {
+/// Refuses a size that no chunk can have.
+pub fn claimed(size: usize) -> io::Result<usize> {
     let refuse = || io::Error::other(format!("a chunk claims to hold {size} bytes"));
     Some(size).filter(|&size| size <= DECODED_BYTES).ok_or_else(refuse)
 }
@@ -112,30 +77,44 @@ fn drain(decoder: impl Read) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Gives `zarrs` LZ4 and v2's Delta, which it lacks, and replaces its Zstandard, which allocates whatever size a
-/// damaged chunk claims and so aborts the process. None can then be written, in this process.
+/// Gives `zarrs` LZ4 and numcodecs' filters, which it lacks or rounds differently, and replaces its
+/// Zstandard, which allocates whatever size a damaged chunk claims and so aborts the process. None
+/// can then be written, in this process.
 pub fn register_with_zarrs() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
-        for codec in [ReadOnly("zstd", zstd), ReadOnly("lz4", lz4)] {
-            let is_named = move |name: &str| name.trim_start_matches("numcodecs.") == codec.0;
-            let create = move || Ok(Codec::BytesToBytes(Arc::new(codec)));
-            register_codec_v2(CodecRuntimePluginV2::new(is_named, move |_| create()));
-            register_codec_v3(CodecRuntimePluginV3::new(is_named, move |_| create()));
+        for name in ["zstd", "lz4"].into_iter().chain(filters::NAMES) {
+            let is_named = move |given: &str| given.trim_start_matches("numcodecs.") == name;
+            let create = move |settings: Option<&Configuration>| {
+                let undo = match name {
+                    "zstd" => Undo::Decompress(zstd),
+                    "lz4" => Undo::Decompress(lz4),
+                    _ => match settings.and_then(|settings| Filter::new(name, settings)) {
+                        Some(filter) => Undo::Filter(filter),
+                        None => return Err(format!("the settings of its {name} filter").into()),
+                    },
+                };
+                Ok(Codec::BytesToBytes(Arc::new(ReadOnly(name, undo))))
+            };
+            register_codec_v2(CodecRuntimePluginV2::new(is_named, move |codec| {
+                create(Some(codec.configuration()))
+            }));
+            register_codec_v3(CodecRuntimePluginV3::new(is_named, move |codec| {
+                create(codec.configuration())
+            }));
         }
-        register_codec_v2(CodecRuntimePluginV2::new(
-            |name| name == "delta",
-            |filter| match delta(filter.configuration()) {
-                Some(undo) => Ok(Codec::BytesToBytes(Arc::new(ReadOnly("delta", undo)))),
-                None => Err("a delta filter must keep its little-endian type".into()),
-            },
-        ));
     });
 }
 
-/// A named decompressor as a `zarrs` codec.
+/// A named decompressor or filter as a `zarrs` codec.
 #[derive(Clone, Copy, Debug)]
-struct ReadOnly(&'static str, Decompress);
+struct ReadOnly(&'static str, Undo);
+
+#[derive(Clone, Copy, Debug)]
+enum Undo {
+    Decompress(Decompress),
+    Filter(Filter),
+}
 
 impl ExtensionName for ReadOnly {
     fn name(&self, _: ZarrVersion) -> Option<Cow<'static, str>> {
@@ -191,6 +170,9 @@ impl BytesToBytesCodecTraits for ReadOnly {
         _: &BytesRepresentation,
         _: &CodecOptions,
     ) -> Result<ArrayBytesRaw<'a>, CodecError> {
-        Ok(self.1(&bytes)?.into())
+        Ok(match &self.1 {
+            Undo::Decompress(decompress) => decompress(&bytes)?.into(),
+            Undo::Filter(filter) => filter.undo(&bytes)?.into(),
+        })
     }
 }

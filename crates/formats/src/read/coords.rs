@@ -7,18 +7,23 @@ use super::{
     dataset::{Content, Dataset, Variable},
     roles,
 };
-use crate::{cf, grid};
+use crate::{
+    cf::{self, Ranges},
+    grid,
+};
 
 /// The attribute that names the coordinates for which there was no room.
 pub const LEFT_OUT: &str = "coordinates_left_out";
 /// What is kept back for attributes, and for a series' times.
 const SPARE_BYTES: u64 = 2 << 20;
 
-/// Reads as many coordinates as labels have room for, smallest first.
-pub fn labels(dataset: &Dataset, variable: &Variable) -> Result<Labels> {
+/// Reads as many coordinates as labels have room for, smallest first. It also gives the number of
+/// their cells that a valid range masked.
+pub fn labels(dataset: &Dataset, variable: &Variable, ranges: Ranges) -> Result<(Labels, u64)> {
     let coords = roles::coordinates(dataset, variable)?;
     let bytes = |coord: &Variable| {
-        grid::bytes(&coord.shape, coord.decoder().map_or(size_of::<String>(), |it| it.dtype.size()))
+        let decoder = dataset.decoder(coord, Ranges::Ignore);
+        grid::bytes(&coord.shape, decoder.map_or(size_of::<String>(), |it| it.dtype.size()))
     };
     // Latitude is of no use without longitude, so those of one size stay or go together.
     let fits = |coord: &&Variable| {
@@ -26,29 +31,39 @@ pub fn labels(dataset: &Dataset, variable: &Variable) -> Result<Labels> {
         sizes.fold(SPARE_BYTES, u64::saturating_add) <= limits::LABEL_BYTES as u64
     };
     let (kept, left_out): (Vec<_>, Vec<_>) = coords.iter().copied().partition(fits);
-    let mut attrs = cf::strip_encoding(&variable.attrs);
+    let mut attrs = cf::decoded_attrs(&variable.attrs);
     if !left_out.is_empty() {
         let names: Vec<_> = left_out.iter().map(|coord| coord.name()).collect();
         attrs.insert(LEFT_OUT.into(), names.join(" ").into());
     }
-    let coords = kept.into_iter().map(|coord| read(dataset, coord).map_err(about(coord)));
-    Ok(Labels { attrs, coords: coords.collect::<Result<_>>()? })
+    let (mut coords, mut masked) = (Vec::new(), 0);
+    for coord in kept {
+        let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
+        if let CoordValues::Numbers(dtype, bytes) = &mut values {
+            let mut cells = Vec::from(std::mem::take(bytes));
+            masked += cf::settle(*dtype, &mut cells);
+            *bytes = cells.into();
+        }
+        let (name, attrs) = (coord.name().to_owned(), cf::decoded_attrs(&coord.attrs));
+        coords.push(Coord { name, dims: coord.dims.clone(), values, attrs });
+    }
+    Ok((Labels { attrs, coords }, masked))
 }
 
-fn read(dataset: &Dataset, coord: &Variable) -> Result<Coord> {
-    let values = if coord.content == Content::Text {
-        CoordValues::Text(dataset.file.text(coord)?)
-    } else {
-        let decoder = coord.decoder()?;
-        let stored = dataset.file.numbers(coord, decoder.declared)?;
-        let cells = stored.read(&Region::of_shape(&coord.shape))?;
-        // As floats, times in nanoseconds would be rounded.
-        if cf::is_time(&coord.attrs) && !decoder.changes(&cells) {
-            CoordValues::Numbers(decoder.stored, cells.into())
-        } else {
-            CoordValues::Numbers(decoder.dtype, decoder.decode(cells.into()).into())
-        }
-    };
-    let (name, attrs) = (coord.name().to_owned(), cf::strip_encoding(&coord.attrs));
-    Ok(Coord { name, dims: coord.dims.clone(), values, attrs })
+fn values(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<CoordValues> {
+    if coord.content == Content::Text {
+        return Ok(CoordValues::Text(dataset.file.text(coord)?));
+    }
+    let unranged = dataset.decoder(coord, Ranges::Ignore)?;
+    let stored = dataset.file.numbers(coord, unranged.declared)?;
+    let cells = stored.read(&Region::of_shape(&coord.shape))?;
+    // CF allows a dimension's own coordinate no missing values, so a range that excludes some is stale.
+    let is_ranged = ranges != Ranges::Ignore && coord.dims != [coord.name()];
+    let decoder = dataset.decoder(coord, if is_ranged { Ranges::Mask } else { Ranges::Ignore })?;
+    // Integers stay integers where they can. As floats, times in nanoseconds would be rounded.
+    let keeps_type = cf::is_time(&coord.attrs) || unranged.dtype != decoder.dtype;
+    if keeps_type && !decoder.changes(&cells) {
+        return Ok(CoordValues::Numbers(decoder.stored, cells.into()));
+    }
+    Ok(CoordValues::Numbers(decoder.dtype, decoder.decode(cells.into())?.cells.into()))
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use halocline_core::{Attrs, DType, Error, Result, error};
 
 use super::stored::Stored;
-use crate::cf::Decoder;
+use crate::cf::{Declared, Decoder, Ranges};
 
 /// A file's variables, in all its groups.
 pub struct Dataset {
@@ -21,6 +21,10 @@ pub struct Dataset {
 pub trait File {
     /// Opens a variable of [`Content::Numbers`] of this type.
     fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored>;
+    /// Whether cells that were never written hold NetCDF's default fills.
+    fn has_default_fills(&self) -> bool;
+    /// Whether a variable is stored as float16, which is read as float32.
+    fn is_half(&self, variable: &Variable) -> bool;
     /// Reads all of a variable of [`Content::Text`].
     fn text(&self, variable: &Variable) -> Result<Vec<String>>;
 }
@@ -56,11 +60,22 @@ impl Variable {
     pub fn name(&self) -> &str {
         self.path.rsplit_once('/').map_or(&self.path, |(_, name)| name)
     }
+}
 
-    /// How its numbers are decoded. Refuses any other content.
-    pub fn decoder(&self) -> Result<Decoder> {
-        let name = match &self.content {
-            Content::Numbers(dtype) => return Decoder::new(*dtype, &self.attrs, &self.attr_types),
+impl Dataset {
+    /// How a variable's numbers are decoded. Refuses any other content.
+    pub fn decoder(&self, variable: &Variable, ranges: Ranges) -> Result<Decoder> {
+        let name = match &variable.content {
+            Content::Numbers(dtype) => {
+                let declared = Declared {
+                    dtype: *dtype,
+                    is_half: *dtype == DType::Float32 && self.file.is_half(variable),
+                    has_default_fill: self.file.has_default_fills(),
+                    attrs: &variable.attrs,
+                    attr_types: &variable.attr_types,
+                };
+                return Decoder::new(declared, ranges);
+            }
             Content::Text => "string",
             Content::Other(name) => name,
         };

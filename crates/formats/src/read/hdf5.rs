@@ -112,9 +112,7 @@ pub fn restore_attributes(hdf5: &Hdf5File, variable: &mut Variable) -> Result<()
             let values = halves.into_iter().map(|Half(x)| float(x.into())).collect();
             variable.attrs.insert(name.clone(), one_or_many(values));
             variable.attr_types.insert(name, DType::Float32);
-        } else if cf::PACKING.contains(&name.as_str())
-            && matches!(variable.content, Content::Numbers(_))
-        {
+        } else if cf::decides_values(&name) && matches!(variable.content, Content::Numbers(_)) {
             variable.content = Content::Other(format!("{:?} of {name}", attribute.datatype));
         }
     }

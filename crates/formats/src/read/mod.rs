@@ -3,6 +3,7 @@
 mod codecs;
 mod coords;
 mod dataset;
+mod filters;
 mod halves;
 mod hdf5;
 mod misread;
@@ -30,10 +31,14 @@ use self::{
     store::Store,
 };
 use crate::{
-    cf::Decoder,
+    cf::{Decoded, Decoder, Ranges},
     files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
+    integrity::trailer,
 };
+
+/// Raised whenever the same file comes to give other cells, so that no earlier import is reused.
+const DECODING_VERSION: u32 = 2;
 
 /// All of a variable but its cells.
 pub struct Description {
@@ -43,6 +48,10 @@ pub struct Description {
     pub stored_chunks: Option<Vec<u64>>,
     pub packing: Option<Packing>,
     pub labels: Labels,
+    /// Whether a valid range can mask some of its cells.
+    pub has_range: bool,
+    /// The cells of its coordinates that a valid range masked.
+    pub masked_labels: u64,
 }
 
 /// Where a variable is, and the state of the files that hold it.
@@ -52,6 +61,7 @@ pub struct Address {
     root: PathBuf,
     variable: String,
     pins: Arc<Pins>,
+    ranges: Ranges,
 }
 
 /// A variable's cells.
@@ -63,7 +73,12 @@ pub struct Opened {
 
 impl Description {
     /// Describes `variable`, or else the only data variable.
-    pub fn read(files: &Arc<dyn Files>, path: &Path, variable: Option<&str>) -> Result<Self> {
+    pub fn read(
+        files: &Arc<dyn Files>,
+        path: &Path,
+        variable: Option<&str>,
+        ranges: Ranges,
+    ) -> Result<Self> {
         let (root, implied) = store::find(&**files, path).map_err(|cause| fault(&cause))?;
         let watched = Pinned::new(files.clone(), None);
         let read = || {
@@ -75,16 +90,13 @@ impl Description {
                 None => files.walk(&root.join(&variable.path)).map_err(|cause| fault(&cause))?,
             };
             let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
-            let address = Address { root, variable: variable.path.clone(), pins };
-            let (schema, stored_chunks) = schema(&dataset, variable).map_err(about(variable))?;
-            let packing = variable.decoder()?.packing();
-            Ok(Self {
-                address,
-                schema,
-                stored_chunks,
-                packing,
-                labels: coords::labels(&dataset, variable)?,
-            })
+            let address = Address { root, variable: variable.path.clone(), pins, ranges };
+            let decoder = dataset.decoder(variable, ranges).map_err(about(variable))?;
+            let (schema, stored_chunks) =
+                schema(&dataset, variable, &decoder).map_err(about(variable))?;
+            let (packing, has_range) = (decoder.packing(), decoder.has_range());
+            let (labels, masked_labels) = coords::labels(&dataset, variable, ranges)?;
+            Ok(Self { address, schema, stored_chunks, packing, labels, has_range, masked_labels })
         };
         watched.vouch(read)
     }
@@ -102,12 +114,15 @@ fn dataset(
         Some(file) if file.read(0, 2).is_ok_and(|magic| magic == b"PK"[..]) => {
             zarr::open(Store::zip(file)?, only)
         }
-        Some(file) => netcdf::open(file),
+        Some(file) => netcdf::open(trailer::checked(file).map_err(damaged)?),
     }
 }
 
-fn schema(dataset: &Dataset, variable: &Variable) -> Result<(Schema, Option<Vec<u64>>)> {
-    let decoder = variable.decoder()?;
+fn schema(
+    dataset: &Dataset,
+    variable: &Variable,
+    decoder: &Decoder,
+) -> Result<(Schema, Option<Vec<u64>>)> {
     let (dims, shape, dtype) = (variable.dims.clone(), &variable.shape, decoder.dtype);
     let mut schema = Schema::new(dims, dtype, shape, vec![1; shape.len()])?;
     let stored = dataset.file.numbers(variable, decoder.declared)?;
@@ -127,7 +142,7 @@ impl Address {
             let dataset = dataset(&files, &self.root, file, Some(&self.variable))?;
             let variable = dataset.variables.iter().find(|it| it.path == self.variable);
             let variable = variable.ok_or_else(|| fault(&changed()))?;
-            let decoder = variable.decoder()?;
+            let decoder = dataset.decoder(variable, self.ranges)?;
             let stored = dataset.file.numbers(variable, decoder.declared)?;
             Ok(Opened { files: files.clone(), decoder, stored })
         };
@@ -141,7 +156,12 @@ impl Address {
 
     /// A hash that differs whenever the variable's cells might.
     pub fn fingerprint(&self) -> Digest {
-        Digest::of_value(&(&self.variable, &self.pins))
+        Digest::of_value(&(DECODING_VERSION, &self.variable, &self.pins, self.ranges))
+    }
+
+    /// The variable's name in its group. An array at a store's root has none.
+    pub fn name(&self) -> Option<&str> {
+        self.variable.rsplit('/').next().filter(|name| !name.is_empty())
     }
 }
 
@@ -151,8 +171,8 @@ impl Opened {
     }
 
     /// The decoded cells of a region.
-    pub fn read(&self, region: &Region) -> Result<Vec<u8>> {
-        Ok(self.decoder.decode(self.files.vouch(|| self.stored.read_once(region))?))
+    pub fn read(&self, region: &Region) -> Result<Decoded> {
+        self.decoder.decode(self.files.vouch(|| self.stored.read_once(region))?)
     }
 }
 

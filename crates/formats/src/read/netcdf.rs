@@ -233,6 +233,15 @@ impl File for NetCdf {
         hdf5::numbers(hdf5, variable, dtype)
     }
 
+    fn has_default_fills(&self) -> bool {
+        true
+    }
+
+    fn is_half(&self, variable: &Variable) -> bool {
+        let cells = self.hdf5.as_ref().and_then(|hdf5| hdf5.dataset(&variable.path).ok());
+        cells.is_some_and(|cells| halves::is_half(cells.dtype()))
+    }
+
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
         self.file.read_variable_as_strings(&variable.path).map_err(damaged)
     }

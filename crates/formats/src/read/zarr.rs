@@ -9,6 +9,7 @@ use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubse
 use super::{
     codecs, damaged,
     dataset::{Dataset, File, Variable, child},
+    filters,
     halves::widen,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
@@ -101,8 +102,7 @@ fn lost_coordinate(
 impl Zarr {
     /// Opens cells of `size` bytes.
     fn stored(&self, variable: &Variable, metadata: Value, size: usize) -> Result<Stored> {
-        let is_half = metadata["data_type"] == "float16"
-            || matches!(metadata["dtype"].as_str(), Some("<f2" | ">f2"));
+        let is_half = is_half(&metadata);
         let array = self.array(variable, metadata)?;
         let chunks = chunks(&array)?;
         let fetch: Fetch = Box::new(move |region| {
@@ -113,7 +113,7 @@ impl Zarr {
     }
 
     fn array(&self, variable: &Variable, mut metadata: Value) -> Result<Array<Keys>> {
-        codecs::drop_roundings(&mut metadata);
+        filters::prepare(&mut metadata)?;
         let metadata = match metadata["zarr_format"].as_u64() {
             Some(2) => serde_json::from_value(metadata).map(ArrayMetadata::V2),
             _ => serde_json::from_value(metadata).map(ArrayMetadata::V3),
@@ -127,6 +127,14 @@ impl Zarr {
 impl File for Zarr {
     fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
         self.stored(variable, self.metadata[&variable.path].clone(), dtype.size())
+    }
+
+    fn has_default_fills(&self) -> bool {
+        false
+    }
+
+    fn is_half(&self, variable: &Variable) -> bool {
+        is_half(&self.metadata[&variable.path])
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
@@ -154,6 +162,10 @@ impl File for Zarr {
         let bytes = self.stored(variable, metadata, width)?.read(&whole)?;
         Ok(bytes.chunks_exact(width).map(|text| letter.decode(text)).collect())
     }
+}
+
+fn is_half(metadata: &Value) -> bool {
+    metadata["data_type"] == "float16" || matches!(metadata["dtype"].as_str(), Some("<f2" | ">f2"))
 }
 
 /// How fixed-width text is stored.

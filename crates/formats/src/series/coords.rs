@@ -1,13 +1,18 @@
 //! The coordinates of a series, from those of its files.
 
-use halocline_core::{Coord, CoordValues, Labels, Result, Schema, ensure, error};
+use halocline_core::{Coord, CoordValues, Labels, Result, Schema, drop_ranges, ensure, error};
 
-use super::{Header, header::hash, order::misfit};
+use super::{Header, agree, order::misfit};
 use crate::cf;
 
 /// The first file's labels, with each coordinate that changes from file to file joined along `dim`.
 /// One that some file lacks describes only part of the array, and is left out.
-pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels> {
+pub fn join(
+    mut labels: Labels,
+    headers: &[Header],
+    dim: &str,
+    assume_same: bool,
+) -> Result<Labels> {
     let first = &headers[0];
     let mut coords = Vec::new();
     for coord in std::mem::take(&mut labels.coords) {
@@ -18,14 +23,21 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         let is_twin = |other: &&Coord| other.name == coord.name && other.dims == coord.dims;
         let parts = headers.iter().map(|header| header.own.iter().find(is_twin));
         let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
-        let is_constant = || parts.iter().all(|part| hash(part) == hash(&coord));
-        if coord.dims.is_empty() && coord.name != dim && is_constant() {
-            coords.push(coord);
-            continue;
+        if coord.dims.is_empty() && coord.name != dim {
+            let Some(odd) = parts.iter().position(|part| !agree::same_values(&coord, part)) else {
+                coords.push(coord);
+                continue;
+            };
+            if !assume_same {
+                agree::check_may_vary(&coord, parts[odd]).map_err(misfit(&headers[odd], first))?;
+            }
         }
-        let chained = cf::chain(&parts).map_err(|(i, cause)| {
+        let mut chained = cf::chain(&parts).map_err(|(i, cause)| {
             misfit(&headers[i], first)(error!(Invalid, "coordinate {:?}: {cause}", coord.name))
         })?;
+        if parts.len() > 1 {
+            drop_ranges(&mut chained.attrs);
+        }
         let axis = first.schema.axis(dim)?;
         let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
         coords.push(interleave(chained, &first.schema, &steps, dim)?);

@@ -8,10 +8,11 @@ use std::{
 use halocline_core::{Coord, CoordValues, Labels, Region, Result, Schema, ensure, error};
 
 use super::{
+    agree::{self, same_values},
     coords::interleave,
-    order::{check_units, show},
+    order::show,
 };
-use crate::cf;
+use crate::cf::{self, Meaning};
 
 /// An array, and its own labels.
 #[derive(Clone, Copy)]
@@ -20,9 +21,35 @@ pub struct Labelled<'a> {
     pub schema: &'a Schema,
     /// What describes its cells, and no others.
     pub labels: &'a Labels,
+    /// The name of the variable that its cells came from, if that is known.
+    pub variable: Option<&'a str>,
 }
 
 impl Labelled<'_> {
+    /// Refuses new cells that measure something else than the array's do, or at another level or
+    /// place. `dim` is the dimension of an append.
+    pub fn check_meaning(self, new: Labelled, dim: Option<&str>) -> Result<()> {
+        self.check_alike(new)?;
+        let unfit = |cause| error!(Invalid, "the new part does not fit: {cause}");
+        let [own, due] = [new, self].map(|it| Meaning::of(it.variable, &it.labels.attrs));
+        own.check_variable(&due).map_err(unfit)?;
+        for due in &self.labels.coords {
+            let Some(own) = new.counterpart(due, self) else { continue };
+            Meaning::of_joined(own)
+                .check_coord(&own.name, &Meaning::of_joined(due))
+                .map_err(unfit)?;
+            if !due.dims.is_empty() || agree::all_equal(own, due) {
+                continue;
+            }
+            match dim {
+                Some(dim) if own.dims == [dim] => {}
+                Some(_) if own.dims.is_empty() => agree::check_may_vary(due, own).map_err(unfit)?,
+                _ => return Err(unfit(agree::moved(due, own))),
+            }
+        }
+        Ok(())
+    }
+
     /// The array with `new` after its end on `dim`: its schema and labels, and where `new` is in it.
     pub fn append(self, new: Labelled, dim: &str) -> Result<(Schema, Labels, Region)> {
         self.check_alike(new)?;
@@ -53,7 +80,7 @@ impl Labelled<'_> {
                 coord
             };
             if !coord.dims.iter().any(|own| own == dim) {
-                return new.check_agrees(coord).map(|()| coord.clone());
+                return new.check_agrees(coord, self).map(|()| coord.clone());
             }
             let more = match new.coord(name) {
                 Some(more) if more.dims == coord.dims => more.clone(),
@@ -111,7 +138,7 @@ impl Labelled<'_> {
         let replaced =
             Schema { region: indices.plus(&self.schema.region.start()), ..self.schema.clone() };
         let there = self.labels.select(&self.schema.region, &replaced)?;
-        there.coords.iter().try_for_each(|coord| new.check_agrees(coord))?;
+        there.coords.iter().try_for_each(|coord| new.check_agrees(coord, self))?;
         Ok(replaced.region)
     }
 
@@ -130,9 +157,19 @@ impl Labelled<'_> {
         ensure!(gets.dims == has.dims, Invalid, "the new dimensions are ({dims}), not ({due})");
         let (dtype, due) = (gets.dtype, has.dtype);
         ensure!(dtype == due, Invalid, "the new cells are {dtype}, not {due}; convert them first");
-        new.labels.encode(gets)?;
-        let [own, due] = [new, self].map(|it| cf::text(&it.labels.attrs, "units"));
-        check_units(own, due).map_err(|cause| error!(Invalid, "the new cells do not fit: {cause}"))
+        new.labels.encode(gets).map(drop)
+    }
+
+    /// Its coordinate that stands for one of the array's: by name, or else by `standard_name`.
+    fn counterpart(&self, due: &Coord, array: Labelled) -> Option<&Coord> {
+        self.coord(&due.name).or_else(|| {
+            let kind = cf::text(&due.attrs, "standard_name")?;
+            let mut unmatched =
+                self.labels.coords.iter().filter(|it| array.coord(&it.name).is_none());
+            unmatched.find(|own| {
+                own.dims == due.dims && cf::text(&own.attrs, "standard_name") == Some(kind)
+            })
+        })
     }
 
     /// Whether a scalar coordinate does not describe these cells, and so must come to lie along `dim`.
@@ -143,24 +180,24 @@ impl Labelled<'_> {
     }
 
     /// Refuses to differ from a coordinate of the grid. One that is left out cannot differ.
-    fn check_agrees(self, due: &Coord) -> Result<()> {
-        let own = self.coord(&due.name).filter(|own| !own.dims.is_empty() && !due.dims.is_empty());
-        let agrees = own.is_none_or(|own| own.dims == due.dims && same_values(due, own));
+    fn check_agrees(self, due: &Coord, array: Labelled) -> Result<()> {
+        let own = self.counterpart(due, array).filter(|_| !due.dims.is_empty());
+        let Some(own) = own else { return Ok(()) };
+        let (name, dims, others) = (&own.name, own.dims.join(", "), due.dims.join(", "));
+        ensure!(
+            own.dims.is_empty() || own.dims == due.dims,
+            Invalid,
+            "the new coordinate {name:?} lies along ({dims}), not ({others}); transpose or drop it"
+        );
+        let agrees =
+            if own.dims.is_empty() { agree::all_equal(due, own) } else { agree::fits(due, own) };
         ensure!(
             agrees,
             Invalid,
-            "the new coordinate {:?} has other values than the array's",
-            due.name
+            "the new coordinate {name:?} has other values than the array's; \
+             put the cells on the array's grid, or store them as another array"
         );
         Ok(())
-    }
-}
-
-fn same_values(due: &Coord, own: &Coord) -> bool {
-    match (cf::positions(due, due), cf::positions(own, due)) {
-        (Ok(due), own) => own.is_ok_and(|own| own == due),
-        // Text, or numbers with gaps.
-        (Err(_), _) => due.values == own.values,
     }
 }
 

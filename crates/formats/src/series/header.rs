@@ -6,13 +6,14 @@ use std::{
 };
 
 use halocline_core::{
-    Coord, CoordValues, DType, Digest, Labels, Packing, Result, Schema, ensure, error, limits,
+    Coord, CoordValues, DType, Digest, Labels, Packing, Result, Schema, drop_ranges, ensure, error,
+    limits,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Series, coords, order};
 use crate::{
-    cf,
+    cf::{self, Meaning, Ranges},
     files::{Files, about_file, expand},
     grid,
     numbers::{cast, cells},
@@ -27,11 +28,27 @@ pub struct Survey {
     pub question: Question,
 }
 
-/// The variable that is wanted, and the dimension along which its files are joined.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What is wanted of some files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Question {
-    variable: Option<String>,
-    dim: Option<String>,
+    /// The variable, or else the only data variable.
+    pub variable: Option<String>,
+    /// The dimension along which the files are joined, or else the one that is time.
+    pub dim: Option<String>,
+    /// Whether cells outside a valid range are kept, and not masked.
+    pub no_valid_range: bool,
+    /// The type of the array that the cells are to be written to, if it exists.
+    pub onto: Option<DType>,
+    /// Whether the user vouches for files whose names, units or scalar positions differ.
+    pub assume_same: bool,
+}
+
+/// A coordinate that all the files must share, without its values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct GridCoord {
+    pub name: String,
+    pub hash: Digest,
+    pub meaning: Meaning,
 }
 
 /// What a series must know of one file. It does not grow with the grid.
@@ -44,50 +61,49 @@ pub struct Header {
     pub(super) packing: Option<Packing>,
     /// Whether the dimension is only a scalar coordinate here, and was added to the schema.
     pub(super) is_stacked: bool,
-    pub(super) units: Option<String>,
+    pub(super) meaning: Meaning,
+    pub(super) has_range: bool,
+    pub(super) masked_labels: u64,
     /// The coordinates that may differ from file to file: scalars, and those along the dimension.
     pub(super) own: Vec<Coord>,
-    /// A hash of each of the others.
-    pub(super) grid: Vec<(String, Digest)>,
+    /// The others.
+    pub(super) grid: Vec<GridCoord>,
 }
 
 impl Survey {
-    /// Finds the files that some paths or patterns name. Several are joined along `dim`, or else
-    /// along the one dimension that is time.
+    /// Finds the files that some paths or patterns name.
     pub fn new(
         files: &Arc<dyn Files>,
         sources: &[PathBuf],
-        variable: Option<&str>,
-        dim: Option<&str>,
+        mut question: Question,
     ) -> Result<Self> {
         let (mut paths, most) = (Vec::new(), limits::IMPORT_FILES);
         for source in sources {
             paths.extend(expand(&**files, source)?);
             ensure!(paths.len() <= most, Invalid, "one import reads at most {most} files");
         }
-        let dim = match (dim, &paths[..]) {
-            (_, []) => return Err(error!(Invalid, "name a file to import")),
-            (None, [first, _, ..]) => {
-                let first = Description::read(files, first, variable).map_err(about_file(first))?;
-                Some(time_dim(&first)?)
-            }
-            (dim, _) => dim.map(str::to_owned),
-        };
-        Ok(Self { paths, question: Question { variable: variable.map(str::to_owned), dim } })
+        ensure!(!paths.is_empty(), Invalid, "name a file to import");
+        if let (None, [first, _, ..]) = (&question.dim, &paths[..]) {
+            let first = question.describe(files, first).map_err(about_file(first))?;
+            question.dim = Some(time_dim(&first)?);
+        }
+        Ok(Self { paths, question })
     }
 
     /// Orders and checks the files, given every header. Gives the array's labels too.
     pub fn finish(self, files: &Arc<dyn Files>, headers: Vec<Header>) -> Result<(Series, Labels)> {
-        let Question { variable, dim } = self.question;
-        let headers = order::arrange(headers, dim.as_deref())?;
+        let Question { dim, assume_same, .. } = &self.question;
+        let headers = order::arrange(headers, dim.as_deref(), *assume_same)?;
         let first = &headers[0];
-        let again = Description::read(files, &first.path, variable.as_deref());
+        let again = self.question.describe(files, &first.path);
         let again = again.and_then(|again| again.address.check(&first.address).map(|()| again));
-        let labels = again.map_err(about_file(&first.path))?.labels;
-        let labels = match &dim {
-            Some(dim) => coords::join(labels, &headers, dim)?,
-            None => labels,
-        };
+        let mut labels = again.map_err(about_file(&first.path))?.labels;
+        if let Some(dim) = dim {
+            labels = coords::join(labels, &headers, dim, *assume_same)?;
+        }
+        if headers.len() > 1 {
+            drop_ranges(&mut labels.attrs);
+        }
         Ok((order::series(headers, dim.as_deref())?, labels))
     }
 }
@@ -110,13 +126,22 @@ fn time_dim(file: &Description) -> Result<String> {
 impl Question {
     /// Reads one file's header.
     pub fn ask(&self, files: &Arc<dyn Files>, path: &Path) -> Result<Header> {
-        let file = Description::read(files, path, self.variable.as_deref());
+        let file = self.describe(files, path);
         file.and_then(|file| self.header(path, file)).map_err(about_file(path))
     }
 
+    fn describe(&self, files: &Arc<dyn Files>, path: &Path) -> Result<Description> {
+        let ranges = match self.onto {
+            _ if self.no_valid_range => Ranges::Ignore,
+            Some(dtype) if !dtype.is_float() => Ranges::KeepIntegers,
+            _ => Ranges::Mask,
+        };
+        Description::read(files, path, self.variable.as_deref(), ranges)
+    }
+
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
-        let Description { address, mut schema, mut stored_chunks, packing, labels } = file;
-        let units = cf::text(&labels.attrs, "units").map(str::to_owned);
+        let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
+        let meaning = Meaning::of(address.name(), &labels.attrs);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
         if let Some(dim) = &self.dim {
             is_stacked = labels.coords.iter().any(|it| it.name == *dim && it.dims.is_empty());
@@ -132,7 +157,8 @@ impl Question {
                 if coord.dims.is_empty() || coord.dims.contains(dim) {
                     own.push(coord);
                 } else {
-                    grid.push((coord.name.clone(), hash(&coord)));
+                    let (hash, meaning) = (hash(&coord), Meaning::of_coord(&coord));
+                    grid.push(GridCoord { name: coord.name, hash, meaning });
                 }
             }
         }
@@ -144,7 +170,9 @@ impl Question {
             stored_chunks,
             packing,
             is_stacked,
-            units,
+            meaning,
+            has_range: file.has_range,
+            masked_labels: file.masked_labels,
             own,
             grid,
         })
@@ -152,7 +180,7 @@ impl Question {
 }
 
 /// A hash of a coordinate's values, whatever their type and the bits of their NaNs.
-pub(super) fn hash(coord: &Coord) -> Digest {
+fn hash(coord: &Coord) -> Digest {
     let values = match &coord.values {
         CoordValues::Text(names) => Digest::of_value(names),
         CoordValues::Numbers(dtype, bytes) => {
@@ -161,6 +189,5 @@ pub(super) fn hash(coord: &Coord) -> Digest {
             Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>()))
         }
     };
-    let units = cf::text(&coord.attrs, "units").filter(|_| cf::counts_time(coord));
-    Digest::of_value(&(&coord.dims, units, values))
+    Digest::of_value(&(&coord.dims, values))
 }

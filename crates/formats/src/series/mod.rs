@@ -4,6 +4,7 @@
 //! plain data, so any machine that sees the same files can make a [`Reader`] of it. It pins the
 //! state of every file: a reader gives the cells as they were at the survey, or an error.
 
+mod agree;
 mod coords;
 mod edit;
 mod header;
@@ -29,6 +30,12 @@ pub struct Series {
     pub schema: Schema,
     /// The grid of boxes that can each be read without decompressing much else.
     pub grain: Vec<u64>,
+    /// The variable's name in the first file, if it has one.
+    pub variable: Option<String>,
+    /// Whether a valid range can mask some of its cells.
+    pub has_range: bool,
+    /// The cells of its coordinates that a valid range masked.
+    pub masked_labels: u64,
     /// The grid in which cells are compressed, if they are.
     stored_chunks: Option<Vec<u64>>,
     /// The axis along which the files follow one another.

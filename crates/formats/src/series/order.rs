@@ -1,10 +1,12 @@
 //! Putting files in order, and refusing those that do not belong together.
 
+use std::collections::BTreeMap;
+
 use halocline_core::{Coord, Error, Result, Schema, ensure, error};
 
-use super::{Header, Member, Series};
+use super::{Header, Member, Series, header::GridCoord};
 use crate::{
-    cf::{self, Position},
+    cf::{self, Meaning, Position},
     grid,
     numbers::common_type,
 };
@@ -13,6 +15,8 @@ use crate::{
 const OPENING_BYTES: u64 = 4 << 20;
 /// Smaller files are read several at a time.
 const GRAIN_BYTES: u64 = 1 << 20;
+/// The most distinct descriptions of one variable that later files are compared with.
+const DESCRIPTIONS: usize = 64;
 
 /// Blames a file for not fitting with another.
 pub fn misfit<'a>(file: &'a Header, other: &'a Header) -> impl Fn(Error) -> Error + 'a {
@@ -21,8 +25,11 @@ pub fn misfit<'a>(file: &'a Header, other: &'a Header) -> impl Fn(Error) -> Erro
 }
 
 /// The files in the order of their coordinate on `dim`.
-pub fn arrange(headers: Vec<Header>, dim: Option<&str>) -> Result<Vec<Header>> {
+pub fn arrange(headers: Vec<Header>, dim: Option<&str>, assume_same: bool) -> Result<Vec<Header>> {
     let (Some(dim), [first, _, ..]) = (dim, &headers[..]) else { return Ok(headers) };
+    if !assume_same {
+        check_meanings(&headers)?;
+    }
     let mut spans = Vec::new();
     for header in &headers {
         check_grid(header, first, dim).map_err(misfit(header, first))?;
@@ -85,33 +92,46 @@ fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {
         let (own, due) = (own.region.len(axis), due.region.len(axis));
         ensure!(own == due, Invalid, "its {name:?} has {own} cells, not {due}");
     }
-    for (name, _) in header.grid.iter().chain(&first.grid) {
-        let hash = |of: &Header| of.grid.iter().find(|it| it.0 == *name).map(|it| it.1);
-        let (own, due) = (hash(header), hash(first));
-        ensure!(own.and(due).is_some(), Invalid, "only one has the coordinate {name:?}");
-        ensure!(own == due, Invalid, "its coordinate {name:?} has other values");
-    }
-    check_units(header.units.as_deref(), first.units.as_deref())
-}
-
-/// Refuses units that surely differ.
-pub fn check_units(own: Option<&str>, due: Option<&str>) -> Result<()> {
-    if let (Some(own), Some(due)) = (own, due) {
-        let differ = is_kelvin(own).zip(is_kelvin(due)).is_some_and(|(own, due)| own != due);
-        ensure!(!differ, Invalid, "its units are {own:?}, not {due:?}");
+    for GridCoord { name, .. } in header.grid.iter().chain(&first.grid) {
+        let [own, due] = [header, first].map(|of| of.grid.iter().find(|it| it.name == *name));
+        let (Some(own), Some(due)) = (own, due) else {
+            return Err(error!(Invalid, "only one has the coordinate {name:?}"));
+        };
+        ensure!(own.hash == due.hash, Invalid, "its coordinate {name:?} has other values");
     }
     Ok(())
 }
 
-/// Whether a temperature is in kelvins or in degrees Celsius. One archive spells a unit in many
-/// ways, so a difference in any other is no proof of anything.
-fn is_kelvin(units: &str) -> Option<bool> {
-    let word = units.to_lowercase().replace(['_', ' ', '°'], "");
-    match ["degrees", "degree", "deg", ""].iter().find_map(|prefix| word.strip_prefix(prefix))? {
-        "k" | "kelvin" | "kelvins" => Some(true),
-        "c" | "celsius" => Some(false),
-        _ => None,
+/// Refuses files whose variables or coordinates measure different things. A file that says little
+/// agrees with any other, so each is compared with every distinct description before it.
+fn check_meanings(headers: &[Header]) -> Result<()> {
+    let mut variables: Vec<&Header> = Vec::new();
+    let mut coords: BTreeMap<&str, Vec<(Meaning, &Header)>> = BTreeMap::new();
+    for header in headers {
+        if variables.iter().all(|seen| seen.meaning != header.meaning) {
+            for seen in &variables {
+                header.meaning.check_variable(&seen.meaning).map_err(misfit(header, seen))?;
+            }
+            if variables.len() < DESCRIPTIONS {
+                variables.push(header);
+            }
+        }
+        let own = header.own.iter().map(|it| (&it.name, Meaning::of_joined(it)));
+        for (name, meaning) in
+            own.chain(header.grid.iter().map(|it| (&it.name, it.meaning.clone())))
+        {
+            let earlier = coords.entry(name).or_default();
+            if earlier.iter().all(|(seen, _)| *seen != meaning) {
+                for (seen, file) in earlier.iter() {
+                    meaning.check_coord(name, seen).map_err(misfit(header, file))?;
+                }
+                if earlier.len() < DESCRIPTIONS {
+                    earlier.push((meaning, header));
+                }
+            }
+        }
     }
+    Ok(())
 }
 
 /// Files that are in order, as one array.
@@ -137,6 +157,9 @@ pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
     let grain = grid::join(&least, &shape, size, GRAIN_BYTES);
     let stored_chunks = if is_alone { stored_chunks.clone() } else { Some(grain.clone()) };
 
+    let variable = first.address.name().map(str::to_owned);
+    let has_range = headers.iter().any(|header| header.has_range);
+    let masked_labels = first.masked_labels;
     let (is_stacked, mut end) = (*is_stacked, 0);
     let member = |Header { path, address, schema, packing, .. }| {
         let start = end;
@@ -144,5 +167,15 @@ pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
         Member { path, address, span: start..end, packing }
     };
     let members = headers.into_iter().map(member).collect();
-    Ok(Series { schema, grain, stored_chunks, axis, is_stacked, members })
+    Ok(Series {
+        schema,
+        grain,
+        variable,
+        has_range,
+        masked_labels,
+        stored_chunks,
+        axis,
+        is_stacked,
+        members,
+    })
 }

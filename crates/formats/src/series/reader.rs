@@ -1,12 +1,19 @@
 //! Reading the cells of a series.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
-use halocline_core::{Region, Result, copy_cells, ensure};
+use halocline_core::{Region, Result, Schema, copy_cells, ensure};
 use parking_lot::Mutex;
 
 use super::Series;
 use crate::{
+    cf,
     files::{Files, about_file},
     grid,
     numbers::cast,
@@ -23,18 +30,28 @@ pub struct Reader {
     files: Arc<dyn Files>,
     /// By their place in the series, with the last used first.
     open: Mutex<VecDeque<(usize, Arc<Opened>)>>,
+    /// Whether a valid range has masked any cell yet. Until then no read need look for one.
+    has_masked: AtomicBool,
 }
 
 /// Reads that take each cell about once. It keeps what they decompress and do not yet want.
 pub struct Pass {
-    whole: Region,
+    reader: Arc<Reader>,
     stored: Stored,
+}
+
+/// What one read gives.
+pub struct Cells {
+    /// The decoded cells, little-endian and in C order.
+    pub bytes: Vec<u8>,
+    /// How many of them a valid range masked.
+    pub masked: u64,
 }
 
 impl Reader {
     /// Opens nothing until it is read.
     pub fn new(files: Arc<dyn Files>, series: Series) -> Arc<Self> {
-        Arc::new(Self { series, files, open: Mutex::default() })
+        Arc::new(Self { series, files, open: Mutex::default(), has_masked: false.into() })
     }
 
     /// Starts a pass over some or all of the cells.
@@ -42,10 +59,11 @@ impl Reader {
         let Series { schema, stored_chunks, .. } = &self.series;
         let reader = self.clone();
         let fetch = Box::new(move |region: &Region| reader.read(region).map(Into::into));
-        let (reader, whole) = (self.clone(), schema.region.clone());
+        let reader = self.clone();
         let packings = Box::new(move |block: &Region| reader.series.packings(block));
-        let array = (&whole.shape()[..], schema.dtype);
-        Pass { stored: Stored::shelved(array, stored_chunks.clone(), packings, fetch), whole }
+        let array = (&schema.region.shape()[..], schema.dtype);
+        let stored = Stored::shelved(array, stored_chunks.clone(), packings, fetch);
+        Pass { reader: self.clone(), stored }
     }
 
     fn read(&self, region: &Region) -> Result<Vec<u8>> {
@@ -78,19 +96,24 @@ impl Reader {
         let cells = file.read(&own);
         let mut open = self.open.lock();
         open.retain(|it| it.0 != index);
-        let cells = cells?;
+        let decoded = cells?;
         open.push_front((index, file.clone()));
         open.truncate(OPEN_FILES);
         drop(open);
-        Ok(cast(cells, file.dtype(), schema.dtype))
+        self.has_masked.fetch_or(decoded.has_invalid, Ordering::SeqCst);
+        Ok(cast(decoded.cells, file.dtype(), schema.dtype))
     }
 }
 
 impl Pass {
-    /// The decoded cells of a region, little-endian and in C order, on up to this many threads.
-    pub fn read(&self, threads: u64, region: &Region) -> Result<Vec<u8>> {
-        let inside = self.whole.contains(region) && region.cells() > 0;
-        ensure!(inside, Invalid, "{:?} is not a region of {:?}", region.0, self.whole.0);
-        self.stored.read_on(threads, region)
+    /// Reads a region, on up to this many threads.
+    pub fn read(&self, threads: u64, region: &Region) -> Result<Cells> {
+        let Schema { region: whole, dtype, .. } = &self.reader.series.schema;
+        let inside = whole.contains(region) && region.cells() > 0;
+        ensure!(inside, Invalid, "{:?} is not a region of {:?}", region.0, whole.0);
+        let mut bytes = self.stored.read_on(threads, region)?;
+        let has_masked = self.reader.has_masked.load(Ordering::SeqCst);
+        let masked = if has_masked { cf::settle(*dtype, &mut bytes) } else { 0 };
+        Ok(Cells { bytes, masked })
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::Result;
 use halocline_formats::{
-    Reader, Survey,
+    Question, Reader, Survey,
     files::{Blob, Entry, Files, LocalFiles, Stamp, is_parsing},
 };
 use netcdf_writer::{NcFileBuilder, NcWriteFormat, NcWriteOptions};
@@ -54,10 +54,10 @@ impl Blob for Brittle<Arc<dyn Blob>> {
 
 fn import(path: &Path, left: &Arc<AtomicI64>) -> Result<Vec<u8>> {
     let files: Arc<dyn Files> = Arc::new(Brittle(LocalFiles, left.clone()));
-    let survey = Survey::new(&files, &[path.to_owned()], None, None)?;
+    let survey = Survey::new(&files, &[path.to_owned()], Question::default())?;
     let header = survey.question.ask(&files, path)?;
     let reader = Reader::new(files.clone(), survey.finish(&files, vec![header])?.0);
-    reader.pass().read(1, &reader.series.schema.region)
+    Ok(reader.pass().read(1, &reader.series.schema.region)?.bytes)
 }
 
 #[test]

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use halocline_core::{Digest, Region, check_name};
-use halocline_formats::{LEFT_OUT, Source};
+use halocline_core::{Digest, ErrorKind, Region, check_name};
+use halocline_formats::{LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     client::{Client, Placing, committed, request_id},
     interrupt::Interrupt,
-    model::{Job, JobState, NewImport, NewUpload, Part, Upload},
+    model::{Job, JobState, NewImport, NewUpload, Origin, Part, Upload},
     output::{Output, Unit, complain, counted},
 };
 
@@ -41,6 +41,13 @@ pub struct Arguments {
     /// Chunk lengths. A dimension that is left out keeps the file's
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<Length>,
+    /// Keep the cells outside valid_range, valid_min and valid_max, which otherwise become NaN
+    #[arg(long)]
+    no_valid_range: bool,
+    /// Join files, or write to an array, although their variables' names, units or levels differ.
+    /// Nothing is converted
+    #[arg(long)]
+    assume_same: bool,
     #[command(flatten)]
     placing: placing::Arguments,
     #[command(flatten)]
@@ -52,7 +59,7 @@ impl Arguments {
         self.check_name()?;
         let urls: Vec<_> =
             self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
-        let job = match urls.len() {
+        let Imported { job, masked } = match urls.len() {
             0 => self.upload(client, out).await?,
             count if count == self.paths.len() => self.on_nodes(urls, client, out).await?,
             _ => bail!(
@@ -61,6 +68,7 @@ impl Arguments {
         };
         jobs::conclude(&job, out)?;
         let array = committed(&job)?;
+        report_masked(&job, masked);
         let attrs =
             client.array(&array.name, Some(array.version)).await.ok().and_then(|it| it.attrs);
         if let Some(names) = attrs.as_ref().and_then(|attrs| attrs.get(LEFT_OUT)) {
@@ -82,7 +90,12 @@ impl Arguments {
         Ok(check_name(&self.name)?)
     }
 
-    async fn on_nodes(self, sources: Vec<String>, client: &Client, out: Output) -> Result<Job> {
+    async fn on_nodes(
+        self,
+        sources: Vec<String>,
+        client: &Client,
+        out: Output,
+    ) -> Result<Imported> {
         let placing = Placing::from(self.placing);
         let request = NewImport {
             request_id: String::new(),
@@ -93,6 +106,8 @@ impl Arguments {
             chunks: self.chunks.into_iter().map(|length| (length.dim, length.cells)).collect(),
             append_dim: placing.append_dim.clone(),
             region: placing.region.clone(),
+            no_valid_range: self.no_valid_range,
+            assume_same: self.assume_same,
             ttl: self.life.ttl,
         };
         let import = || async {
@@ -100,23 +115,36 @@ impl Arguments {
             let job = Interrupt::catch()?.or(client.import(&request, Duration::ZERO)).await??;
             jobs::watch(client, job, out).await
         };
-        placing.until_unmoved(import).await
+        let job = placing.until_unmoved(import).await?;
+        Ok(Imported { masked: job.stats.counts.get("cells_masked").copied().unwrap_or(0), job })
     }
 
-    async fn upload(self, client: &Client, out: Output) -> Result<Job> {
-        let Self { paths, name, variable, concat_dim, chunks, placing, life } = self;
+    async fn upload(self, client: &Client, out: Output) -> Result<Imported> {
+        let Self { paths, name, variable, concat_dim, chunks, placing, life, assume_same, .. } =
+            self;
         let placing = Placing::from(placing);
-        let concat_dim = concat_dim.or_else(|| placing.append_dim.clone());
+        let mut onto = None;
+        if placing.append_dim.is_some() || placing.region.is_some() {
+            // If there is no such array, the upload's refusal says what to do.
+            onto = match client.array(&name, None).await {
+                Err(failure) if failure.kind == ErrorKind::NotFound => None,
+                array => Some(array?.schema.dtype),
+            };
+        }
+        let dim = concat_dim.or_else(|| placing.append_dim.clone());
+        let question =
+            Question { variable, dim, no_valid_range: self.no_valid_range, onto, assume_same };
         let bar = out.bar(Unit::Files, "reading headers".into(), 0);
         let seen = |files: usize| {
             bar.set_length(files as u64);
             bar.inc(1);
         };
-        let source = Source::open_many(&paths, variable.as_deref(), concat_dim.as_deref(), seen)?;
+        let source = Source::open_many(&paths, question, seen)?;
         drop(bar);
         let schema = values::rechunked(&source.schema, &chunks)?;
         let request = Client::new_upload(&name, &placing, &schema, source.labels.clone());
-        let request = NewUpload { ttl: life.ttl, ..request };
+        let variable = source.series().variable.clone();
+        let request = NewUpload { ttl: life.ttl, variable, assume_same, ..request };
         let files = source.series().fingerprint(&schema.region);
         let import =
             (&name, format!("{placing:?} {:?}", request.ttl), &schema, &source.labels, files);
@@ -129,7 +157,30 @@ impl Arguments {
         };
         let ended = placing.until_unmoved(|| sending.send(request.clone())).await;
         sending.bookmark.into_iter().for_each(Bookmark::remove);
-        ended
+        Ok(Imported { job: ended?, masked: sending.source.masked() })
+    }
+}
+
+/// An import that has ended.
+struct Imported {
+    job: Job,
+    /// The cells that it read and that a valid range masked.
+    masked: u64,
+}
+
+/// A range can be stale, so the user is told what it has done.
+fn report_masked(job: &Job, masked: u64) {
+    const REMEDY: &str = "if that range is wrong, import again with --no-valid-range";
+    if masked > 0 {
+        let cells = counted(masked, "cell");
+        complain(format_args!("note: masked {cells} outside the variable's valid range; {REMEDY}"));
+    }
+    let has_range = matches!(job.request, Origin::Import { has_valid_range: true, .. });
+    if has_range && job.stats.counts.get("chunks_reused").is_some_and(|&count| count > 0) {
+        complain(format_args!(
+            "note: the reused chunks were not read again, so any of their cells that the \
+             variable's valid range masked are not counted; {REMEDY}"
+        ));
     }
 }
 

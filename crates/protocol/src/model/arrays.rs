@@ -117,6 +117,9 @@ pub enum Origin {
         files: u64,
         /// The variable, if one was named.
         variable: Option<String>,
+        /// Whether the files have a valid range that was applied.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_valid_range: bool,
     },
     /// The nodes made synthetic sea temperatures.
     Generate {

@@ -29,6 +29,12 @@ pub struct NewImport {
     /// Replaces a box of the output with the cells.
     #[schema(value_type = Option<Object>, example = json!({"time": [10, 11]}))]
     pub region: Option<Where>,
+    /// Keeps the cells that lie outside the variable's valid range, which otherwise become NaN.
+    #[serde(default)]
+    pub no_valid_range: bool,
+    /// Joins cells although their names, units or scalar positions differ. Nothing is converted.
+    #[serde(default)]
+    pub assume_same: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
 }

@@ -179,6 +179,11 @@ pub struct NewUpload {
     /// Puts the cells in place of a box of `output`.
     #[schema(value_type = Option<Object>, example = json!({"time": [10, 11]}))]
     pub region: Option<Where>,
+    /// The name of the variable that the cells come from. Later writes to the array are held to it.
+    pub variable: Option<String>,
+    /// Writes to an array although its names, units or scalar positions differ. Nothing is converted.
+    #[serde(default)]
+    pub assume_same: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
 }

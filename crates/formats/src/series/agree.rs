@@ -1,0 +1,114 @@
+//! Whether two coordinates put cells in the same place. Their units are compared elsewhere.
+
+use halocline_core::{Coord, CoordValues, DType, Error, Result, error};
+
+use super::order::show;
+use crate::{
+    cf::{self, ASSUME_SAME},
+    numbers::{cast, cells},
+};
+
+/// Names that mean a level or a place even where no attribute says so.
+const PLACES: [&str; 16] = [
+    "lat",
+    "latitude",
+    "lon",
+    "longitude",
+    "x",
+    "y",
+    "z",
+    "depth",
+    "height",
+    "altitude",
+    "lev",
+    "level",
+    "zlev",
+    "plev",
+    "pressure",
+    "pressure_level",
+];
+
+/// Whether both have the same values, whatever their types and their units of time.
+pub fn same_values(due: &Coord, own: &Coord) -> bool {
+    compare(due, own, |due, own| due == own || due.is_nan() && own.is_nan())
+}
+
+/// As [`same_values`], but a value that only `own` lacks contradicts nothing.
+pub fn fits(due: &Coord, own: &Coord) -> bool {
+    compare(due, own, |due, own| due == own || own.is_nan())
+}
+
+/// Whether each value of `many` is that of `scalar`.
+pub fn all_equal(many: &Coord, scalar: &Coord) -> bool {
+    let values = match (&scalar.values, &many.values) {
+        (CoordValues::Text(one), CoordValues::Text(all)) => {
+            CoordValues::Text(one.iter().cycle().take(all.len()).cloned().collect())
+        }
+        (CoordValues::Numbers(own, one), CoordValues::Numbers(dtype, all)) => {
+            CoordValues::Numbers(*own, one.repeat(all.len() / dtype.size()).into())
+        }
+        _ => return false,
+    };
+    same_values(many, &Coord { values, ..scalar.clone() })
+}
+
+fn compare(due: &Coord, own: &Coord, agree: impl Fn(f64, f64) -> bool) -> bool {
+    let (CoordValues::Numbers(due_type, due_bytes), CoordValues::Numbers(own_type, own_bytes)) =
+        (&due.values, &own.values)
+    else {
+        return due.values == own.values;
+    };
+    let (due_places, own_places) = (cf::positions(due, due), cf::positions(own, due));
+    if matches!((&due_places, &own_places), (Ok(due), Ok(own)) if due == own) {
+        return true;
+    }
+    // Numbers with gaps cannot be converted, so they are compared only on the same scale.
+    let is_plain =
+        due_type.is_float() && own_type.is_float() || due_places.is_err() || own_places.is_err();
+    if !is_plain || !cf::is_alike(own, due) {
+        return false;
+    }
+    // A level of 0.1 is the same level in a float32 file and in a float64 one.
+    let is_single = [due_type, own_type].contains(&&DType::Float32) && !cf::counts_time(due);
+    let round = |x: f64| if is_single { f64::from(x as f32) } else { x };
+    let due = cast(due_bytes.to_vec(), *due_type, DType::Float64);
+    let own = cast(own_bytes.to_vec(), *own_type, DType::Float64);
+    due.len() == own.len() && cells(&due).zip(cells(&own)).all(|(a, b)| agree(round(a), round(b)))
+}
+
+/// Refuses a change in a scalar that gives the cells' level or place. Any other may come to lie
+/// along the dimension on which cells are joined.
+pub fn check_may_vary(due: &Coord, own: &Coord) -> Result<()> {
+    if is_place(due) || is_place(own) { Err(moved(due, own)) } else { Ok(()) }
+}
+
+fn is_place(coord: &Coord) -> bool {
+    let attr = |name| cf::text(&coord.attrs, name).unwrap_or_default().to_lowercase();
+    let measures_place = ["m", "cm", "km", "Pa", "hPa", "dbar", "degrees"]
+        .iter()
+        .any(|unit| cf::text(&coord.attrs, "units").is_some_and(|own| cf::same_unit(own, unit)));
+    measures_place
+        || ["x", "y", "z"].contains(&&*attr("axis"))
+        || !attr("positive").is_empty()
+        || PLACES.contains(&&*coord.name.to_lowercase())
+        || PLACES.contains(&&*attr("standard_name"))
+}
+
+/// The refusal of cells whose scalar coordinate is not the one that is due.
+pub fn moved(due: &Coord, own: &Coord) -> Error {
+    let value = |coord: &Coord| match &coord.values {
+        CoordValues::Text(names) if coord.dims.is_empty() => {
+            format!("{} = {:?}", coord.name, names[0])
+        }
+        _ if coord.dims.is_empty() => {
+            show(coord, 0).unwrap_or_else(|_| format!("a missing {}", coord.name))
+        }
+        _ => format!("other values of {}", coord.name),
+    };
+    error!(
+        Invalid,
+        "its cells lie at {}, not at {}; store them as another array, {ASSUME_SAME}",
+        value(own),
+        value(due)
+    )
+}

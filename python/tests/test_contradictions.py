@@ -1,0 +1,213 @@
+"""A series, an append or a region write may not join cells that measure different things."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import halocline
+from conftest import Cluster, started
+from support import fresh
+
+Change = Callable[[xr.DataArray], xr.DataArray]
+WAYS = [
+    f"{what} by {whom}"
+    for what in ["series", "append", "region"]
+    for whom in ["command", "nodes", "put"]
+    if (what, whom) != ("series", "put")
+]
+
+
+def sea() -> xr.DataArray:
+    coords: dict[str, Any] = {
+        "time": pd.date_range("2001-01-01", periods=2),
+        "y": ("y", [1.0, 2.0], {"units": "km"}),
+        "x": [1, 2],
+        "depth": ((), 0.1, {"units": "m", "positive": "down"}),
+        "lat": (("y", "x"), [[1.0, 2.0], [3.0, 4.0]], {"units": "degrees_north"}),
+        "tide": ("time", [1.0, 2.0], {"units": "m"}),
+        "born": ("x", [1, 2], {"units": "days since 1990-01-01", "calendar": "noleap"}),
+    }
+    attrs = {
+        "units": "K",
+        "standard_name": "sea_water_temperature",
+        "long_name": "Temperature",
+        "cell_methods": "time: mean",
+    }
+    return xr.DataArray(
+        np.arange(8.0).reshape(2, 2, 2), coords, ("time", "y", "x"), "thetao", attrs
+    )
+
+
+def labelled(coord: str, **attrs: str) -> Change:
+    return lambda data: data.assign_coords(
+        {coord: (data[coord].dims, data[coord].values, data[coord].attrs | attrs)}
+    )
+
+
+def bare(name: str | None, **attrs: str) -> Change:
+    return lambda data: data.rename(name).drop_attrs(deep=False).assign_attrs(attrs)
+
+
+@dataclass(frozen=True)
+class Site:
+    """A cluster whose nodes may read a folder."""
+
+    cluster: Cluster
+    client: halocline.Client
+    folder: Path
+
+    def join(
+        self, way: str, change: Change, first: Change | None = None, force: bool = False
+    ) -> str:
+        """Joins a changed second day to the first. Gives the refusal, or checks the cells."""
+        (what, _, whom), name = way.split(), fresh()
+        whole = first(sea()) if first else sea()
+        parts = [whole[:1] if what != "region" else whole.copy(data=whole.values * [[[1]], [[0]]])]
+        parts.append(change(sea()[1:]))
+        paths = [self.folder / f"{name}-{index}.nc" for index in range(2)]
+        for part, path in zip(parts, paths, strict=True):
+            part.to_netcdf(path)
+        sources = [f"file://{path}" if whom == "nodes" else path for path in paths]
+        if what != "series":
+            self.cluster.run("import", sources.pop(0), name)
+        if whom == "put":
+            placing: Any = {"append_dim": "time"} if what == "append" else {"region": "auto"}
+            try:
+                self.client.put(
+                    name, parts[1], **placing, **({"assume_same": True} if force else {})
+                )
+            except halocline.Invalid as refusal:
+                return str(refusal)
+        else:
+            flags = {"series": [], "append": ["--append-dim=time"], "region": ["--region=auto"]}[
+                what
+            ]
+            flags += ["--assume-same"] * force
+            done = self.cluster.run("import", *sources, name, *flags, check=False)
+            if done.returncode:
+                return done.stderr
+        np.testing.assert_array_equal(self.client[name].read(), whole)
+        assert self.client[name].attrs == whole.attrs
+        return ""
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
+    folder, home = tmp_path_factory.mktemp("files"), tmp_path_factory.mktemp("site")
+    (home / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"\n')
+    with started(home / "cluster", "--locations", home / "locations.toml") as cluster:
+        yield Site(cluster, halocline.connect(cluster.dir), folder)
+
+
+#: Labels that contradict the first day's, by what the refusal must say.
+LABELS: dict[str, Change] = {
+    'units are "degrees Centigrade", not "K"': lambda it: it.assign_attrs(
+        units="degrees Centigrade"
+    ),
+    'units are "mK"': lambda it: it.assign_attrs(units="mK"),
+    'standard_name is "salinity"': lambda it: it.assign_attrs(standard_name="salinity"),
+    'variable is "so", not "thetao"': bare("so"),
+    'variable is "bottom"': lambda it: it.rename("bottom").assign_attrs(long_name="At the bed"),
+    'cell_methods is "time: maximum"': lambda it: it.assign_attrs(cell_methods="time: maximum"),
+    '"y", its units are "m"': labelled("y", units="m"),
+    '"lat", its units are "radians"': labelled("lat", units="radians"),
+    '"tide", its units are "cm"': labelled("tide", units="cm"),
+    '"depth", its units are "km"': labelled("depth", units="km"),
+    'direction is "up"': labelled("depth", positive="up"),
+    "lie at depth = 500 m, not at depth = 0.1 m": lambda it: it.assign_coords(
+        depth=it.depth.variable.copy(data=np.array(500.0))
+    ),
+}
+#: Grids that contradict it, which no flag overrules.
+GRIDS: dict[str, Change] = {
+    '"lat" has other values': lambda it: it.assign_coords(lat=it.lat.variable.copy(data=np.eye(2))),
+    '"born"': labelled("born", calendar="360_day"),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("cause", LABELS)
+def test_a_contradiction_is_refused_until_the_user_vouches(
+    site: Site, way: str, cause: str
+) -> None:
+    refusal = site.join(way, LABELS[cause])
+    assert cause in refusal
+    assert "--assume-same" in refusal
+    assert not site.join(way, LABELS[cause], force=True)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("cause", GRIDS)
+def test_another_grid_is_refused(site: Site, way: str, cause: str) -> None:
+    assert cause in site.join(way, GRIDS[cause])
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_pascals_are_not_hectopascals(site: Site, way: str) -> None:
+    assert '"hPa", not "Pa"' in site.join(way, bare("p", units="hPa"), bare("p", units="Pa"))
+    assert not site.join(way, bare("p", units="millibars"), bare("p", units="hPa"))
+
+
+HARMLESS: dict[str, Change] = {
+    "spelling": lambda it: labelled("y", units="kilometres")(it).assign_attrs(units="degrees_K"),
+    "no labels": bare("thetao"),
+    "renamed": lambda it: it.rename("temp"),
+    "reworded": lambda it: it.assign_attrs(
+        long_name="Sea temperature", cell_methods="area: mean time: mean (interval: 1 hour)"
+    ),
+    "narrower level": lambda it: it.assign_coords(depth=it.depth.variable.astype("f4")),
+    "calendar's other name": labelled("born", calendar="365_day"),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("change", HARMLESS)
+def test_another_way_to_say_the_same_joins(site: Site, way: str, change: str) -> None:
+    assert not site.join(way, HARMLESS[change])
+
+
+def test_a_file_without_units_does_not_bridge_two_that_differ(site: Site, tmp_path: Path) -> None:
+    for day, attrs in enumerate([{}, {"units": "Pa"}, {"units": "hPa"}]):
+        xr.DataArray([1.0], {"t": [day]}, name="p", attrs=attrs).to_netcdf(tmp_path / f"{day}.nc")
+    done = site.cluster.run("import", tmp_path / "*.nc", fresh(), "--concat-dim=t", check=False)
+    assert '"hPa", not "Pa"' in done.stderr
+
+
+def test_a_region_is_held_to_every_scalar(site: Site) -> None:
+    day = sea()[0].assign_coords(run="final")
+    site.client.put(name := fresh(), day)
+    for other in [sea()[1], day.assign_coords(run="draft")]:
+        with pytest.raises(halocline.Invalid, match="its cells lie at"):
+            site.client.put(name, other, region="auto")
+    site.client.put(name, sea())
+    with pytest.raises(halocline.Invalid, match='"tide" has other values'):
+        site.client.put(name, sea()[1].assign_coords(tide=7.0), region="auto")
+
+
+def test_a_renamed_grid_is_still_compared(site: Site) -> None:
+    whole = labelled("lat", standard_name="latitude")(sea())
+    site.client.put(name := fresh(), whole[:1])
+    day = whole[1:].rename(lat="nav_lat")
+    moved = day.assign_coords(nav_lat=day.nav_lat.variable.copy(data=np.eye(2)))
+    with pytest.raises(halocline.Invalid, match='"nav_lat" has other values'):
+        site.client.put(name, moved, append_dim="time")
+    assert site.client.put(name, day, append_dim="time").shape == whole.shape
+
+
+def test_an_array_with_no_recorded_variable_goes_by_its_attributes(site: Site) -> None:
+    site.client.put(name := fresh(), bare(None, long_name="Temperature")(sea()[:1]))
+    with pytest.raises(halocline.Invalid, match='long_name is "Salinity"'):
+        site.client.put(name, bare("so", long_name="Salinity")(sea()[1:]), append_dim="time")
+    assert site.client.put(name, sea()[1:], append_dim="time").shape == sea().shape
+
+
+def test_an_output_is_not_held_to_its_sources_name(site: Site) -> None:
+    source = site.client.put(fresh(), bare("thetao")(sea()[:1]))
+    output = (source + 0).submit(fresh()).result()
+    assert site.client.put(output.name, bare("excess")(sea()[1:]), append_dim="time").version == 2
