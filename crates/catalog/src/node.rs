@@ -34,6 +34,14 @@ const DEAF_AFTER_BEATS: u64 = 3;
 /// A gap between heartbeats that is longer than a change of leader would explain.
 const BREAK: Duration = Duration::from_secs(4);
 
+/// What the engine last said of its repairs and its scrub, for the heartbeat.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Upkeep {
+    pub lacks_room: bool,
+    /// The age of the oldest check, and when it was that old.
+    pub oldest_check: Option<(Duration, Instant)>,
+}
+
 pub(crate) struct Node {
     pub link: Arc<Link>,
     pub seat: Arc<Seat>,
@@ -49,6 +57,7 @@ pub(crate) struct Node {
     pub office: Office,
     space: Mutex<Space>,
     volume: u64,
+    pub upkeep: Mutex<Upkeep>,
     /// Woken to save the voters at once. After a power cut they may be the only way to the leader.
     new_voters: Notify,
 }
@@ -73,6 +82,7 @@ impl Node {
             office: Office::default(),
             space: Mutex::default(),
             volume,
+            upkeep: Mutex::default(),
             new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
@@ -187,6 +197,7 @@ impl Node {
 
     pub fn beat(&self, deaf: bool) -> Beat {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
+        let upkeep = *self.upkeep.lock();
         Beat {
             roster_stamp: self.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
@@ -197,6 +208,8 @@ impl Node {
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
+            lacks_room: upkeep.lacks_room,
+            oldest_check: upkeep.oldest_check.map(|(age, then)| age + then.elapsed()),
             date_ms: self.link.platform.host.now_ms(),
         }
     }

@@ -1,5 +1,7 @@
 //! The cluster's health, as the leader sees it.
 
+use std::time::Duration;
+
 use halocline_core::{JobId, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -123,4 +125,7 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// The size of its file system, or 0.
     pub total_bytes: u64,
+    /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
+    /// the leader has heard from it.
+    pub oldest_check: Option<Duration>,
 }

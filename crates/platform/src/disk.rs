@@ -41,6 +41,17 @@ pub struct Space {
     pub free: u64,
 }
 
+/// What the file system records about a file, under all of its names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stat {
+    /// Tells it from every other file that now exists on the disk.
+    pub id: u64,
+    /// Its size in bytes.
+    pub size: u64,
+    /// Its modification time, in milliseconds since 1970.
+    pub modified_ms: u64,
+}
+
 /// Paths are relative and use `/`; the empty path is the folder itself. A power cut may undo any
 /// write until its file is synced, and any change of a name until its directory is synced.
 pub trait Disk: Send + Sync + 'static {
@@ -50,6 +61,8 @@ pub trait Disk: Send + Sync + 'static {
     fn create_dir(&self, path: &str) -> io::Result<()>;
     /// The names in a directory, sorted.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Looks at a file without opening it.
+    fn stat(&self, path: &str) -> io::Result<Stat>;
     /// Renames a file, replacing any at `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Gives a file a second name.
@@ -75,8 +88,16 @@ pub trait File: Send + Sync + 'static {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents and size durable. After a failure, they can never be trusted.
     fn sync(&self) -> io::Result<()>;
+    /// As [`File::sync`], and makes the modification time durable too.
+    fn sync_all(&self) -> io::Result<()>;
+    /// Its identity, size and time.
+    fn stat(&self) -> io::Result<Stat>;
     /// Its size in bytes.
-    fn size(&self) -> io::Result<u64>;
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.stat()?.size)
+    }
+    /// Sets its modification time, even if it is open only for reading.
+    fn set_modified(&self, time_ms: u64) -> io::Result<()>;
     /// Cuts it short, or extends it with zeros.
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Hints that these bytes will soon be read.

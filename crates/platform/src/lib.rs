@@ -13,7 +13,7 @@ mod workers;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space};
+pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
 pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
 pub use workers::{Rush, Share, Task, Workers};
 

@@ -1,29 +1,24 @@
-//! The brick file, and reading it.
-//!
-//! ```text
-//! encoded tiles, in the order made | zeros | index | stamp | index length (u32) | index hash
-//! ```
-//!
-//! The zeros make the file a whole number of blocks. Hashes cover decoded cells, so copies of a
-//! brick are the same brick however each keeper compressed it.
+//! Reading a brick, from its own file and its layers.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
-
-use halocline_core::{
-    DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure, error,
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
 };
+
+use halocline_core::{DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure};
 use halocline_kernels::tile;
 use halocline_platform::File;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Activity, Buffer, Entry, STAMP_BYTES, after_stamp, layers::layer_path, shards, stamp,
+    Account, Activity, Buffer, Entry,
+    condition::{Conditions, is_damaged},
+    index::{Extent, Index, Part},
+    layers::layer_path,
+    shards,
 };
 
-const KIND: &[u8; 4] = b"HLbr";
-const FOOTER_BYTES: usize = STAMP_BYTES + 4 + size_of::<Digest>();
-/// Far above any real index, and small enough that a damaged length cannot exhaust memory.
-const INDEX_BYTES: usize = 16 << 20;
 /// How far the disk is asked to read ahead, and the most in one request, which Linux would cut short.
 const TILES_AHEAD: usize = 32;
 const PREFETCH_BYTES: u64 = 1 << 20;
@@ -75,76 +70,15 @@ impl Contents {
     }
 }
 
-/// Where a tile is.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    /// 0 for the brick's own file, and from 1 its layers.
-    pub file: usize,
-    pub bytes: Range<u64>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Index {
-    pub contents: Contents,
-    pub extents: Vec<Extent>,
-    /// The index hashes of the earlier files that hold some of its tiles, newest first.
-    pub layers: Vec<Digest>,
-}
-
-impl Index {
-    /// The index and the footer.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("plain data always serialises");
-        let (len, hash) = (bytes.len() as u32, Digest::of(&bytes));
-        bytes.extend(stamp(KIND).iter().chain(&len.to_le_bytes()).chain(&hash.0));
-        bytes
-    }
-
-    fn read(part: &Part) -> Result<Self> {
-        let bytes = bytes_before(&*part.file, part.size - FOOTER_BYTES as u64, part.index_len)?;
-        ensure!(Digest::of(&bytes) == part.id, Corrupt, "a brick's index failed its checksum");
-        Ok(postcard::from_bytes(&bytes)?)
-    }
-}
-
-fn bytes_before(file: &dyn File, end: u64, len: usize) -> Result<Vec<u8>> {
-    let start = end.checked_sub(len as u64).filter(|_| len <= INDEX_BYTES);
-    let start = start.ok_or_else(|| error!(Corrupt, "a brick is cut short"))?;
-    let mut bytes = vec![0; len];
-    file.read_at(&mut bytes, start)?;
-    Ok(bytes)
-}
-
-/// One of an open brick's files.
-struct Part {
-    path: String,
-    file: Arc<dyn File>,
-    size: u64,
-    index_len: usize,
-    /// The hash of its index.
-    id: Digest,
-}
-
 /// Opens the file at a path.
 type Opener<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn File>>;
-
-impl Part {
-    fn open(path: String, open: Opener) -> Result<Self> {
-        let file = open(&path)?;
-        let size = file.size()?;
-        let footer = bytes_before(&*file, size, FOOTER_BYTES)?;
-        let (len, id) =
-            after_stamp(KIND, &footer)?.split_first_chunk().expect("a footer has a length");
-        let id = Digest(id.try_into().expect("a footer ends in a hash"));
-        Ok(Self { path, file, size, index_len: u32::from_le_bytes(*len) as usize, id })
-    }
-}
 
 /// An open brick. Its methods block.
 pub struct Brick {
     /// Its own file, then its layers.
     parts: Vec<Part>,
     index: Index,
+    conditions: Arc<Conditions>,
     account: Account,
     on_damage: Box<dyn Fn() + Send>,
     upcoming: VecDeque<Extent>,
@@ -157,34 +91,41 @@ impl Brick {
     pub(crate) fn open(
         (shard, entry): (ShardId, Entry),
         open: Opener,
+        conditions: Arc<Conditions>,
         account: Account,
         on_damage: Box<dyn Fn() + Send>,
     ) -> Result<Self> {
-        let mut parts = vec![Part::open(shards::path(shard, entry), open)?];
-        let index = Index::read(&parts[0])?;
+        let path = shards::path(shard, entry);
+        let file = open(&path)?;
+        let mut brick = Self::open_file(path, file, conditions, account, on_damage)?;
         ensure!(
-            index.contents.hash() == entry.hash,
+            brick.contents().hash() == entry.hash,
             Corrupt,
             "a brick is not the one that its name says"
         );
-        for &id in &index.layers {
-            let layer = Part::open(layer_path(shard, id), open)?;
-            ensure!(layer.id == id, Corrupt, "a layer is not the one that its name says");
-            parts.push(layer);
+        for (place, &id) in (1..).zip(&brick.index.layers) {
+            let path = layer_path(shard, id);
+            let file = open(&path)?;
+            let layer = Part::open_layer(path, file.clone(), &brick.index, place);
+            brick.parts.push(layer.inspect_err(|_| brick.conditions.note_damage(&*file))?);
         }
-        // The name's hash covers only the contents.
-        let is_inside = |Extent { file, bytes }: &Extent| {
-            parts.get(*file).is_some_and(|part| bytes.start <= bytes.end && bytes.end <= part.size)
-        };
-        ensure!(
-            index.extents.len() == index.contents.tiles.len()
-                && index.extents.iter().all(is_inside),
-            Corrupt,
-            "a brick's index does not fit its file"
-        );
+        Ok(brick)
+    }
+
+    /// Opens one file without its layers, so that only its [own tiles](Brick::own_tiles) can be read.
+    pub(crate) fn open_file(
+        path: String,
+        file: Arc<dyn File>,
+        conditions: Arc<Conditions>,
+        account: Account,
+        on_damage: Box<dyn Fn() + Send>,
+    ) -> Result<Self> {
+        let (own, index) = Part::open_indexed(path, file.clone())
+            .inspect_err(|_| conditions.note_damage(&*file))?;
         Ok(Self {
-            parts,
+            parts: vec![own],
             index,
+            conditions,
             account,
             on_damage,
             upcoming: VecDeque::new(),
@@ -192,6 +133,49 @@ impl Brick {
             encoded: Buffer::default(),
             whole_tile: Buffer::default(),
         })
+    }
+
+    /// Whether any of its files was known to be damaged when it was opened.
+    pub fn is_damaged(&self) -> bool {
+        self.parts.iter().any(|part| is_damaged(part.stat))
+    }
+
+    pub(crate) fn is_file_damaged(&self, file: usize) -> bool {
+        is_damaged(self.parts[file].stat)
+    }
+
+    pub(crate) fn own_file(&self) -> &dyn File {
+        &*self.parts[0].file
+    }
+
+    /// The positions of all its tiles, in the order in which they are stored.
+    pub fn tiles(&self) -> Vec<Vec<u64>> {
+        self.tiles_where(|_| true)
+    }
+
+    /// As [`Brick::tiles`], for those that are in its own file and not in a layer.
+    pub fn own_tiles(&self) -> Vec<Vec<u64>> {
+        self.tiles_where(|extent| extent.file == 0)
+    }
+
+    /// As [`Brick::tiles`], leaving out those whose very bytes on disk are another brick's too.
+    pub fn tiles_not_shared_with(&self, other: &Self) -> Vec<Vec<u64>> {
+        let place = |brick: &Self, it: &Extent| (brick.parts[it.file].stat.id, it.bytes.start);
+        let theirs: BTreeSet<_> = other.index.extents.iter().map(|it| place(other, it)).collect();
+        self.tiles_where(|extent| !theirs.contains(&place(self, extent)))
+    }
+
+    fn tiles_where(&self, is_wanted: impl Fn(&Extent) -> bool) -> Vec<Vec<u64>> {
+        let mut tiles: Vec<_> = (0..).zip(&self.index.extents).collect();
+        tiles.retain(|(_, extent)| is_wanted(extent));
+        tiles.sort_by_key(|(_, extent)| (extent.file, extent.bytes.start));
+        let positions = self.contents().tiling.positions();
+        tiles.into_iter().map(|(number, _)| positions.point(number)).collect()
+    }
+
+    fn report_damage(&self, file: usize) {
+        self.conditions.note_damage(&*self.parts[file].file);
+        (self.on_damage)();
     }
 
     /// What each of its files is called as a layer.
@@ -218,7 +202,7 @@ impl Brick {
 
     /// The size of its files.
     pub fn stored_bytes(&self) -> u64 {
-        self.parts.iter().map(|part| part.size).sum()
+        self.parts.iter().map(|part| part.stat.size).sum()
     }
 
     /// Says in what order tiles will be read, so that the disk can keep ahead of the reads.
@@ -228,7 +212,9 @@ impl Brick {
         let (own, is_own) = (&self.parts[0], |extent: &Extent| extent.file == 0);
         let wanted = self.upcoming.iter().filter(|it| is_own(it));
         let bytes: u64 = wanted.map(|it| it.bytes.end - it.bytes.start).sum();
-        if !self.account.is_small && bytes >= PRELOAD_BYTES.max(own.size / 2) && own.file.preload()
+        if !self.account.is_small
+            && bytes >= PRELOAD_BYTES.max(own.stat.size / 2)
+            && own.file.preload()
         {
             self.upcoming.retain(|extent| !is_own(extent));
         }
@@ -258,11 +244,12 @@ impl Brick {
 
     /// Reads bytes of its files as they are, as if joined end to end, for timing the disk.
     pub fn read_unchecked(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<()> {
-        for Part { file, size, .. } in &self.parts {
+        for Part { file, stat, .. } in &self.parts {
+            let size = stat.size;
             let len = buffer.len().min(size.saturating_sub(offset) as usize);
             let (here, rest) = buffer.split_at_mut(len);
-            file.read_at(here, offset.min(*size))?;
-            (buffer, offset) = (rest, offset.saturating_sub(*size));
+            file.read_at(here, offset.min(size))?;
+            (buffer, offset) = (rest, offset.saturating_sub(size));
         }
         Ok(())
     }
@@ -277,7 +264,7 @@ impl Brick {
         let read = self.parts[file].file.read_at(encoded, bytes.start).map_err(Into::into);
         drop(reading);
         let region = read.and_then(|()| self.index.contents.decode(position, encoded, cells));
-        Ok((region.inspect_err(|_| (self.on_damage)())?, encoded))
+        Ok((region.inspect_err(|_| self.report_damage(file))?, &self.encoded))
     }
 
     /// The length of the stored form of the tile at this position.
@@ -291,7 +278,8 @@ impl Brick {
         self.prefetch();
         let Extent { file, bytes } = self.extent(position);
         self.account.add("bytes_read", encoded.len() as u64);
-        Ok(self.parts[*file].file.read_at(encoded, bytes.start)?)
+        let read = self.parts[*file].file.read_at(encoded, bytes.start);
+        Ok(read.inspect_err(|_| self.report_damage(*file))?)
     }
 
     /// The packings in which the tile that was last read is stored.

@@ -9,7 +9,7 @@ use halocline_platform::{Access, DIRECT_ALIGN, File};
 
 use crate::{
     Account, Activity, Buffer, Contents, Entry, Key, Store,
-    brick::{Extent, Index},
+    index::{Extent, Index},
 };
 
 /// A buffer goes to the disk once it holds this much.
@@ -157,8 +157,8 @@ impl Draft {
                 Full,
                 "a disk is full; free space with `halocline rm --purge`"
             );
-            let path =
-                format!("{}/draft.{:x}", store.create_shard(shard)?, store.platform.host.random());
+            store.create_shard(shard)?;
+            let path = store.draft_path(shard);
             let file = store.platform.disk.open(&path, Access::Direct)?;
             Ok(DraftFile { store: store.clone(), shard, path: Some(path).into(), file })
         });

@@ -20,9 +20,10 @@ impl Known {
         self.by_line.insert((entry.key.line, shard, entry));
     }
 
-    pub fn remove(&mut self, shard: ShardId, entry: Entry) {
-        self.by_recipe.remove(&(entry, shard));
+    /// False if it was not there.
+    pub fn remove(&mut self, shard: ShardId, entry: Entry) -> bool {
         self.by_line.remove(&(entry.key.line, shard, entry));
+        self.by_recipe.remove(&(entry, shard))
     }
 
     pub fn contains(&self, shard: ShardId, entry: Entry) -> bool {
@@ -41,9 +42,10 @@ impl Known {
         found.max_by_key(|(_, shard)| *shard).copied()
     }
 
-    pub fn latest_in(&self, line: u64) -> Option<(Entry, ShardId)> {
+    /// Oldest first.
+    pub fn in_line(&self, line: u64) -> impl Iterator<Item = (Entry, ShardId)> {
         let found = self.by_line.range((line, FIRST_SHARD, Entry::default())..);
-        let latest = found.take_while(|(other, ..)| *other == line).last();
-        latest.map(|&(_, shard, entry)| (entry, shard))
+        let found = found.take_while(move |(other, ..)| *other == line);
+        found.map(|&(_, shard, entry)| (entry, shard))
     }
 }

@@ -9,7 +9,7 @@
 
 use std::io;
 
-use halocline_core::{Digest, Result, ShardId};
+use halocline_core::{Digest, Result, ShardId, ensure};
 
 use crate::{
     Brick, Buffer, Draft, Entry, Store,
@@ -29,11 +29,13 @@ pub struct Inheritance {
 
 impl Draft {
     /// Takes over tiles of an earlier brick. Call it before adding any others.
+    /// Those in a file that is known to be damaged are read, checked and copied, and not shared.
     pub async fn inherit(&mut self, Inheritance { brick, tiles }: Inheritance) -> Result<()> {
         let mut live = vec![0; brick.layers().count()];
         tiles.iter().for_each(|position| live[brick.extent(position).file] += 1);
         let merged = files_to_merge(&live, self.index().extents.len() - tiles.len());
-        let shared: Vec<usize> = (merged..live.len()).filter(|&file| live[file] > 0).collect();
+        let is_shared = |&file: &usize| live[file] > 0 && !brick.is_file_damaged(file);
+        let shared: Vec<usize> = (merged..live.len()).filter(is_shared).collect();
 
         let (store, shard, files) = (self.store(), self.shard(), shared.clone());
         let linking = store.blocking(move |store| {
@@ -89,25 +91,19 @@ fn files_to_merge(live: &[usize], new: usize) -> usize {
 }
 
 impl Store {
-    /// Gives a shard an open brick that another has, under a name with the same hash.
+    /// Gives a shard an open brick that another has, under a name with the same hash. It refuses one
+    /// that is known to be damaged.
     pub fn link(&self, brick: &Brick, to: ShardId, entry: Entry) -> Result<Brick> {
+        ensure!(!brick.is_damaged(), Unavailable, "a keeper's copy is damaged");
         if !self.has(to, entry) {
             self.link_layers(brick, to, 1..brick.layers().count())?;
-            let (disk, name) = (&self.platform.disk, path(to, entry));
-            match disk.link(brick.path(0), &name) {
-                // A damaged copy has the name.
-                Err(error)
-                    if error.kind() == io::ErrorKind::AlreadyExists && brick.path(0) != name =>
-                {
-                    disk.remove_file(&name)?;
-                    disk.link(brick.path(0), &name)?;
-                }
-                linked => linked?,
-            }
+            self.link_over(brick.path(0), to, &path(to, entry))?;
             self.remember(to, entry);
         }
-        // Repair may have replaced the file since it was opened, so see what was linked.
-        self.brick(to, entry, brick.account())
+        // A file may have been replaced or found damaged since it was opened, so see what was linked.
+        let linked = self.brick(to, entry, brick.account())?;
+        ensure!(!linked.is_damaged(), Unavailable, "a keeper's copy is damaged");
+        Ok(linked)
     }
 
     /// Links some of a brick's files into a shard as layers.
@@ -117,20 +113,32 @@ impl Store {
         to: ShardId,
         files: impl ExactSizeIterator<Item = usize>,
     ) -> Result<()> {
-        let (disk, folder) = (&self.platform.disk, self.create_shard(to)?);
+        self.create_shard(to)?;
         if files.len() == 0 {
             return Ok(());
         }
         let ids: Vec<Digest> = brick.layers().collect();
         for file in files {
-            match disk.link(brick.path(file), &layer_path(to, ids[file])) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                linked => linked?,
-            }
+            self.link_over(brick.path(file), to, &layer_path(to, ids[file]))?;
         }
         // A brick's name stands for all of it, so it must not outlast its layers' in a power cut.
         brick.account().add("fsyncs", 1);
-        Ok(disk.sync_dir(&folder)?)
+        Ok(self.platform.disk.sync_dir(&folder(to))?)
+    }
+
+    /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
+    fn link_over(&self, from: &str, shard: ShardId, name: &str) -> Result<()> {
+        let disk = &self.platform.disk;
+        match disk.link(from, name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            linked => return Ok(linked?),
+        }
+        if disk.stat(from)?.id != disk.stat(name)?.id {
+            let draft = self.draft_path(shard);
+            disk.link(from, &draft)?;
+            disk.rename(&draft, name)?;
+        }
+        Ok(())
     }
 }
 

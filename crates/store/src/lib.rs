@@ -10,17 +10,23 @@
 //! Nothing is changed in place. A brick gets its name only once it is whole and synced, and every
 //! byte read is checked against the hash in that name. Reuse is a hard link, so each shard's folder
 //! stands alone, its name says which job needs it, and deleting one can never hurt another.
+//!
+//! A file may therefore have many names. When it was last checked, and whether it is damaged, is
+//! recorded on the file itself, and a damaged file is never given another name.
 
 mod account;
 mod brick;
 mod buffer;
+mod condition;
 mod draft;
 mod files;
+mod index;
 mod known;
 mod layers;
 mod page;
 mod shards;
 mod stopwatch;
+mod survey;
 mod totals;
 
 pub use account::{Account, Counts};
@@ -31,6 +37,7 @@ pub use layers::Inheritance;
 pub use page::{Entry, Key, Page};
 pub use shards::Store;
 pub use stopwatch::{Activity, Lap, Spent, Stopwatch};
+pub use survey::StoredFile;
 pub use totals::Totals;
 
 use halocline_core::{Result, ensure};

@@ -3,13 +3,15 @@
 use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
 use futures::future::try_join;
-use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, error};
+use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
 use halocline_platform::{Access, Platform, Share};
 use parking_lot::Mutex;
 
-use crate::{Account, Brick, Entry, Page, buffer::Pool, known::Known};
+use crate::{Account, Brick, Entry, Page, buffer::Pool, condition::Conditions, known::Known};
 
 const ROOT: &str = "shards";
+pub(crate) const DRAFT_PREFIX: &str = "draft.";
+pub(crate) const PAGE_PREFIX: &str = "page-";
 
 /// A handle to a node's shards. Methods that are not `async` may block.
 #[derive(Clone)]
@@ -19,6 +21,7 @@ pub struct Shared {
     pub(crate) platform: Platform,
     pub(crate) compress: bool,
     pub(crate) buffers: Pool,
+    pub(crate) conditions: Arc<Conditions>,
     bricks: Mutex<Known>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
@@ -32,7 +35,7 @@ impl Deref for Store {
 }
 
 impl Store {
-    /// Opens the store, and clears away drafts that a crash left.
+    /// Opens the store, clears away drafts that a crash left, and finds the damage that was known.
     /// `on_damage` hears of each shard in which a read finds something missing or wrong.
     pub fn open(
         platform: Platform,
@@ -41,17 +44,24 @@ impl Store {
     ) -> Result<Self> {
         platform.disk.create_dir(ROOT)?;
         platform.disk.sync_dir("")?;
-        let (buffers, bricks, on_damage) = (Pool::default(), Mutex::default(), Box::new(on_damage));
-        let store = Self(Arc::new(Shared { platform, compress, buffers, bricks, on_damage }));
+        let store = Self(Arc::new(Shared {
+            platform,
+            compress,
+            buffers: Pool::default(),
+            conditions: Arc::default(),
+            bricks: Mutex::default(),
+            on_damage: Box::new(on_damage),
+        }));
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = Entry::from_file_name(&name) {
                     store.remember(shard, entry);
-                } else if name.starts_with("draft.") {
+                } else if name.starts_with(DRAFT_PREFIX) {
                     store.platform.disk.remove_file(&format!("{}/{name}", folder(shard)))?;
                 }
             }
         }
+        store.survey()?;
         Ok(store)
     }
 
@@ -87,10 +97,15 @@ impl Store {
 
     /// The newest brick with this [`Key::line`](crate::Key), in any shard. It does not block.
     pub fn latest_in(&self, line: u64) -> Option<(Entry, ShardId)> {
-        self.bricks.lock().latest_in(line)
+        self.bricks.lock().in_line(line).last()
     }
 
-    /// Opens a brick.
+    /// Every brick with this [`Key::line`](crate::Key), oldest first. It does not block.
+    pub fn all_in(&self, line: u64) -> Vec<(Entry, ShardId)> {
+        self.bricks.lock().in_line(line).collect()
+    }
+
+    /// Opens a brick, even if it is known to be damaged. Its other tiles may still be read.
     pub fn brick(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
         self.open_brick(shard, entry, Access::Read, account)
     }
@@ -126,16 +141,26 @@ impl Store {
         let on_damage = move || {
             // The file stays, since its other tiles may be the last good ones.
             store.bricks.lock().remove(shard, entry);
-            (store.on_damage)(shard);
+            store.raise_alarm(shard);
         };
         let open = |path: &str| self.platform.disk.open(path, access).map_err(missing);
-        Brick::open((shard, entry), &open, account.clone(), Box::new(on_damage.clone()))
-            .inspect_err(|_| on_damage())
+        let (conditions, reporter) = (self.conditions.clone(), Box::new(on_damage.clone()));
+        let brick = Brick::open((shard, entry), &open, conditions, account.clone(), reporter)
+            .inspect_err(|_| on_damage())?;
+        // The damage may have been found under another name, or before a restart.
+        if brick.is_damaged() && self.bricks.lock().remove(shard, entry) {
+            self.raise_alarm(shard);
+        }
+        Ok(brick)
+    }
+
+    pub(crate) fn raise_alarm(&self, shard: ShardId) {
+        (self.on_damage)(shard);
     }
 
     /// Reads a shard's page.
     pub fn page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
-        self.find_page(shard, hash).inspect_err(|_| (self.on_damage)(shard))
+        self.find_page(shard, hash).inspect_err(|_| self.raise_alarm(shard))
     }
 
     /// Reads a page that this node need not have.
@@ -157,6 +182,8 @@ impl Store {
 
     /// Writes the page of a shard that has all its bricks, and makes every name in it durable.
     pub async fn seal(&self, shard: ShardId, page: &Page, account: &Account) -> Result<()> {
+        let is_whole = page.0.values().all(|&entry| self.has(shard, entry));
+        ensure!(is_whole, Unavailable, "a keeper's copy is missing or damaged");
         if page.is_implied() {
             return self.sync_names(shard, account).await;
         }
@@ -178,7 +205,7 @@ impl Store {
             Ok(file.sync().inspect_err(|_| {
                 drop(store.platform.disk.remove_file(&page_path(shard, hash)));
                 // This node may have vouched for the shard already.
-                (store.on_damage)(shard);
+                store.raise_alarm(shard);
             })?)
         });
         try_join(contents, self.sync_names(shard, account)).await?;
@@ -198,7 +225,13 @@ impl Store {
     }
 
     /// Deletes a shard, a file in each turn: freeing blocks can keep a disk as busy as writing them.
-    pub async fn remove(&self, shard: ShardId, share: Share) -> Result<()> {
+    /// After each file it asks whether to stop. False if it has, and some of the shard is left.
+    pub async fn remove(
+        &self,
+        shard: ShardId,
+        share: Share,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<bool> {
         let list = self.blocking(move |store| Ok(store.platform.disk.list(&folder(shard))?));
         let (names, Platform { disk, workers, .. }) = (list.await?, &self.platform);
         for entry in names.iter().filter_map(|name| Entry::from_file_name(name)) {
@@ -208,9 +241,13 @@ impl Store {
             let (disk, path) = (disk.clone(), format!("{}/{name}", folder(shard)));
             // A draft may remove itself meanwhile. Any other failure comes again below.
             drop(workers.bulk(share, move || disk.remove_file(&path)).await);
+            if must_stop() {
+                return Ok(false);
+            }
         }
         let disk = disk.clone();
-        Ok(workers.bulk(share, move || disk.remove_dir(&folder(shard))).await?)
+        workers.bulk(share, move || disk.remove_dir(&folder(shard))).await?;
+        Ok(true)
     }
 
     /// Gives the memory of unused buffers back.
@@ -218,10 +255,13 @@ impl Store {
         self.buffers.clear();
     }
 
-    pub(crate) fn create_shard(&self, shard: ShardId) -> Result<String> {
-        let folder = folder(shard);
-        self.platform.disk.create_dir(&folder)?;
-        Ok(folder)
+    pub(crate) fn create_shard(&self, shard: ShardId) -> Result<()> {
+        Ok(self.platform.disk.create_dir(&folder(shard))?)
+    }
+
+    /// A new name for a file that is not yet in its place. A restart deletes any that is left.
+    pub(crate) fn draft_path(&self, shard: ShardId) -> String {
+        format!("{}/{DRAFT_PREFIX}{:x}", folder(shard), self.platform.host.random())
     }
 
     pub(crate) fn remember(&self, shard: ShardId, entry: Entry) {
@@ -263,5 +303,5 @@ pub(crate) fn path(shard: ShardId, entry: Entry) -> String {
 }
 
 fn page_path(shard: ShardId, hash: Digest) -> String {
-    format!("{}/page-{hash}", folder(shard))
+    format!("{}/{PAGE_PREFIX}{hash}", folder(shard))
 }

@@ -108,10 +108,10 @@ async fn a_reused_brick_outlives_the_shard_that_made_it() {
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();
     let entry = write(&store, shard(1), &tiling).await;
     store.link(&store.brick(shard(1), entry, &account()).unwrap(), shard(2), entry).unwrap();
-    store.remove(shard(1), account().share).await.unwrap();
+    store.remove(shard(1), account().share, || false).await.unwrap();
     assert_eq!(store.find(KEY), Some((entry, shard(2))));
     assert!(read(&store, shard(2), entry, &tiling).unwrap());
-    store.remove(shard(2), account().share).await.unwrap();
+    store.remove(shard(2), account().share, || false).await.unwrap();
     assert_eq!((store.find(KEY), machine.drive().files()), (None, vec![]));
 }
 
@@ -136,7 +136,7 @@ async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
         });
         add.await.unwrap();
         assert_eq!(draft.finish(entry.key, Vec::new(), ()).await.unwrap().0, entry);
-        store.remove(shard(job - 1), account().share).await.unwrap();
+        store.remove(shard(job - 1), account().share, || false).await.unwrap();
         assert!(read(&store, shard(job), entry, &tiling).unwrap());
         assert!(machine.drive().files().len() as u32 <= changes.ilog2() + 1);
     }
@@ -144,7 +144,7 @@ async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
 
     store.link(&store.brick(shard(changes), entry, &writer).unwrap(), shard(99), entry).unwrap();
     store.seal(shard(99), &Page([(BrickId(0), entry)].into()), &writer).await.unwrap();
-    store.remove(shard(changes), account().share).await.unwrap();
+    store.remove(shard(changes), account().share, || false).await.unwrap();
     machine.power_cut();
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();
     assert!(read(&store, shard(99), entry, &tiling).unwrap());
@@ -172,6 +172,66 @@ async fn no_flipped_bit_gives_wrong_cells() {
     assert!(refused > 4 * 1001, "only the padding may go unnoticed");
     assert_eq!(alarms.load(Ordering::Relaxed), refused);
     assert_eq!(store.find(KEY), None, "a damaged brick is not offered for reuse");
+}
+
+/// Makes a brick in a new shard that has all but the last tile of an earlier one.
+async fn inherit(store: &Store, from: ShardId, to: ShardId, entry: Entry, tiling: &Tiling) {
+    let mut tiles: Vec<_> = tiling.positions().points().collect();
+    let (last, brick) = (tiles.pop().unwrap(), store.brick(from, entry, &account()).unwrap());
+    let mut draft = Draft::new(store, to, DType::UInt8, tiling.clone(), &account()).await.unwrap();
+    draft.inherit(Inheritance { brick, tiles }).await.unwrap();
+    let cells = cells(tiling, &last);
+    let add = draft.pack(move |packer| {
+        packer.add(&last, &cells);
+        Ok(())
+    });
+    add.await.unwrap();
+    draft.finish(entry.key, Vec::new(), ()).await.unwrap();
+}
+
+#[tokio::test]
+async fn damage_holds_under_every_name_of_a_file_and_after_a_power_cut() {
+    let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(2000));
+    let store = Store::open(machine.boot(), false, |_| {}).unwrap();
+    let entry = write(&store, shard(1), &tiling).await;
+    let (path, size) = machine.drive().files().remove(0);
+    store.link(&store.brick(shard(1), entry, &account()).unwrap(), shard(2), entry).unwrap();
+    inherit(&store, shard(1), shard(3), entry, &tiling).await;
+    for job in 1..=3 {
+        store.sync_names(shard(job), &account()).await.unwrap();
+    }
+    assert_eq!((machine.drive().files().len(), store.survey().unwrap().len()), (4, 2));
+
+    // The last tile, which the third shard does not use.
+    machine.drive().flip_bit(&path, size - 10_000).unwrap();
+    assert!(read(&store, shard(1), entry, &tiling).is_err());
+    let other_name = store.brick(shard(2), entry, &account()).unwrap();
+    assert!(store.link(&other_name, shard(4), entry).is_err());
+    store.spread_damage().unwrap();
+    assert_eq!(store.find(KEY), None);
+
+    store.remove(shard(1), account().share, || false).await.unwrap();
+    machine.power_cut();
+    let store = Store::open(machine.boot(), false, |_| {}).unwrap();
+    assert_eq!(store.find(KEY), None);
+    inherit(&store, shard(3), shard(5), entry, &tiling).await;
+    assert_eq!(store.find(KEY), Some((entry, shard(5))), "its good tiles are copied, not shared");
+    assert!(read(&store, shard(5), entry, &tiling).unwrap());
+}
+
+#[tokio::test]
+async fn a_link_replaces_a_damaged_layer_of_the_same_name() {
+    let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(2000));
+    let store = Store::open(machine.boot(), false, |_| {}).unwrap();
+    let entry = write(&store, shard(1), &tiling).await;
+    let (path, _) = machine.drive().files().remove(0);
+    write(&store, shard(2), &tiling).await;
+    inherit(&store, shard(1), shard(3), entry, &tiling).await;
+    inherit(&store, shard(2), shard(4), entry, &tiling).await;
+    machine.drive().flip_bit(&path, 100).unwrap();
+    assert!(read(&store, shard(3), entry, &tiling).is_err());
+    store.link(&store.brick(shard(4), entry, &account()).unwrap(), shard(3), entry).unwrap();
+    assert!(read(&store, shard(3), entry, &tiling).unwrap());
 }
 
 #[tokio::test]

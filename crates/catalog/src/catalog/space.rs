@@ -1,6 +1,9 @@
-//! The calls about names' owners, lives and space.
+//! The calls about names' owners, lives and space, and about the state of this node's disk.
+
+use std::time::Duration;
 
 use halocline_core::{Digest, JobId, Result};
+use tokio::time::Instant;
 
 use super::Catalog;
 use crate::{
@@ -62,5 +65,16 @@ impl Catalog {
         };
         submitters.insert(key, submitter.clone(), 1);
         check_submitter(job, &submitter, user)
+    }
+
+    /// Tells the leader whether repair is failing here for lack of room. If so, it moves the groups
+    /// that this node has yet to fill to other nodes.
+    pub fn report_lack_of_room(&self, lacks_room: bool) {
+        self.0.node.upkeep.lock().lacks_room = lacks_room;
+    }
+
+    /// Tells the leader how long this node's least recently checked file has gone unchecked.
+    pub fn report_oldest_check(&self, age: Duration) {
+        self.0.node.upkeep.lock().oldest_check = Some((age, Instant::now()));
     }
 }

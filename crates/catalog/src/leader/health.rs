@@ -38,7 +38,8 @@ impl Desk {
             (&replica.state, self.link.config.copies, self.liveness.lock());
         let voters: BTreeSet<_> = replica.membership.voter_ids().map(NodeId).collect();
         let node = |id| {
-            let beat = liveness.pulse(id).beat.unwrap_or_default();
+            let pulse = liveness.pulse(id);
+            let beat = pulse.beat.unwrap_or_default();
             NodeStatus {
                 peer: state.peer(id),
                 badge: state.badge(id).clone(),
@@ -52,6 +53,7 @@ impl Desk {
                 stored_bytes: state.stored_bytes(id),
                 free_bytes: beat.free_bytes,
                 total_bytes: beat.total_bytes,
+                oldest_check: beat.oldest_check.map(|age| age + pulse.silence),
             }
         };
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();

@@ -46,7 +46,8 @@ impl Desk {
                 let beat = liveness.live(id)?;
                 Some((id, Space { free: beat.free_bytes, total: beat.total_bytes }))
             });
-            let steps = state.plan(live, self.clock_ms());
+            let lacks_room = |id| liveness.live(id).is_some_and(|beat| beat.lacks_room);
+            let steps = state.plan(live, lacks_room, self.clock_ms());
             let targets = steps.iter().filter_map(Step::target).map(|id| state.peer(id).addr);
             let targets = targets.collect();
             (steps, targets)

@@ -111,6 +111,10 @@ pub(crate) struct Beat {
     pub total_bytes: u64,
     /// The same for nodes that share a file system.
     pub volume: u64,
+    /// Whether a repair has failed there for lack of room.
+    pub lacks_room: bool,
+    /// See [`NodeStatus::oldest_check`](crate::NodeStatus::oldest_check).
+    pub oldest_check: Option<Duration>,
     /// The date on its machine.
     pub date_ms: u64,
 }

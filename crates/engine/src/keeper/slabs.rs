@@ -50,7 +50,7 @@ impl Run {
             let key = |span| Digest::of_value(&(&across, span, marks.within(span)));
             let keys: Vec<_> = spans.iter().map(key).collect();
             let open = |it: Source| store.brick(it.shard, it.entry, &account).ok();
-            Ok((opened, keys, forerunner.and_then(open)))
+            Ok((opened, keys, forerunner.and_then(open).filter(|brick| !brick.is_damaged())))
         });
         let (opened, keys, earlier) = opening.await?;
 

@@ -1,4 +1,4 @@
-//! Reading stored bricks only to check them: when a user asks, and slowly in the background.
+//! Reading stored bricks only to check them: when a user asks, or something has raised an alarm.
 
 use std::collections::BTreeSet;
 
@@ -7,13 +7,9 @@ use halocline_catalog::{Holdings, Version};
 use halocline_core::{BrickId, Digest, Peer, Result, ShardId};
 use halocline_store::{Account, Brick, Buffer, Entry, Page};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
 use super::REPAIR_USER;
-use crate::{Engine, node::errand, wire::Check};
-
-/// The parts of a round of the scrub. By default each takes five hours.
-const SCRUB_SLICES: u32 = 32;
+use crate::{Engine, keeper::PRODUCER_BYTES, node::errand, wire::Check};
 
 /// What reading every copy of a version found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,46 +136,25 @@ impl Engine {
         account: &Account,
     ) -> Result<Brick> {
         let reader = account.clone();
-        let mut brick =
+        let brick =
             self.store.blocking(move |store| store.brick_uncached(shard, entry, &reader)).await?;
-        let positions = brick.contents().tiling.positions();
-        brick.read_ahead(positions.points());
-        let state = (brick, positions.points(), Buffer::default());
-        let reading = self.in_steps(
-            account,
-            crate::keeper::PRODUCER_BYTES,
-            state,
-            |(brick, positions, cells)| {
-                Ok(positions
-                    .next()
-                    .map(|position| brick.read_tile(&position, cells).map(drop))
-                    .transpose()?
-                    .is_some())
-            },
-        );
-        Ok(reading.await?.0)
+        let tiles = brick.tiles();
+        self.check_tiles(brick, tiles, account).await
     }
 
-    /// Checks every shard once in each scrub interval.
-    ///
-    /// An array that grows every night has no version that lasts a round, but its bricks stay in
-    /// shards of the same index. So a round goes by index, and lists the shards afresh as it goes.
-    pub(crate) async fn scrub(self) {
-        let slot = self.settings.scrub_interval / SCRUB_SLICES;
-        // Starting anywhere covers everything, even if the node restarts often.
-        let first = self.platform.host.random() as usize % SCRUB_SLICES as usize;
-        // The pause spreads the nodes' requests for the list.
-        sleep(slot.mul_f64((1 + self.platform.host.random() % 1000) as f64 / 1000.0)).await;
-        for slice in (0..SCRUB_SLICES).cycle().skip(first) {
-            let groups = self.catalog.holdings(<_>::default()).await.unwrap_or_default().groups;
-            let mut shards: Vec<_> = groups.into_iter().flat_map(|group| group.shards).collect();
-            shards.retain(|(shard, _)| shard.index % SCRUB_SLICES == slice);
-            let pause = slot.mul_f64(0.9 / (shards.len() + 1) as f64);
-            sleep(pause).await;
-            for (shard, page) in shards {
-                drop(self.check(Check { shard, page }).await);
-                sleep(pause).await;
-            }
-        }
+    /// Reads and checks some of a brick's tiles.
+    pub(crate) async fn check_tiles(
+        &self,
+        mut brick: Brick,
+        tiles: Vec<Vec<u64>>,
+        account: &Account,
+    ) -> Result<Brick> {
+        brick.read_ahead(tiles.iter().cloned());
+        let state = (brick, tiles.into_iter(), Buffer::default());
+        let reading = self.in_steps(account, PRODUCER_BYTES, state, |(brick, tiles, cells)| {
+            let Some(position) = tiles.next() else { return Ok(false) };
+            brick.read_tile(&position, cells).map(|_| true)
+        });
+        Ok(reading.await?.0)
     }
 }

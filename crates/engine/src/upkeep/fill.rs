@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use halocline_catalog::{HeldGroup, Standing};
-use halocline_core::{Digest, Result, ShardId};
+use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{Engine, node::errand};
 
-/// Filling stops for a new snapshot after this long, so that deletions never wait for a long repair.
+/// Filling stops for a new snapshot after this long, so that it hears of groups in more danger.
 const FILL_SLICE: Duration = Duration::from_secs(3);
 /// Shards checked at once, and bricks copied at once. Repair leaves most memory to jobs.
 const SHARDS_AT_ONCE: usize = 8;
@@ -32,34 +32,55 @@ pub struct Ledger {
     sound: Sound,
 }
 
+/// What a spell of filling has left to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Left {
+    Nothing,
+    /// Only groups that are being moved here, which have all their copies meanwhile.
+    Moves,
+    /// Groups that lack this node's copy.
+    Repairs,
+}
+
+/// Of two failures, the one to report. Lack of room comes first, since the leader can act on it.
+fn worse(first: Option<Error>, second: Error) -> Option<Error> {
+    first.filter(|error| error.kind == ErrorKind::Full).or(Some(second))
+}
+
 impl Engine {
-    /// Fills groups for a while, the most endangered first. False if there is more to do at once.
+    /// Fills groups for a while, the most endangered first.
     pub(super) async fn fill_groups(
         &self,
         groups: &[HeldGroup],
         ledger: &mut Ledger,
-    ) -> Result<bool> {
+    ) -> Result<Left> {
         let mut filling: Vec<_> = groups
             .iter()
             .filter(|group| matches!(group.standing, Standing::Filling | Standing::Arriving))
             .collect();
         filling.sort_by_key(|group| group.safe_copies);
         let (deadline, mut filled, mut failure) = (Instant::now() + FILL_SLICE, Vec::new(), None);
+        let mut left = Left::Nothing;
         for group in &filling {
             match self.fill(group, ledger, deadline).await {
-                Ok(is_full) => filled.extend(is_full.then_some((group.id, group.epoch))),
-                Err(error) => failure = Some(error),
+                Ok(true) => filled.push((group.id, group.epoch)),
+                Ok(false) if group.standing == Standing::Filling => left = Left::Repairs,
+                Ok(false) if left == Left::Nothing => left = Left::Moves,
+                Ok(false) => {}
+                Err(error) => failure = worse(failure, error),
             }
         }
-        let is_done = filled.len() == filling.len();
-        if is_done {
+        if filled.len() == filling.len() {
             ledger.sound = Sound::default();
         }
         if !filled.is_empty() {
             self.platform.host.reached("repair.before_filled");
             self.catalog.filled(filled).await?;
         }
-        failure.map_or(Ok(is_done), Err)
+        // Only now, or the leader would also move the groups that needed no more than a check.
+        let lacks_room = failure.as_ref().is_some_and(|error| error.kind == ErrorKind::Full);
+        self.catalog.report_lack_of_room(lacks_room);
+        failure.map_or(Ok(left), Err)
     }
 
     /// Copies whatever this node lacks of a group's shards. False if time ran out first.
@@ -102,7 +123,7 @@ impl Engine {
                     ledger.suspect.remove(&shard);
                     left -= usize::from(ledger.whole.insert(shard));
                 }
-                Err(error) => failure = Some(error),
+                Err(error) => failure = worse(failure, error),
             }
         }
         failure.map_or(Ok(left == 0), Err)
@@ -122,7 +143,10 @@ impl Engine {
         };
         // One brick that nobody has must not keep the rest from being copied.
         let bricks = stream::iter(page.0.values().copied()).map(mend).buffer_unordered(COPIERS);
-        bricks.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>()?;
+        let failures = bricks.collect::<Vec<_>>().await.into_iter().filter_map(Result::err);
+        if let Some(error) = failures.fold(None, worse) {
+            return Err(error);
+        }
         self.store.seal(shard, &page, account).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered.
         let mut damaged = self.alarms.damaged.lock();

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{Peer, Result, ShardId};
-use halocline_store::{Account, Brick, Contents, Entry, Inheritance};
+use halocline_core::{ErrorKind, Peer, Result, ShardId};
+use halocline_store::{Account, Brick, Buffer, Contents, Entry, Inheritance};
 use parking_lot::Mutex;
 
-use crate::Engine;
+use crate::{Engine, keeper::PRODUCER_BYTES};
 
 /// The bricks that have been written or read through in this spell of filling. Hundreds of versions
 /// may share one, and it is checked once.
@@ -27,38 +27,62 @@ pub struct Restorer<'a> {
 impl Restorer<'_> {
     /// Makes sure that the shard has a brick: by a link if possible, else by copying what is new.
     pub async fn restore(&self, entry: Entry) -> Result<()> {
-        let &Self { engine, shard, from, account, .. } = self;
+        let &Self { engine, shard, .. } = self;
         // A job that woke up late may have written it while the folder was being deleted.
         if engine.store.has(shard, entry)
-            && self.open(shard, entry).await.is_some()
+            && self.open_undamaged(shard, entry).await.is_some()
             && (!self.is_suspect || self.open_sound(shard, entry).await.is_some())
         {
             return Ok(());
         }
-        if self.link(entry).await.is_none() {
-            let contents = engine.fetch_contents(shard, entry, from, account).await?;
-            let inheritance = self.inheritance(entry, &contents).await;
-            engine.copy_brick(shard, entry, contents, inheritance, from, account).await?;
+        if self.link(entry).await.is_none()
+            && let Err(error) = self.copy(entry).await
+        {
+            if error.kind == ErrorKind::Full {
+                return Err(error);
+            }
+            self.salvage(entry).await.ok_or(error)?;
         }
         self.sound.0.lock().insert((shard, entry));
         Ok(())
     }
 
     async fn link(&self, entry: Entry) -> Option<()> {
-        let &Self { engine, shard, account, .. } = self;
+        let &Self { engine, shard, .. } = self;
         let brick = self.open_sound(engine.store.holder(entry)?, entry).await?;
-        engine.store.blocking(move |store| store.link(&brick, shard, entry)).await.ok()?;
-        if self.is_suspect {
-            // A layer that the folder had already is not linked again.
-            engine.check_brick(shard, entry, account).await.ok()?;
-        }
-        Some(())
+        engine.store.blocking(move |store| store.link(&brick, shard, entry)).await.ok().map(drop)
+    }
+
+    async fn copy(&self, entry: Entry) -> Result<()> {
+        let &Self { engine, shard, from, account, .. } = self;
+        let contents = engine.fetch_contents(shard, entry, from, account).await?;
+        let inheritance = self.inheritance(entry, &contents).await;
+        engine.copy_brick(shard, entry, contents, inheritance, from, account).await
+    }
+
+    /// Rewrites a brick from the good tiles of this node's damaged copy, and fetches only the others.
+    /// The damage may lie in a tile that this brick does not use, or have been a read that failed once.
+    async fn salvage(&self, entry: Entry) -> Option<()> {
+        let &Self { engine, shard, from, account, .. } = self;
+        let brick = self.open(shard, entry).await?;
+        let (contents, unread) = (brick.contents().clone(), brick.tiles().into_iter());
+        let state = (Inheritance { brick, tiles: Vec::new() }, unread, Buffer::default());
+        let sorting = engine.in_steps(account, PRODUCER_BYTES, state, |(good, unread, cells)| {
+            let Some(position) = unread.next() else { return Ok(false) };
+            if good.brick.read_tile(&position, cells).is_ok() {
+                good.tiles.push(position);
+            }
+            Ok(true)
+        });
+        let tiles = sorting.await.ok()?.0.tiles;
+        // Opened afresh, it knows of the files that this reading has found damaged, and shares none.
+        let good = Inheritance { brick: self.open(shard, entry).await?, tiles };
+        engine.copy_brick(shard, entry, contents, Some(good), from, account).await.ok()
     }
 
     /// The tiles that the brick shares with the last of its line.
     async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
-        let latest = self.engine.store.latest_in(entry.key.line);
-        let (earlier, holder) = latest.filter(|_| !self.is_suspect)?;
+        let (earlier, holder) = self.engine.store.latest_in(entry.key.line)?;
         let brick = self.open(holder, earlier).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {
@@ -81,7 +105,11 @@ impl Restorer<'_> {
             self.engine.check_brick(holder, entry, self.account).await.ok()?;
             self.sound.0.lock().insert((holder, entry));
         }
-        self.open(holder, entry).await
+        self.open_undamaged(holder, entry).await
+    }
+
+    async fn open_undamaged(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
+        self.open(holder, entry).await.filter(|brick| !brick.is_damaged())
     }
 
     async fn open(&self, holder: ShardId, entry: Entry) -> Option<Brick> {

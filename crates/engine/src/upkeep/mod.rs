@@ -1,22 +1,25 @@
 //! Keeping this node's disk as the catalog says it should be: nothing missing, and nothing left over.
 //!
 //! Deleting and filling run in one loop, on one snapshot of the catalog at a time. A node therefore
-//! never deletes on a view older than the one on which it has vouched for a group.
+//! never deletes on a view older than the one on which it has vouched for a group. In each pass repair
+//! comes first, and deletion stops as soon as there may be more to repair.
 //!
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
 mod check;
 mod fill;
 mod kin;
+mod scrub;
 mod sweep;
 
 use std::{collections::BTreeSet, time::Duration};
 
 pub use check::Verification;
-use fill::Ledger;
+use fill::{Ledger, Left};
 use halocline_catalog::{Duties, Holdings, Inquiry, Standing};
 use halocline_core::{Result, ShardId};
 use parking_lot::Mutex;
+use sweep::Sorted;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -28,6 +31,10 @@ use crate::Engine;
 const REPAIR_USER: u64 = 0;
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A pass deletes for this long whatever happens, so that a repair which keeps failing cannot stop it.
+const LEAST_SWEEP: Duration = Duration::from_millis(250);
+/// Moves, and repairs that have failed, wait this long for deletion before they go on.
+const SWEEP_SLICE: Duration = Duration::from_secs(3);
 const IDLE_PASS: Duration = Duration::from_secs(120);
 /// Most passes hear only of what has changed. One this often checks everything.
 const THOROUGH_EVERY: Duration = Duration::from_secs(600);
@@ -84,7 +91,7 @@ impl Engine {
                 (known.discards, thorough_at, thorough_for) = (None, Instant::now(), groups);
             }
             let is_done = self
-                .tidy(&mut ledger, &mut known, seen.discards)
+                .tidy(&mut ledger, &mut known, &seen)
                 .await
                 .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
             sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
@@ -120,28 +127,53 @@ impl Engine {
     }
 
     /// One pass. False if there is more to do at once.
-    async fn tidy(&self, ledger: &mut Ledger, known: &mut Known, discards: u64) -> Result<bool> {
+    async fn tidy(&self, ledger: &mut Ledger, known: &mut Known, seen: &Duties) -> Result<bool> {
+        self.store.blocking(|store| store.spread_damage()).await?;
         let damaged = self.alarms.damaged.lock().clone();
         let stock = self.take_stock(known.held.clone()).await?;
         let since = known.discards.filter(|_| damaged.is_empty() && !stock.has_shrunk);
         let jobs = stock.loose_jobs();
-        if jobs.is_empty() && since >= Some(discards) {
+        if jobs.is_empty() && since >= Some(seen.discards) {
             return Ok(true);
         }
         let holdings = self.catalog.holdings(Inquiry { jobs, since }).await?;
+        let Sorted { held, garbage, is_space_short } = self.sort_stock(stock, &holdings).await?;
         // A shard that is half deleted may be moved back here.
-        let held = self.sweep(stock, &holdings).await.inspect_err(|_| ledger.whole.clear())?;
+        ledger.whole.retain(|shard| !garbage.contains(shard));
+        // An alarm that came before its shard was committed could not be reported then.
+        let committed_since = ledger.suspect.iter().filter(|shard| !known.held.contains(shard));
+        committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
         *known = Known { held, discards: Some(holdings.discards) };
-        Ok(holdings.only.is_some() || self.mend(&holdings, &damaged, ledger).await?)
+
+        let left = match holdings.only {
+            Some(_) => Ok(Left::Nothing),
+            None => self.mend(&holdings, &damaged, ledger).await,
+        };
+        if left == Ok(Left::Repairs) && !is_space_short {
+            return Ok(false);
+        }
+        let (start, is_filled) = (Instant::now(), left == Ok(Left::Nothing));
+        let must_stop = || {
+            let is_called_away = start.elapsed() > LEAST_SWEEP && self.may_need_repair(seen);
+            is_called_away || (!is_filled && start.elapsed() > SWEEP_SLICE)
+        };
+        let is_swept = self.sweep(&garbage, must_stop).await?;
+        Ok(left? == Left::Nothing && is_swept)
     }
 
-    /// Reports what is missing or damaged, and fills. False if there is more to do at once.
+    /// Whether an alarm or a change of groups has come since these duties.
+    fn may_need_repair(&self, seen: &Duties) -> bool {
+        let groups = self.catalog.duties().borrow().as_ref().map(state_of_groups);
+        groups != Some(state_of_groups(seen)) || !self.alarms.damaged.lock().is_empty()
+    }
+
+    /// Reports what is missing or damaged, and fills.
     async fn mend(
         &self,
         holdings: &Holdings,
         alarms: &BTreeSet<ShardId>,
         ledger: &mut Ledger,
-    ) -> Result<bool> {
+    ) -> Result<Left> {
         let damaged = &self.confirm(alarms, holdings).await;
         let present = self.store.blocking(|store| store.shards()).await?;
         ledger.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
@@ -161,6 +193,7 @@ impl Engine {
         }
         self.alarms.damaged.lock().retain(|shard| !damaged.contains(shard));
 
-        Ok(self.fill_groups(&holdings.groups, ledger).await? && hurt.is_empty())
+        let left = self.fill_groups(&holdings.groups, ledger).await?;
+        Ok(if hurt.is_empty() { left } else { Left::Repairs })
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::ready, stream};
 use halocline_catalog::Holdings;
 use halocline_core::{JobId, Result, ShardId};
 
@@ -34,6 +34,15 @@ impl Stock {
     }
 }
 
+/// What is on the disk, sorted by one snapshot of the catalog. Kept work is in neither set.
+pub struct Sorted {
+    /// The shards that versions hold.
+    pub held: BTreeSet<ShardId>,
+    /// The shards that nobody needs.
+    pub garbage: BTreeSet<ShardId>,
+    pub is_space_short: bool,
+}
+
 fn jobs_of(shards: &BTreeSet<ShardId>) -> BTreeSet<JobId> {
     shards.iter().map(|shard| shard.stage.job).collect()
 }
@@ -50,12 +59,8 @@ impl Engine {
         listing.await
     }
 
-    /// Deletes what the snapshot proves that nobody needs, and gives the shards that versions hold.
-    pub(super) async fn sweep(
-        &self,
-        stock: Stock,
-        holdings: &Holdings,
-    ) -> Result<BTreeSet<ShardId>> {
+    /// Finds the shards that the snapshot proves nobody needs, and deletes such totals at once.
+    pub(super) async fn sort_stock(&self, stock: Stock, holdings: &Holdings) -> Result<Sorted> {
         let (engine, holdings) = (self.clone(), holdings.clone());
         let sorting = self.store.blocking(move |_| {
             let Holdings { groups, only, running, reusable, next_job, .. } = holdings;
@@ -63,7 +68,8 @@ impl Engine {
             let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
             let space = engine.platform.disk.space()?;
             // Work that is kept only for reuse is the first to go when space is short.
-            let reusable = if space.free < space.total / 16 { BTreeMap::new() } else { reusable };
+            let is_space_short = space.free < space.total / 16;
+            let reusable = if is_space_short { BTreeMap::new() } else { reusable };
             let is_told = |job: &JobId| only.as_ref().is_none_or(|only| only.contains(job));
             let is_live = |job: &JobId| *job >= next_job || running.contains(job);
             let is_reusable = |shard: &ShardId| {
@@ -79,16 +85,25 @@ impl Engine {
                 let is_needed = is_live(&job) || reusable.contains_key(&job);
                 is_needed || in_versions.contains(&job) || !totals.contains(&job)
             });
-            Ok((held, loose))
+            Ok(Sorted { held, garbage: loose, is_space_short })
         });
-        let (held, unwanted) = sorting.await?;
-        let remove = |shard| self.store.remove(shard, errand(REPAIR_USER).share);
-        if !unwanted.is_empty() {
+        sorting.await
+    }
+
+    /// Deletes shards until told to stop. False if some are left.
+    pub(super) async fn sweep(
+        &self,
+        garbage: &BTreeSet<ShardId>,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<bool> {
+        if !garbage.is_empty() {
             self.platform.host.reached("sweep.before_delete");
         }
+        let remove = |shard| self.store.remove(shard, errand(REPAIR_USER).share, &must_stop);
+        let shards = stream::iter(garbage.clone()).take_while(|_| ready(!must_stop()));
         // All deletions end before the next snapshot is taken, even if one fails.
-        let removed: Vec<_> =
-            stream::iter(unwanted).map(remove).buffer_unordered(DELETERS).collect().await;
-        removed.into_iter().collect::<Result<()>>().map(|()| held)
+        let removed: Vec<_> = shards.map(remove).buffer_unordered(DELETERS).collect().await;
+        let removed = removed.into_iter().collect::<Result<Vec<bool>>>()?;
+        Ok(removed.into_iter().filter(|&is_gone| is_gone).count() == garbage.len())
     }
 }

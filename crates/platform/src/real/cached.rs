@@ -6,7 +6,7 @@
 use std::{fs, io, ops::Range, path::PathBuf, sync::Arc};
 
 use super::workers::Threads;
-use crate::File;
+use crate::{File, Stat};
 
 pub(super) struct Cached {
     pub file: fs::File,
@@ -61,8 +61,16 @@ impl File for Cached {
         self.file.read_at(buffer, offset)
     }
 
-    fn size(&self) -> io::Result<u64> {
-        self.file.size()
+    fn stat(&self) -> io::Result<Stat> {
+        self.file.stat()
+    }
+
+    fn set_modified(&self, time_ms: u64) -> io::Result<()> {
+        File::set_modified(&self.file, time_ms)
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        self.file.sync_all()
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

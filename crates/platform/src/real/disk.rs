@@ -3,15 +3,16 @@
 use std::{
     fs::{self, DirBuilder, OpenOptions, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use halocline_core::{Result, error};
 
 use super::{cached::Cached, stream::Stream, workers::Threads};
-use crate::{Access, Disk, File, Space};
+use crate::{Access, Disk, File, Space, Stat};
 
 /// A folder that no other node is using.
 pub(super) struct Locked {
@@ -76,6 +77,11 @@ fn direct(file: fs::File) -> io::Result<fs::File> {
     Ok(file)
 }
 
+fn stat_of(metadata: fs::Metadata) -> io::Result<Stat> {
+    let modified = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(Stat { id: metadata.ino(), size: metadata.len(), modified_ms: modified.as_millis() as u64 })
+}
+
 impl Disk for Folder {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let (path, writes) = (self.root.join(path), access.writes());
@@ -105,6 +111,10 @@ impl Disk for Folder {
         Ok(names)
     }
 
+    fn stat(&self, path: &str) -> io::Result<Stat> {
+        stat_of(fs::metadata(self.root.join(path))?)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.root.join(from), self.root.join(to))
     }
@@ -126,7 +136,7 @@ impl Disk for Folder {
     }
 
     fn device(&self) -> io::Result<u64> {
-        Ok(std::os::unix::fs::MetadataExt::dev(&self.handle.metadata()?))
+        Ok(self.handle.metadata()?.dev())
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -148,8 +158,16 @@ impl File for fs::File {
         self.sync_data()
     }
 
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+    fn sync_all(&self) -> io::Result<()> {
+        fs::File::sync_all(self)
+    }
+
+    fn stat(&self) -> io::Result<Stat> {
+        stat_of(self.metadata()?)
+    }
+
+    fn set_modified(&self, time_ms: u64) -> io::Result<()> {
+        fs::File::set_modified(self, UNIX_EPOCH + Duration::from_millis(time_ms))
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {

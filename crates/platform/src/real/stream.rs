@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::workers::Threads;
-use crate::{DIRECT_ALIGN, File, Workers};
+use crate::{DIRECT_ALIGN, File, Stat, Workers};
 
 /// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
@@ -90,8 +90,16 @@ impl File for Stream {
         if self.is_bulk { self.workers.read_ahead(read) } else { self.workers.spawn_io(read) }
     }
 
-    fn size(&self) -> io::Result<u64> {
-        self.cached.size()
+    fn stat(&self) -> io::Result<Stat> {
+        self.cached.stat()
+    }
+
+    fn set_modified(&self, time_ms: u64) -> io::Result<()> {
+        File::set_modified(&self.cached, time_ms)
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        self.cached.sync_all()
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::tree::{Contents, Directory, Edit, Inode, Snapshot, split};
-use crate::{Access, DIRECT_ALIGN, Disk, File, Space};
+use crate::{Access, DIRECT_ALIGN, Disk, File, Host, Space, Stat};
 
 /// The size that a drive reports while it has no limit.
 const ROOMY_BYTES: u64 = 1 << 40;
@@ -44,6 +44,11 @@ impl State {
         self.tree.files.get_mut(&inode).expect("an open file is kept")
     }
 
+    fn stat(&mut self, inode: Inode) -> Stat {
+        let file = self.file(inode);
+        Stat { id: inode as u64, size: file.live.len() as u64, modified_ms: file.modified_ms }
+    }
+
     fn make_room(&mut self, inode: Inode, size: u64) -> io::Result<()> {
         let growth = size.saturating_sub(self.file(inode).live.len() as u64);
         match self.faults.capacity {
@@ -68,7 +73,12 @@ impl Drive {
 
     /// The drive as a node sees it, until the next unmount, power cut, rollback or erasure.
     pub fn mount(&self) -> Arc<dyn Disk> {
-        Arc::new(Mount { drive: self.clone(), generation: self.0.lock().generation })
+        self.mount_on(None)
+    }
+
+    /// As [`Drive::mount`]. Writes are dated by the host's clock, or else at 0.
+    pub(super) fn mount_on(&self, host: Option<Arc<dyn Host>>) -> Arc<dyn Disk> {
+        Arc::new(Mount { drive: self.clone(), generation: self.0.lock().generation, host })
     }
 
     /// Makes all mounts and open files fail from now on. Unsynced changes stay unsynced.
@@ -134,9 +144,14 @@ impl Drive {
 struct Mount {
     drive: Drive,
     generation: u64,
+    host: Option<Arc<dyn Host>>,
 }
 
 impl Mount {
+    fn now_ms(&self) -> u64 {
+        self.host.as_ref().map_or(0, |host| host.now_ms())
+    }
+
     fn state(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.drive.0.lock();
         if state.generation != self.generation || state.calls_left == Some(0) {
@@ -175,6 +190,12 @@ impl Disk for Mount {
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         Ok(self.tree()?.dir(path)?.live.keys().cloned().collect())
+    }
+
+    fn stat(&self, path: &str) -> io::Result<Stat> {
+        let mut state = self.state()?;
+        let inode = state.tree.find_file(path)?;
+        Ok(state.stat(inode))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -292,7 +313,8 @@ impl File for OpenFile {
         let state = &mut *self.for_writing(offset + bytes.len() as u64)?;
         let fails = state.fails(state.faults.write);
         let written = if fails { state.rng.usize(..bytes.len()) } else { bytes.len() };
-        state.file(self.inode).edit(Edit::Write(offset as usize, bytes[..written].to_vec()));
+        let edit = Edit::Write(offset as usize, bytes[..written].to_vec());
+        state.file(self.inode).edit(edit, self.mount.now_ms());
         if fails { Err(io::Error::other("a simulated write failed")) } else { Ok(()) }
     }
 
@@ -306,12 +328,25 @@ impl File for OpenFile {
         Ok(())
     }
 
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.mount.state()?.file(self.inode).live.len() as u64)
+    fn sync_all(&self) -> io::Result<()> {
+        self.sync()?;
+        self.mount.state()?.file(self.inode).sync_time();
+        Ok(())
+    }
+
+    fn stat(&self) -> io::Result<Stat> {
+        Ok(self.mount.state()?.stat(self.inode))
+    }
+
+    fn set_modified(&self, time_ms: u64) -> io::Result<()> {
+        self.mount.state()?.file(self.inode).modified_ms = time_ms;
+        Ok(())
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.for_writing(size)?.file(self.inode).edit(Edit::Resize(size as usize));
+        self.for_writing(size)?
+            .file(self.inode)
+            .edit(Edit::Resize(size as usize), self.mount.now_ms());
         Ok(())
     }
 }

@@ -73,9 +73,10 @@ impl Machine {
         let (hardware, booted) = (self.hardware.clone(), Instant::now());
         let rng = Mutex::new(self.hardware.lock().rng.fork());
         let (net, addr) = (self.net.clone(), self.addr.clone());
+        let host = Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() });
         Platform {
-            host: Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() }),
-            disk: self.drive.mount(),
+            host: host.clone(),
+            disk: self.drive.mount_on(Some(host)),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
             workers: Arc::new(SimWorkers { rng, delay: self.work_delay, life }),
         }

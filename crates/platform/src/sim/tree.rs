@@ -57,18 +57,28 @@ pub(super) struct Contents {
     pub live: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Edit>,
+    pub modified_ms: u64,
+    durable_modified_ms: u64,
     /// Cloned by each open handle, which keeps the file after its last name has gone.
     pub handles: Arc<()>,
 }
 
 impl Contents {
-    pub fn edit(&mut self, edit: Edit) {
+    pub fn edit(&mut self, edit: Edit, now_ms: u64) {
+        self.modified_ms = now_ms;
         edit.apply(&mut self.live);
         self.unsynced.push(edit);
     }
 
     pub fn sync(&mut self) {
+        if !self.unsynced.is_empty() {
+            self.sync_time();
+        }
         self.unsynced.drain(..).for_each(|edit| edit.apply(&mut self.durable));
+    }
+
+    pub fn sync_time(&mut self) {
+        self.durable_modified_ms = self.modified_ms;
     }
 
     /// As on Linux, the edits stay readable, and no later sync makes them durable.
@@ -91,6 +101,7 @@ impl Contents {
             }
         }
         self.live.clone_from(&self.durable);
+        self.modified_ms = self.durable_modified_ms;
     }
 }
 

@@ -1,8 +1,9 @@
 //! Deciding which node copies which group next: repair, then drains, strays, racks and new nodes.
 //!
-//! Data moves only to a new node, off a draining one, home from a stand-in, or out of a crowded
-//! rack. An uneven load alone moves nothing, so no job can set a cluster churning. Each round is
-//! planned afresh from the state, does a bounded amount, and costs little when there is nothing to do.
+//! Data moves only to a new node, off one that is draining or has no room to repair it, home from a
+//! stand-in, or out of a crowded rack. An uneven load alone moves nothing, so no job can set a
+//! cluster churning. Each round is planned afresh from the state, does a bounded amount, and costs
+//! little when there is nothing to do.
 
 mod grow;
 mod loads;
@@ -59,8 +60,14 @@ struct Planner<'a> {
 }
 
 impl State {
-    /// The next steps, given the nodes that are alive and their disks.
-    pub fn plan(&self, live: impl Iterator<Item = (NodeId, Space)>, clock_ms: u64) -> Vec<Step> {
+    /// The next steps, given the nodes that are alive and their disks, and those on which a repair
+    /// has failed for lack of room.
+    pub fn plan(
+        &self,
+        live: impl Iterator<Item = (NodeId, Space)>,
+        lacks_room: impl Fn(NodeId) -> bool,
+        clock_ms: u64,
+    ) -> Vec<Step> {
         let racks = &self.racks();
         let is_still =
             self.restless.is_empty() && self.draining.is_empty() && self.growing.is_empty();
@@ -72,6 +79,7 @@ impl State {
             Planner { state: self, racks, queues, loads: None, gains, steps: Vec::new() };
         planner.review();
         planner.repair();
+        planner.repair_elsewhere(lacks_room);
         planner.drain();
         planner.fold();
         planner.separate();
@@ -143,6 +151,25 @@ impl<'a> Planner<'a> {
             });
             if let Some(to) = to {
                 self.assign(id, None, to);
+            }
+        }
+    }
+
+    /// Moves the place of each member that has no room to fill it to a node that has. The member's
+    /// good bricks stay readable until the move is over.
+    fn repair_elsewhere(&mut self, lacks_room: impl Fn(NodeId) -> bool) {
+        let state = self.state;
+        let stuck =
+            self.restless().filter(|(_, it)| it.leaving.is_none()).filter_map(|(id, it)| {
+                Some((id, it, it.with(Standing::Filling).find(|&node| lacks_room(node))?))
+            });
+        for (id, group, from) in stuck.take(CHOICES) {
+            let to = self.cheapest(id, Some(from), |node, queue, crowds| {
+                let can_take = takes(state, node, queue, group) && !lacks_room(node);
+                can_take.then_some((crowds, queue.bytes))
+            });
+            if let Some(to) = to {
+                self.try_move(id, from, to);
             }
         }
     }

@@ -104,7 +104,7 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
     let space =
         |id| (NodeId(id), Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40 });
     for _ in 0..2 {
-        state.run(Change::Regroup(state.plan((1..=6).map(space), 0))).unwrap();
+        state.run(Change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     }
     assert_eq!((state.standings(4), state.standings(5)), (vec![], vec![Arriving]));
 }
@@ -115,7 +115,7 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
     state.order(3, Course::Drain, &[]).unwrap();
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
-    state.run(Change::Regroup(state.plan((1..=6).map(space), 0))).unwrap();
+    state.run(Change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.standings(4), [Arriving]);
 }
 
