@@ -37,6 +37,13 @@ pub struct Status {
     pub catalog_writes: u64,
 }
 
+impl Status {
+    /// The greatest of the nodes' [`NodeStatus::oldest_check`].
+    pub fn oldest_check(&self) -> Option<Duration> {
+        self.nodes.iter().filter_map(|node| node.oldest_check).max()
+    }
+}
+
 /// The most that any one rack has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {

@@ -72,6 +72,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         && status.nodes.iter().all(|node| node.alive)
         && status.backlog.repair_bytes == 0
         && losses_tolerable == status.copies - 1;
+    let oldest_check_seconds = status.oldest_check().map(|age| age.as_secs());
     let nodes = status.nodes.into_iter().map(|node| Node {
         id: node.peer.id.to_string(),
         url: node_url(&node.peer.addr),
@@ -86,10 +87,12 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         stored_bytes: node.stored_bytes,
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,
+        oldest_check_seconds: node.oldest_check.map(|age| age.as_secs()),
     });
     Ok(Json(Status {
         ready: status.ready,
         healthy,
+        oldest_check_seconds,
         copies: status.copies,
         losses_tolerable,
         data_losses_tolerable: status.data_losses_tolerable,

@@ -96,6 +96,10 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
     ] {
         gauge(registry, name, help, value);
     }
+    if let Some(age) = status.oldest_check() {
+        let help = "The longest that any stored file has gone since it was written or scrubbed";
+        gauge(registry, "oldest_check_seconds", help, age.as_secs());
+    }
     let writes = ConstCounter::new(status.catalog_writes);
     registry.register("catalog_writes", "Entries in the catalog's log", writes);
     let (alive, pace) = (Family::<_, Gauge>::default(), Family::<_, Gauge>::default());

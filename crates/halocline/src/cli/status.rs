@@ -117,11 +117,15 @@ fn summary(status: &Status) -> String {
         0 => String::new(),
         bytes => format!(" About {} is still to move.", size(bytes)),
     };
+    let scrub = status.oldest_check_seconds.map_or(String::new(), |seconds| {
+        let age = humantime::format_duration(Duration::from_secs(seconds));
+        format!("\nThe oldest check of a stored file was at most {age} ago.")
+    });
     let racks = status.racks.map(|it| racks(status, it)).unwrap_or_default();
     let drains: String =
         status.nodes.iter().filter_map(held_up).map(|it| format!("\n{it}")).collect();
     format!(
-        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{racks}{drains}",
+        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{drains}",
         counted(status.nodes.len(), "node")
     )
 }

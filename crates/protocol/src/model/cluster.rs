@@ -39,6 +39,8 @@ pub struct Status {
     pub move_bytes: u64,
     /// Whether every copy is on a live node, and nothing is left to repair or to move.
     pub settled: bool,
+    /// The greatest of the nodes' [`Node::oldest_check_seconds`].
+    pub oldest_check_seconds: Option<u64>,
     /// The names that have a current version.
     pub arrays: u64,
     /// The jobs that may still commit.
@@ -102,6 +104,9 @@ pub struct Node {
     pub free_bytes: u64,
     /// The size of its disk.
     pub total_bytes: u64,
+    /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
+    /// the leader has heard from it.
+    pub oldest_check_seconds: Option<u64>,
 }
 
 /// Where a node is in its life.
