@@ -43,7 +43,7 @@ pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
 pub use map::{Function, Map, Scalar};
 pub use packing::Packing;
 pub use placement::Placement;
-pub use program::{Op, Program, Stage};
+pub use program::{Field, Op, Program, Stage};
 pub use reduce::{Fold, Reduce};
 pub use region::{Region, copy_cells};
 pub use scan::{Scan, ScanKind};

@@ -1,8 +1,10 @@
 //! What a job runs: stages, each one pass over the bricks.
 
+use std::{fmt, str::FromStr};
+
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Digest, Formula, Region, Schema, Stored};
+use crate::{DType, Digest, Error, Formula, Region, Schema, Stored, error};
 
 /// A job's stages. Each may read those before it, and the last is committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,10 +38,13 @@ pub enum Op {
     },
     /// Synthetic sea temperatures.
     Generate {
-        /// The same seed and shape give the same cells.
+        /// The same seed, field and shape give the same cells.
         seed: u64,
         /// The axis that seasons follow.
         time_axis: usize,
+        /// The kind of data.
+        #[serde(default)]
+        field: Field,
     },
     /// The job's base version, with the cells of the stage before laid over it or beside it.
     Patch {
@@ -95,5 +100,38 @@ impl Program {
         let mut program = Self::create(Op::Patch { written }, output);
         program.stages.splice(..0, cells.stages);
         program
+    }
+}
+
+/// A kind of synthetic sea temperatures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Field {
+    /// In kelvin, with the same land at every depth, and gaps at random.
+    #[default]
+    Simple,
+    /// In Celsius, with a sea floor and ice that moves. It compresses about as real fields do.
+    Ocean,
+}
+
+impl Field {
+    /// Whether it is the one that a request gets if it names none.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Field {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self, Error> {
+        let known = [Self::Simple, Self::Ocean].into_iter().find(|field| field.to_string() == name);
+        known.ok_or_else(|| error!(Invalid, "there is no field {name}; use simple or ocean"))
     }
 }

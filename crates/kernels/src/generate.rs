@@ -1,11 +1,14 @@
-//! Synthetic ocean temperatures: a smooth field, a season and noise, with land and gaps.
+//! Synthetic sea temperatures. This file has what both fields share, and the `simple` one: a
+//! smooth map in kelvin, a season and noise, with land and gaps.
 //!
 //! Only IEEE arithmetic is used, and no system maths library, so every CPU gives the same cells.
+
+mod ocean;
 
 use std::f32::consts::{LN_2, TAU};
 
 use bytemuck::cast_slice_mut;
-use halocline_core::Region;
+use halocline_core::{Field, Region};
 
 use crate::{float::Float, simd::vectorised};
 
@@ -18,11 +21,13 @@ const STEPS_A_YEAR: f64 = 365.25;
 const COOLING_A_LEVEL: f32 = 1.5;
 /// Deeper levels start again from the surface, so that the noise is never rounded away.
 const LEVELS: u64 = 128;
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Makes float32 cells that depend only on the seed, the array's shape and their place in it.
 ///
 /// The last two axes other than time are latitude and longitude. Any others count as depth.
 pub struct Generator {
+    field: Field,
     key: u64,
     array: Region,
     time: usize,
@@ -33,12 +38,13 @@ pub struct Generator {
 }
 
 impl Generator {
-    /// Prepares to fill an array of this shape.
+    /// Prepares to fill an array of this shape with the default field.
     pub fn new(seed: u64, shape: &[u64], time_axis: usize) -> Self {
         let mut others = (0..shape.len()).rev().filter(|&axis| axis != time_axis);
         let (lon, lat) = (others.next(), others.next());
         let array = Region::of_shape(shape);
-        let mut this = Self { key: mix(seed), array, time: time_axis, lat, lon, sea_level: 0.0 };
+        let (field, key) = (Field::default(), mix(seed));
+        let mut this = Self { field, key, array, time: time_axis, lat, lon, sea_level: 0.0 };
 
         let sample = |axis: Option<usize>| {
             let len = axis.map_or(1, |axis| shape[axis]);
@@ -52,15 +58,23 @@ impl Generator {
         this
     }
 
+    /// The same generator, for another field.
+    pub fn with_field(self, field: Field) -> Self {
+        Self { field, ..self }
+    }
+
     /// Writes the cells of a region.
     pub fn fill(&self, region: &Region, output: &mut [u8]) {
         let output = cast_slice_mut::<_, f32>(output);
         assert_eq!(output.len() as u64, region.cells(), "an output of the wrong size");
-        vectorised!(|_| self.fill_rows(region, output));
+        match self.field {
+            Field::Simple => vectorised!(|_| self.fill_simple(region, output)),
+            Field::Ocean => vectorised!(|_| self.fill_ocean(region, output)),
+        }
     }
 
     #[inline(always)]
-    fn fill_rows(&self, region: &Region, output: &mut [f32]) {
+    fn fill_simple(&self, region: &Region, output: &mut [f32]) {
         let range = |axis: Option<usize>| axis.map_or(0..1, |axis| region.0[axis].clone());
         let lats: Vec<f32> = range(self.lat).map(|y| self.latitude(y)).collect();
         let lons: Vec<f32> = range(self.lon).map(|x| self.longitude(x)).collect();
@@ -74,9 +88,7 @@ impl Generator {
             }
         }
 
-        let last = region.rank() - 1;
-        let is_depth = |&axis: &usize| ![Some(self.time), self.lat, self.lon].contains(&Some(axis));
-        let depth_axes: Vec<usize> = (0..last).filter(is_depth).collect();
+        let (last, depth_axes) = (region.rank() - 1, self.depth_axes());
         let mut point = region.start();
         for row in output.chunks_exact_mut(region.len(last) as usize) {
             let at =
@@ -102,17 +114,24 @@ impl Generator {
     /// Adds noise and gaps to a run of cells that starts at this place in the array.
     #[inline(always)]
     fn add_noise(&self, place: u64, cells: &mut [f32]) {
-        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        let mut counter = self.key.wrapping_add(place.wrapping_mul(GOLDEN_RATIO));
+        let mut counter = self.counter(place);
         for cell in cells {
             counter = counter.wrapping_add(GOLDEN_RATIO);
             let random = mix(counter);
-            let uniform = |shift: u32| ((random >> shift) as i32 & 0xff_ffff) as f32 / 16_777_216.0;
-            // The Box-Muller transform.
-            let normal = (-2.0 * ln(1.0 - uniform(16))).sqrt() * sin(uniform(40));
-            let gap = (random as u16) < GAPS;
+            let (gap, normal) = ((random as u16) < GAPS, normal(random));
             *cell = if gap | cell.is_nan() { f32::MISSING } else { *cell + NOISE * normal };
         }
+    }
+
+    /// The state of the random numbers just before the cell at this place in the array.
+    #[inline(always)]
+    fn counter(&self, place: u64) -> u64 {
+        self.key.wrapping_add(place.wrapping_mul(GOLDEN_RATIO))
+    }
+
+    fn depth_axes(&self) -> Vec<usize> {
+        let is_depth = |&axis: &usize| ![Some(self.time), self.lat, self.lon].contains(&Some(axis));
+        (0..self.array.rank()).filter(is_depth).collect()
     }
 
     /// In turns: from 1.4 radians south to 1.4 north.
@@ -141,6 +160,13 @@ fn next_row(region: &Region, point: &mut [u64]) {
 #[inline(always)]
 fn relief(lat: f32, lon: f32) -> f32 {
     sin(2.0 * lon + 1.0 / TAU) * cos(3.0 * lat) + 0.6 * sin(5.0 * lon + 4.0 * lat)
+}
+
+/// A sample of the standard normal distribution, from the top 48 bits, by the Box-Muller transform.
+#[inline(always)]
+fn normal(random: u64) -> f32 {
+    let uniform = |shift: u32| ((random >> shift) as i32 & 0xff_ffff) as f32 / 16_777_216.0;
+    (-2.0 * ln(1.0 - uniform(16))).sqrt() * sin(uniform(40))
 }
 
 /// SplitMix64's finaliser.

@@ -119,7 +119,8 @@ impl<'a> Client<'a> {
     /// Starts to generate an array of a random shape.
     pub async fn generate(&self, name: &str, seed: u64) -> Job {
         let array = arrays::generated(&mut Rng::with_seed(seed), seed);
-        self.create(name, Op::Generate { seed, time_axis: 0 }, array).await
+        self.create(name, Op::Generate { seed, time_axis: 0, field: Default::default() }, array)
+            .await
     }
 
     /// Starts to import an array from files that each hold a `grain` of it.

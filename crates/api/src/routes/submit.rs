@@ -91,7 +91,7 @@ async fn derived(api: &Api, plan: Plan, is_named: bool) -> Result<(Origin, Work)
 }
 
 async fn generated(schema: Schema, seed: u64) -> (Origin, Work) {
-    let op = Op::Generate { seed, time_axis: schema.time_axis() };
+    let op = Op::Generate { seed, time_axis: schema.time_axis(), field: Default::default() };
     let (labels, schema): (Labels, _) = blocking(|| (synthetic::labels(&schema), schema)).await;
     (Origin::Generate { seed }, Work::Create { op, schema, labels })
 }

@@ -17,7 +17,7 @@ pub fn user(name: &str) -> User {
 pub fn creation(request_id: &str, output: &str) -> Submission {
     let schema = Schema::new(vec!["time".into()], DType::Float32, &[100], vec![10]).unwrap();
     let region = schema.region.clone();
-    let op = Op::Generate { seed: 1, time_axis: 0 };
+    let op = Op::Generate { seed: 1, time_axis: 0, field: Default::default() };
     let stage = Stage { op, dtype: schema.dtype, output: region.clone() };
     Submission {
         request_id: request_id.into(),

@@ -262,11 +262,13 @@ impl Run {
             Op::Upload | Op::Import { .. } | Op::Patch { .. } => {
                 return Err(error!(Invalid, "an upload's cells must be sent"));
             }
-            Op::Generate { seed, time_axis } => {
+            Op::Generate { seed, time_axis, field } => {
                 let (shape, size) = (self.stage.output.shape(), self.stage.dtype.size());
                 let generator = self
                     .generator
-                    .get_or_init(|| Arc::new(Generator::new(seed, &shape, time_axis)))
+                    .get_or_init(|| {
+                        Arc::new(Generator::new(seed, &shape, time_axis).with_field(field))
+                    })
                     .clone();
                 let tiles = TileByTile::new(&self.layout, cells, size, move |tile, into| {
                     generator.fill(tile, into)

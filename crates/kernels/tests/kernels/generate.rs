@@ -1,7 +1,7 @@
 //! Generated cells: pure, frozen, and with the promised statistics.
 
 use fastrand::Rng;
-use halocline_core::{DType, Region};
+use halocline_core::{DType, Field, Region};
 use halocline_kernels::{Generator, Width, tile};
 
 use crate::cells::{Cells, random_part, random_region};
@@ -14,11 +14,12 @@ pub fn generate(generator: &Generator, region: &Region) -> Cells {
 
 #[test]
 fn a_cell_does_not_depend_on_the_tiling_or_the_width() {
-    for seed in 0..200 {
+    for seed in 0..400 {
         let rng = &mut Rng::with_seed(seed);
         let rank = rng.usize(1..=8);
         let shape = random_region(rng, rank, 20_000).shape();
-        let generator = Generator::new(seed, &shape, rng.usize(..rank));
+        let field = if seed < 200 { Field::Simple } else { Field::Ocean };
+        let generator = Generator::new(seed, &shape, rng.usize(..rank)).with_field(field);
         let whole = generate(&generator, &Region::of_shape(&shape));
         Width::each(|width| {
             let part = random_part(rng, &whole.region);
@@ -54,4 +55,36 @@ fn land_gaps_and_noise_are_as_promised() {
     assert!(((moment(2) / 2.0).sqrt() - 0.3).abs() < 0.005);
     assert!((moment(4) / moment(2).powi(2) - 3.0).abs() < 0.1);
     assert!(sea.iter().flatten().all(|x| x.is_nan() || (265.0..305.0).contains(x)));
+}
+
+fn ocean(shape: &[u64]) -> Cells {
+    generate(&Generator::new(1, shape, 0).with_field(Field::Ocean), &Region::of_shape(shape))
+}
+
+#[test]
+fn the_oceans_cells_are_frozen() {
+    assert_eq!(
+        tile::hash(ocean(&[9, 2, 30, 70]).bytes()).to_string(),
+        "9fc7f95fbef9c6a1a8f6cb324690b88c"
+    );
+}
+
+#[test]
+fn the_ocean_is_in_celsius_with_a_sea_floor_and_ice_that_moves() {
+    let (steps, levels, face) = (366, 5, 30 * 40);
+    let cells = ocean(&[steps as u64, levels as u64, 30, 40]);
+    let days_of_water = |level: usize, place: usize| {
+        let series = (0..steps).map(|t| cells.float((t * levels + level) * face + place));
+        series.filter(|x| !x.is_nan()).count()
+    };
+    let sea = |level| (0..face).filter(|&place| days_of_water(level, place) > 0).count();
+    assert!((1..levels).all(|level| sea(level) < sea(level - 1)), "the sea narrows with depth");
+    assert!(sea(0) < face * 9 / 10 && sea(levels - 1) > face / 2);
+
+    let freezes = (0..face).filter(|&place| (1..steps).contains(&days_of_water(0, place))).count();
+    assert!((face / 10..face / 3).contains(&freezes), "{freezes} places freeze and thaw");
+
+    let values = (0..steps * levels * face).map(|place| cells.float(place));
+    let (least, most) = (values.clone().fold(99.0, f64::min), values.fold(-99.0, f64::max));
+    assert!((-5.0..-1.0).contains(&least) && (28.0..35.0).contains(&most), "{least} to {most}");
 }

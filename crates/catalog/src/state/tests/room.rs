@@ -17,7 +17,7 @@ fn disks(room: u64) -> Disks {
 
 /// Writes a tenth of a version.
 fn edit(request_id: &str, base: &Version) -> Submission {
-    let op = Op::Generate { seed: 1, time_axis: 0 };
+    let op = Op::Generate { seed: 1, time_axis: 0, field: Default::default() };
     let program = Program::edit(op, Region::of_shape(&[10]), base.schema.clone());
     let input = Input::Edit { base: Box::new(base.clone()), placement: Default::default() };
     Submission { program, input, ..creation(request_id, &base.name) }
