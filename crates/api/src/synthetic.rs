@@ -1,15 +1,19 @@
 //! Coordinates and attributes for generated arrays.
 
-use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Schema};
+use halocline_core::{Attrs, Coord, CoordValues, DType, Field, Labels, Schema};
 
 /// A longer axis gets no coordinate, which keeps the labels within their limit.
 const LONGEST_AXIS: u64 = 1 << 19;
 
 /// Daily times, a global grid and ten-metre layers, on the dimensions with such names.
-pub fn labels(schema: &Schema) -> Labels {
+pub fn labels(schema: &Schema, field: Field) -> Labels {
+    let units = match field {
+        Field::Simple => "K",
+        Field::Ocean => "degC",
+    };
     let axes = schema.dims.iter().zip(schema.region.shape());
     Labels {
-        attrs: attrs(&[("long_name", "synthetic sea temperature"), ("units", "K")]),
+        attrs: attrs(&[("long_name", "synthetic sea temperature"), ("units", units)]),
         coords: axes.filter_map(|(dim, len)| coord(dim, len)).collect(),
     }
 }

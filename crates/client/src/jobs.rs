@@ -39,6 +39,7 @@ impl Client {
             chunks: Some(schema.chunks.clone()),
             dtype: Some(schema.dtype),
             seed,
+            field: Default::default(),
             ttl: None,
         }
     }

@@ -3,7 +3,8 @@
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::{self as catalog, Ttl, User};
 use halocline_core::{
-    DType, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error, limits, unnamed,
+    DType, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error, limits,
+    unnamed,
 };
 use halocline_engine::{Request, Work};
 use halocline_planner::Calculation;
@@ -90,10 +91,11 @@ async fn derived(api: &Api, plan: Plan, is_named: bool) -> Result<(Origin, Work)
     Ok((origin, Work::Derive { sources: versions, program, labels }))
 }
 
-async fn generated(schema: Schema, seed: u64) -> (Origin, Work) {
-    let op = Op::Generate { seed, time_axis: schema.time_axis(), field: Default::default() };
-    let (labels, schema): (Labels, _) = blocking(|| (synthetic::labels(&schema), schema)).await;
-    (Origin::Generate { seed }, Work::Create { op, schema, labels })
+async fn generated(schema: Schema, field: Field, seed: u64) -> (Origin, Work) {
+    let op = Op::Generate { seed, time_axis: schema.time_axis(), field };
+    let (labels, schema): (Labels, _) =
+        blocking(move || (synthetic::labels(&schema, field), schema)).await;
+    (Origin::Generate { seed, field }, Work::Create { op, schema, labels })
 }
 
 /// Starts a job that computes an array from others.
@@ -123,11 +125,11 @@ pub async fn generate(
     Query(wait): Query<Wait>,
     Payload(generate, _): Payload<Generate>,
 ) -> Reply<Json<Job>> {
-    let Generate { request_id, output, dims, shape, chunks, dtype, seed, ttl } = generate;
+    let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl } = generate;
     let ttl = ttl_if_given(ttl)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
-    let prepared = generated(new_schema(dims, dtype, &shape, chunks)?, seed).await;
+    let prepared = generated(new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
     let job =
         Order { user, request_id, output, reuse: false, ttl }.place(&api, Ok(prepared)).await?;
     wait.on_new(&api, job).await
@@ -150,7 +152,7 @@ pub async fn resubmit(
         Origin::Derive { source, version, steps } => {
             derived(&api, Plan { source, version: Some(version), steps }, true).await
         }
-        Origin::Generate { seed } => Ok(generated(first.program.output, seed).await),
+        Origin::Generate { seed, field } => Ok(generated(first.program.output, field, seed).await),
         Origin::Import { .. } => Err(error!(
             Invalid,
             "job {id} is an import; start it again, and it will reuse what it finished"

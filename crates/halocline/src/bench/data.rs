@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use halocline_core::{DType, Schema, check_name};
+use halocline_core::{DType, Field, Schema, check_name};
 
 use super::{Bench, Coverage};
 use crate::{
     cli::values::{self, Length, Named},
     client::{Client, committed},
-    model::ArrayInfo,
+    model::{ArrayInfo, Generate},
     output::{Output, by_dim, counted, size},
 };
 
@@ -36,8 +36,11 @@ pub struct Data {
     /// Give each node this much input. The chunks of `long` and `lab` grow; else time does
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     mib_per_node: Option<u64>,
+    /// The kind of data: simple, or ocean, which compresses as real fields do
+    #[arg(long, default_value_t)]
+    field: Field,
     /// Read an array that is there already, and generate nothing
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["preset", "shape", "chunks", "mib_per_node"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["preset", "shape", "chunks", "mib_per_node", "field"])]
     source: Option<Named>,
     /// The seed of the data and of the small jobs [default: random]
     #[arg(long)]
@@ -91,10 +94,15 @@ impl Data {
             Some(named) => (named.open(client).await?, format!("the array {}", named.name)),
             None => {
                 let name = self.keep.clone().unwrap_or(format!("{prefix}source"));
-                let source = generate(client, &name, &self.schema(nodes)?, seed).await?;
+                let source =
+                    generate(client, &name, &self.schema(nodes)?, self.field, seed).await?;
                 (
                     source,
-                    format!("generated just now, with seed {seed}, in {:.1?}", start.elapsed()),
+                    format!(
+                        "the {} field with seed {seed}, generated in {:.1?}",
+                        self.field,
+                        start.elapsed()
+                    ),
                 )
             }
         };
@@ -155,9 +163,11 @@ pub async fn generate(
     client: &Client,
     name: &str,
     schema: &Schema,
+    field: Field,
     seed: u64,
 ) -> Result<ArrayInfo> {
-    let job = client.generate(&Client::generation(name, schema, seed), Duration::ZERO).await?;
+    let request = Generate { field, ..Client::generation(name, schema, seed) };
+    let job = client.generate(&request, Duration::ZERO).await?;
     Ok(committed(&client.wait(job).await?)?.clone())
 }
 

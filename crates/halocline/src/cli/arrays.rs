@@ -162,7 +162,8 @@ pub fn origin(origin: &Origin) -> String {
         Origin::Import { sources, files, .. } => {
             format!("import({}; {})", join(sources, ", "), counted(*files, "file"))
         }
-        Origin::Generate { seed } => format!("generate(seed={seed})"),
+        Origin::Generate { seed, field } if field.is_default() => format!("generate(seed={seed})"),
+        Origin::Generate { seed, field } => format!("generate(seed={seed}, field=\"{field}\")"),
         Origin::Derive { source, version, steps } => {
             halocline_planner::describe(source, *version, steps)
         }

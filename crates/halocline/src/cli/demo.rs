@@ -4,7 +4,7 @@ use std::{path::Path, time::Instant};
 
 use anyhow::Result;
 use clap::ValueEnum;
-use halocline_core::{DType, Schema};
+use halocline_core::{DType, Field, Schema};
 use serde_json::json;
 
 use crate::{
@@ -39,7 +39,7 @@ async fn show(dir: &Path, out: Output) -> Result<()> {
 
     let dims = ["time", "lat", "lon"].map(String::from).into();
     let schema = Schema::new(dims, DType::Float32, &[365, 180, 360], vec![8, 45, 90])?;
-    let sea = generate(&client, "sea", &schema, fastrand::u64(..1 << 32)).await?;
+    let sea = generate(&client, "sea", &schema, Field::Simple, fastrand::u64(..1 << 32)).await?;
     out.say(format_args!(
         "Generated sea temperatures with land and gaps: {}, {} in {} chunks, three copies.",
         by_dim(&schema.dims, &sea.schema.shape),

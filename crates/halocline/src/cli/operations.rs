@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use halocline_core::{DType, Label, Missing, Step};
+use halocline_core::{DType, Field, Label, Missing, Step};
 
 use super::{
     jobs::Running,
@@ -92,6 +92,9 @@ pub struct Generate {
     /// The same seed and shape give the same cells
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The kind of data: simple, in kelvin; or ocean, in Celsius with a sea floor and moving ice
+    #[arg(long, default_value_t)]
+    field: Field,
     /// float32 or float64
     #[arg(long, default_value = "float32")]
     dtype: DType,
@@ -156,6 +159,7 @@ impl Generate {
         let schema = values::schema(&self.shape, &self.chunks, self.dtype)?;
         let mut request = Client::generation(&self.output, &schema, self.seed);
         request.chunks.take_if(|_| self.chunks.is_empty());
+        request.field = self.field;
         request.ttl = self.life.ttl;
         let job = client.generate(&request, self.running.first_wait()).await?;
         self.running.finish(client, job, out).await

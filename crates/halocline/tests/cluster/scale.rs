@@ -156,6 +156,7 @@ async fn generate(lab: &Lab, shape: [u64; 3], chunks: [u64; 3]) -> ArrayInfo {
         shape: shape.to_vec(),
         chunks: Some(chunks.to_vec()),
         dtype: None,
+        field: Default::default(),
         seed: 1,
     };
     let job = lab.end(lab.client.generate(&request, Duration::ZERO).await.unwrap()).await;

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use halocline_core::{Attrs, DType, Error, Region, Schema, Step, error};
+use halocline_core::{Attrs, DType, Error, Field, Region, Schema, Step, error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -125,6 +125,10 @@ pub enum Origin {
     Generate {
         /// The same seed and shape give the same cells.
         seed: u64,
+        /// The kind of data. It is left out if it is `simple`.
+        #[serde(default, skip_serializing_if = "Field::is_default")]
+        #[schema(value_type = Option<String>)]
+        field: Field,
     },
     /// Some were appended to the version before, or replaced its own.
     Edit {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{DType, Step};
+use halocline_core::{DType, Field, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -71,6 +71,10 @@ pub struct Generate {
     /// The same seed and shape give the same cells. 0 unless given.
     #[serde(default)]
     pub seed: u64,
+    /// The kind of data: `simple` unless given, or `ocean`.
+    #[serde(default, skip_serializing_if = "Field::is_default")]
+    #[schema(value_type = Option<String>)]
+    pub field: Field,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
 }
