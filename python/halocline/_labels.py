@@ -8,8 +8,9 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
-from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
+from xarray.coders import CFTimedeltaCoder
 
+from ._dates import as_numbers, dated
 from ._marks import Marks, masked_coord, unpacked
 from ._session import Json
 from ._upload import Source
@@ -72,9 +73,7 @@ def _packing(variable: xr.Variable) -> str | None:
 
 
 def _encode_coord(name: str, variable: xr.Variable) -> Json:
-    # Only these say what the numbers mean. The rest of an encoding is about some file.
-    variable.encoding = {k: v for k, v in variable.encoding.items() if k in ("units", "calendar")}
-    variable = CFTimedeltaCoder().encode(CFDatetimeCoder().encode(variable, name), name)
+    variable = as_numbers(variable, name)
     coord = {"name": name, "dims": list(map(str, variable.dims)), "attrs": plain(variable.attrs)}
     values = variable.values
     if values.dtype.kind in "biuf":
@@ -108,19 +107,18 @@ def plain(value: object) -> Any:
 
 
 def decode_coord(coord: Json, sizes: Mapping[str, int], decode_times: bool = True) -> xr.Variable:
-    """A coordinate with its times decoded. Times that cannot be decoded stay numbers."""
+    """A coordinate, with the dates that the cluster reads in it. Other times stay numbers."""
+    shape = [sizes[dim] for dim in coord["dims"]]
+    if decode_times and "dates" in coord:
+        return dated(coord, shape)
     if "text" in coord:
         values = np.array(coord["text"])
     else:
         stored = np.dtype(coord["dtype"]).newbyteorder("<")
         values = np.frombuffer(base64.b64decode(coord["data"]), stored).astype(coord["dtype"])
-    shape = [sizes[dim] for dim in coord["dims"]]
     variable = xr.Variable(coord["dims"], values.reshape(shape), coord["attrs"])
-    if not decode_times:
-        return variable
     # A unit such as "hours" does not make a duration. This mark, which xarray writes, does.
-    is_duration = str(coord["attrs"].get("dtype")).startswith("timedelta64")
-    coder = CFTimedeltaCoder() if is_duration else CFDatetimeCoder()
-    with suppress(ValueError, OverflowError):
-        return coder.decode(variable, coord["name"]).load()
+    if decode_times and str(coord["attrs"].get("dtype")).startswith("timedelta64"):
+        with suppress(ValueError, OverflowError):
+            return CFTimedeltaCoder().decode(variable, coord["name"]).load()
     return variable
