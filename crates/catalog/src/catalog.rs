@@ -2,6 +2,7 @@
 
 mod access;
 mod parting;
+mod recovery;
 mod scrutiny;
 mod space;
 

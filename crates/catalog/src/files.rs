@@ -87,6 +87,15 @@ pub(crate) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     Ok(())
 }
 
+/// Renames a file out of the way, in place of the last one that was.
+pub(crate) fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if exists(disk, name)? {
+        disk.rename(&path(name), &path(&format!("{name}.before-recovery")))?;
+        disk.sync_dir(FOLDER)?;
+    }
+    Ok(())
+}
+
 /// Durably replaces a file with one checksummed record.
 pub(crate) fn save(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
     let body = encode(record);

@@ -11,6 +11,7 @@
 //! | `leader` | Answering calls, and looking after nodes, jobs and voters |
 //! | `link` | This node's identity, and finding the leader |
 //! | `founding`, `node` | Joining a cluster, registering, and heartbeats |
+//! | `recovery` | Rebuilding the catalog when most of its voters are lost |
 
 mod access;
 mod cache;
@@ -27,6 +28,7 @@ mod members;
 mod model;
 mod node;
 mod racks;
+mod recovery;
 mod rounds;
 mod scrutiny;
 mod sites;
@@ -47,6 +49,7 @@ pub use files::FORMAT;
 pub use listing::{JobFilter, Listing};
 pub use model::*;
 pub use racks::Racks;
+pub use recovery::{Recovery, Salvage};
 pub use scrutiny::{Dispute, Sanction, Scrutiny, Suspicion};
 pub use sites::{Sites, recipe};
 pub use space::*;

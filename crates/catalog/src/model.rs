@@ -350,6 +350,8 @@ pub struct Duties {
     pub discards: u64,
     /// Changes when it has a group to fill, or has been let go from one.
     pub groups_clock: u64,
+    /// Whether the catalog has been recovered, and has yet to hear which shards this node has.
+    pub owes_inventory: bool,
 }
 
 /// What a node wants to know of its [`Holdings`].

@@ -124,6 +124,7 @@ impl Node {
             }
             Request::Voter(message) => self.seat.handle(from, message).await,
             Request::Leader(errand) => self.office.handle(from, errand).await,
+            Request::Recovery(order) => self.carry_out(order).await.map_err(Refusal::Final),
         };
         Ok(encode(&Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }))
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use halocline_core::Result;
 use halocline_platform::{Platform, Workers};
 use openraft::{
-    LogIdOptionExt, LogState, RaftLogReader,
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
@@ -110,6 +110,26 @@ impl Log {
     pub fn last(&self) -> Option<Position> {
         let contents = self.contents.lock();
         contents.entries.values().next_back().map(|(entry, _)| entry.log_id).or(contents.purged)
+    }
+
+    pub fn entries_from(&self, index: u64) -> Vec<Entry> {
+        self.contents.lock().entries.range(index..).map(|(_, (entry, _))| entry.clone()).collect()
+    }
+
+    /// The date of the last command that the log holds.
+    pub fn last_date_ms(&self) -> Option<u64> {
+        self.contents.lock().entries.values().rev().find_map(|(entry, _)| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command.wall_ms),
+            _ => None,
+        })
+    }
+
+    /// Empties the log, to go on from a snapshot. The vote is written last, and so shows that this
+    /// has been done.
+    pub async fn restart_at(&self, snapshot: Position) -> io::Result<()> {
+        let vote = Vote { leader_id: snapshot.leader_id, committed: false };
+        let records = [Record::TruncateAfter(None), Record::Purge(snapshot), Record::Vote(vote)];
+        self.write_durably(self.record(records), None).await
     }
 
     /// The size of the log when it was opened, and of all records since.

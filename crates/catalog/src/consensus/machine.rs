@@ -14,7 +14,7 @@ use openraft::{
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Types};
+use super::{Entry, Position, Types};
 use crate::{
     codec::{decode, encode},
     files,
@@ -32,6 +32,20 @@ pub(crate) struct Replica {
     pub state: State,
     pub applied: Option<Position>,
     pub membership: StoredMembershipOf<Types>,
+}
+
+impl Replica {
+    pub(super) fn apply(&mut self, entry: Entry) -> Result<Applied> {
+        self.applied = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => Ok(Applied::Done),
+            EntryPayload::Normal(command) => self.state.apply(command),
+            EntryPayload::Membership(membership) => {
+                self.membership = StoredMembership::new(Some(entry.log_id), membership);
+                Ok(Applied::Done)
+            }
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +97,15 @@ impl Machine {
         }
     }
 
+    /// Saves a replica as the snapshot on disk.
+    pub(super) async fn save_replica(&self, replica: Replica) -> io::Result<Snapshot> {
+        let Replica { state, applied, membership } = replica;
+        let meta = Meta { last_log_id: applied, last_membership: membership };
+        let snapshot = self.platform.workers.io(move || encode(&state)).await;
+        self.save(meta.clone(), snapshot.clone()).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+
     async fn save(&self, meta: Meta, state: Bytes) -> io::Result<()> {
         let mut saved = self.saved.lock().await;
         // One that took long to build must not replace a newer one from the leader.
@@ -102,11 +125,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Replica { state, applied, membership } = self.replica().clone();
-        let meta = Meta { last_log_id: applied, last_membership: membership };
-        let snapshot = self.platform.workers.io(move || encode(&state)).await;
-        self.save(meta.clone(), snapshot.clone()).await?;
-        Ok(Snapshot { meta, snapshot })
+        let replica = self.replica().clone();
+        self.save_replica(replica).await
     }
 }
 
@@ -124,16 +144,7 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let mut replica = self.replica();
-            replica.applied = Some(entry.log_id);
-            let result = match entry.payload {
-                EntryPayload::Blank => Ok(Applied::Done),
-                EntryPayload::Normal(command) => replica.state.apply(command),
-                EntryPayload::Membership(membership) => {
-                    replica.membership = StoredMembership::new(Some(entry.log_id), membership);
-                    Ok(Applied::Done)
-                }
-            };
+            let result = self.replica().apply(entry);
             if let Some(responder) = responder {
                 responder.send(result);
             }

@@ -8,6 +8,7 @@ mod log;
 mod log_file;
 mod machine;
 mod network;
+mod rebuild;
 mod restart;
 mod seat;
 mod survey;
@@ -21,6 +22,7 @@ pub(crate) use network::Message;
 use openraft::{BasicNode, TokioRuntime, type_config::alias};
 use openraft_rt::deterministic_rng::DeterministicRng;
 pub(crate) use seat::Seat;
+pub(crate) use survey::Report;
 pub(crate) use voter::Voter;
 
 use crate::state::{Applied, Command};

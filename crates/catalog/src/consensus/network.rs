@@ -24,6 +24,7 @@ use super::{
 };
 use crate::link::{
     Link,
+    generation::generation_of,
     wire::{Refusal, Request},
 };
 
@@ -47,6 +48,20 @@ pub(crate) enum Message {
     Survey {
         fence: Option<u64>,
     },
+}
+
+impl Message {
+    /// The generation of its sender, unless it only asks for a report.
+    pub(super) fn generation(&self) -> Option<u64> {
+        let term = match self {
+            Self::Append(append) => append.vote.leader_id.term,
+            Self::PreVote(ask) | Self::Vote(ask) => ask.vote.leader_id.term,
+            Self::Snapshot(part) => part.vote.leader_id.term,
+            Self::Transfer(ask) => ask.from_leader().leader_id.term,
+            Self::Survey { fence } => (*fence)?,
+        };
+        Some(generation_of(term))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

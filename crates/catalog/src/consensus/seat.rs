@@ -1,21 +1,22 @@
 //! Starts a node's Raft when it is wanted, starts it again after a disk error, and removes it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use halocline_core::{Error, ErrorKind, Peer, Result};
+use halocline_core::{Error, ErrorKind, NodeId, Peer, Result, ensure, error};
+use halocline_platform::Disk;
 use tokio::{
     select,
-    sync::watch,
+    sync::{Mutex, Notify, watch},
     time::{sleep, timeout},
 };
 
-use super::{Message, Position, Voter, log_file, machine, network::MESSAGE_TIME};
+use super::{Message, Position, Report, Voter, log_file, machine, network::MESSAGE_TIME};
 use crate::{
     files,
     link::{
         Link,
-        wire::{Errand, Refusal},
+        wire::{Errand, Leader, Refusal},
     },
 };
 
@@ -24,6 +25,18 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Seat {
     link: Arc<Link>,
     voter: watch::Sender<Option<Arc<Voter>>>,
+    /// Held while this node begins a generation.
+    rebuilding: Mutex<()>,
+    /// Woken once it has saved that generation's snapshot.
+    rebuilt: Notify,
+}
+
+/// What becomes of a voter's files once it has stopped.
+enum Ending {
+    Reopen,
+    Erase,
+    /// They are of an earlier generation, and may hold changes that the recovery lacked.
+    SetAside,
 }
 
 impl Seat {
@@ -32,7 +45,12 @@ impl Seat {
         let has_log =
             link.platform.workers.io(move || files::exists(&*disk, log_file::NAME)).await?;
         link.seated.send_replace(has_log);
-        Ok(Self { link, voter: watch::Sender::default() })
+        Ok(Self {
+            link,
+            voter: watch::Sender::default(),
+            rebuilding: Mutex::default(),
+            rebuilt: Notify::new(),
+        })
     }
 
     pub fn voter(&self) -> Option<Arc<Voter>> {
@@ -41,8 +59,12 @@ impl Seat {
 
     /// Waits until this node is seated.
     pub async fn taken(&self) -> Arc<Voter> {
+        self.taken_by(|_| true).await
+    }
+
+    async fn taken_by(&self, is_wanted: impl Fn(&Voter) -> bool) -> Arc<Voter> {
         let mut voters = self.voter.subscribe();
-        let voter = voters.wait_for(Option::is_some).await;
+        let voter = voters.wait_for(|voter| voter.as_deref().is_some_and(&is_wanted)).await;
         voter.ok().and_then(|voter| voter.clone()).expect("the seat holds the sender")
     }
 
@@ -56,9 +78,40 @@ impl Seat {
         self.take().await.found().await
     }
 
+    /// Describes this node's log, if it has one that it can open.
+    pub async fn report(&self) -> Option<Report> {
+        if !*self.link.seated.borrow() {
+            return None;
+        }
+        timeout(3 * MESSAGE_TIME, self.taken()).await.ok()?.report(None).await.ok()
+    }
+
+    /// Begins a generation that this node has been fenced for, from its own log.
+    pub async fn rebuild(&self, generation: u64, survivors: &BTreeSet<NodeId>) -> Result<()> {
+        let _turn = self.rebuilding.lock().await;
+        let fenced = self.taken_by(|voter| voter.opened_in >= generation).await;
+        ensure!(
+            fenced.generation < generation && self.link.generation() == generation,
+            Conflict,
+            "another recovery has overtaken this one"
+        );
+        fenced.rebuild(generation, survivors).await?;
+        drop(fenced);
+        self.rebuilt.notify_one();
+        // It is the only voter, and has forgotten nothing, so it need not catch up.
+        self.taken_by(|voter| voter.generation == generation).await.gate.open(None);
+        Ok(())
+    }
+
     /// Any voter's message seats this node. Having no log proves nothing, as the disk may be from
     /// before it had one, so it too starts by catching up.
     pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
+        if message.generation().is_some_and(|theirs| theirs < self.link.generation()) {
+            return Err(Refusal::retry("the catalog has been recovered since"));
+        }
+        if let Message::Append(append) = &message {
+            self.link.follow(Leader { term: append.vote.leader_id.term, peer: from.clone() });
+        }
         let voter = timeout(MESSAGE_TIME, self.take()).await;
         voter
             .map_err(|_| Refusal::retry("this node's log is not open"))?
@@ -68,7 +121,9 @@ impl Seat {
 
     /// Gives up the seat, given that this node had none at a committed position.
     pub fn vacate(&self, position: Option<Position>) {
-        if self.voter().is_some_and(|voter| voter.log.last() <= position) {
+        // A fenced voter's files are set aside instead.
+        let is_current = |voter: &Arc<Voter>| voter.generation == self.link.generation();
+        if self.voter().filter(is_current).is_some_and(|voter| voter.log.last() <= position) {
             self.link.seated.send_replace(false);
         }
     }
@@ -94,23 +149,47 @@ impl Seat {
         };
         let voter = Arc::new(voter);
         self.voter.send_replace(Some(voter.clone()));
-        let catch_up = async {
+        let work = async {
+            if voter.generation < voter.opened_in {
+                return self.wait_for_successor().await;
+            }
             voter.catch_up().await;
             voter.stand().await;
-            voter.spare_new_leaders().await
+            match voter.spare_new_leaders().await {}
         };
         let ending = select! {
             biased;
-            _ = wanted.wait_for(|wanted| !wanted) => Ok(()),
+            () = self.link.generation_after(voter.opened_in) => Ok(Ending::Reopen),
+            () = self.rebuilt.notified() => Ok(Ending::Reopen),
+            _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),
             trouble = voter.upkeep() => Err(trouble),
-            never = catch_up => match never {},
+            ending = work => Ok(ending),
         };
         self.voter.send_replace(None);
         voter.raft.shutdown().await.ok();
         drop(voter);
         files.released().await;
-        ending?;
-        self.erase().await
+        match ending? {
+            Ending::Reopen => Ok(()),
+            Ending::Erase => self.erase().await,
+            Ending::SetAside => self.set_aside().await,
+        }
+    }
+
+    /// Keeps a fenced voter's log until the new generation has a leader.
+    async fn wait_for_successor(&self) -> Ending {
+        self.link.report(error!(
+            Unavailable,
+            "the catalog is being recovered; if `halocline recover` has failed, run it again"
+        ));
+        self.link.leaders().wait_for(Option::is_some).await.ok();
+        Ending::SetAside
+    }
+
+    async fn set_aside(&self) -> Result<()> {
+        self.clear_files(files::set_aside).await?;
+        self.link.seated.send_replace(false);
+        Ok(())
     }
 
     /// Gives up damaged files once a leader has shown that the catalog lives without them. That is
@@ -123,16 +202,18 @@ impl Seat {
     }
 
     async fn erase(&self) -> Result<()> {
+        self.clear_files(files::remove).await
+    }
+
+    async fn clear_files(&self, clear: fn(&dyn Disk, &str) -> io::Result<()>) -> Result<()> {
         self.link.clear_trouble();
         // Without its log, only its memory can tell a rolled-back voter that times have changed.
         self.link.save_memory().await?;
         let disk = self.link.platform.disk.clone();
         // A snapshot without a log can be opened, but not a purged log without its snapshot.
-        let erase = move || {
-            [log_file::NAME, machine::NAME]
-                .into_iter()
-                .try_for_each(|name| files::remove(&*disk, name))
+        let clear = move || {
+            [log_file::NAME, machine::NAME].into_iter().try_for_each(|name| clear(&*disk, name))
         };
-        Ok(self.link.platform.workers.io(erase).await?)
+        Ok(self.link.platform.workers.io(clear).await?)
     }
 }

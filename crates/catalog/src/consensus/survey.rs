@@ -6,11 +6,11 @@ use halocline_core::{NodeId, Peer, Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::{Membership, Position, peer};
-use crate::link::wire::Greeting;
+use crate::link::{generation::generation_of, wire::Greeting};
 
 /// One node's answer.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     pub term: u64,
     pub last: Option<Position>,
     pub membership: Membership,
@@ -75,14 +75,18 @@ impl Survey {
             return Err(error!(
                 Unavailable,
                 "the catalog has stopped: the node at {} has seen a newer one than any reachable \
-                 voter holds; bring back the missing voters, or their newest disks",
+                 voter holds; bring back the missing voters, or their newest disks, or see \
+                 `halocline recover --help`",
                 witness.from.addr
             ));
         }
-        // A log from the middle of the founding names too few voters to vouch for it.
+        // A log from the middle of the founding names too few voters to vouch for it. A recovered
+        // catalog must restart with however many nodes are left, or their data could not be read.
+        let is_recovered = self.last().is_some_and(|last| generation_of(last.leader_id.term) > 0);
         let nodes: BTreeSet<_> = witnesses.iter().map(|witness| witness.from.id).collect();
         ensure!(
-            self.voters().len() >= least_voters || grace_is_over && nodes.len() >= least_voters,
+            self.voters().len() >= least_voters
+                || grace_is_over && (is_recovered || nodes.len() >= least_voters),
             Unavailable,
             "the cluster is being founded, and needs {least_voters} nodes"
         );

@@ -26,11 +26,7 @@ use super::{
 };
 use crate::{
     codec::encode,
-    link::{
-        Link,
-        pace::settling_time,
-        wire::{Leader, Refusal},
-    },
+    link::{Link, generation::generation_of, pace::settling_time, wire::Refusal},
 };
 
 /// The log grows by this much, or by half a snapshot if that is more, between snapshots.
@@ -68,7 +64,12 @@ pub(crate) struct Voter {
     pub(super) gate: Arc<Gate>,
     /// The last voter to call, which is the only one that a node with no log knows.
     pub(super) caller: Mutex<Option<Peer>>,
-    machine: Machine,
+    pub(super) machine: Machine,
+    /// The generation that its log belongs to.
+    pub(super) generation: u64,
+    /// The newest that the node had heard of when it was opened. If that is later, the voter is
+    /// *fenced*: it keeps its log for a recovery to read, and takes no part in consensus.
+    pub(super) opened_in: u64,
     /// The snapshot being received: its hash, and its bytes so far.
     incoming: Mutex<(Digest, Vec<u8>)>,
 }
@@ -91,6 +92,18 @@ impl Voter {
     pub(super) async fn open(link: &Arc<Link>) -> Result<(Self, Files)> {
         let machine = Machine::open(&link.platform).await?;
         let (log, writer) = Log::open(&link.platform).await?;
+        let snapshot = machine.replica().applied;
+        let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));
+        // A recovery writes only the snapshot, and leaves the log of an earlier generation.
+        if let Some(snapshot) = snapshot
+            && generation_of(snapshot.leader_id.term) > voted_in(&log).unwrap_or(0)
+        {
+            log.restart_at(snapshot).await?;
+        }
+        let logged_in = log.last().or(snapshot).map(|last| generation_of(last.leader_id.term));
+        let generation = voted_in(&log).or(logged_in).unwrap_or(link.generation());
+        link.hear_generation(generation);
+        let opened_in = link.generation();
         let gate = Arc::new(Gate::default());
         let dialer = Dialer { link: link.clone(), gate: gate.clone() };
         let config = Arc::new(raft_config().validate().expect("the timings are consistent"));
@@ -98,7 +111,10 @@ impl Voter {
         let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
         let files = Files(writer, machine.clone());
         let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
-        Ok((Self { raft, link, log, gate, caller, machine, incoming }, files))
+        Ok((
+            Self { raft, link, log, gate, caller, machine, generation, opened_in, incoming },
+            files,
+        ))
     }
 
     /// Starts a new log, with this node as its only voter.
@@ -155,8 +171,16 @@ impl Voter {
         }
     }
 
+    /// Keeps Raft from ever mixing two generations' terms or entries.
+    fn check_generation(&self, other: u64) -> Result<()> {
+        let is_current = other == self.generation && other == self.link.generation();
+        ensure!(is_current, Unavailable, "the catalog has been recovered since");
+        Ok(())
+    }
+
     /// Durably raises this node's vote, which Raft refuses while it follows a live leader.
     pub(super) async fn take_up(&self, vote: Vote) -> Result<()> {
+        self.check_generation(generation_of(vote.leader_id.term))?;
         if self.log.vote() < Some(vote) {
             let newest = Position::new(LeaderId { term: u64::MAX, node_id: 0 }, 0);
             self.raft.vote(VoteRequest::new(vote, Some(newest))).await.map_err(stopped)?;
@@ -178,9 +202,8 @@ impl Voter {
     }
 
     pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
-        if let Message::Append(append) = &message {
-            self.link.follow(Leader { term: append.vote.leader_id.term, peer: from.clone() });
-        }
+        let generation = message.generation().unwrap_or(self.generation);
+        self.check_generation(generation).map_err(Refusal::retry)?;
         *self.caller.lock() = Some(from);
         self.gate.admit(&message)?;
         let raft = &self.raft;

@@ -87,12 +87,13 @@ impl Desk {
     }
 
     async fn accept(&self, mut change: Change) -> Result<Applied, Refusal> {
-        if !matches!(change, Change::Register { .. }) && !self.is_established(&self.voter.replica())
-        {
+        if !matches!(change, Change::Register { .. }) && !self.is_open(&self.voter.replica()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
         if matches!(change, Change::Submit { .. } | Change::PutLabels { .. }) {
-            self.check_room(&self.voter.replica())?;
+            let replica = self.voter.replica();
+            self.check_voters(&replica)?;
+            self.check_room(&replica)?;
         }
         if let Change::Submit { disks, .. } = &mut change {
             let (known, is_whole) = self.disks(&self.voter.replica().state);
@@ -122,6 +123,22 @@ impl Desk {
     pub fn is_established(&self, replica: &Replica) -> bool {
         let sets = replica.membership.get_joint_config();
         sets.iter().all(|voters| voters.len() >= self.link.config.least_voters())
+    }
+
+    /// Whether nodes may read and repair. A recovered catalog allows that with however few voters.
+    pub fn is_open(&self, replica: &Replica) -> bool {
+        self.is_established(replica) || replica.state.is_recovered()
+    }
+
+    /// Refuses new work while its commit would not survive two losses.
+    fn check_voters(&self, replica: &Replica) -> Result<()> {
+        ensure!(
+            self.is_established(replica),
+            Unavailable,
+            "the recovered cluster takes jobs once it has {} nodes; add some",
+            self.link.config.least_voters()
+        );
+        Ok(())
     }
 
     /// Refuses new work once a quorum would need its reserve, which is kept for making room.

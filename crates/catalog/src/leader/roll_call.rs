@@ -55,7 +55,7 @@ impl Desk {
         self.liveness.lock().allow(node, pause);
         Ok(Orders {
             duties,
-            established: self.is_established(&replica),
+            established: self.is_open(&replica),
             roster: self.roster(&replica.state, beat.roster_stamp),
             token_stamp: replica.state.token_stamp(),
             seats: replica.membership.nodes().map(peer).collect(),

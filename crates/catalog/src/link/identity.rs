@@ -50,6 +50,9 @@ pub(crate) struct Memory {
     pub seen: Option<Position>,
     pub voters: Vec<String>,
     pub addresses: BTreeSet<String>,
+    /// See [`Link::generation`](super::Link::generation).
+    #[serde(default)]
+    pub generation: u64,
 }
 
 impl Memory {

@@ -1,6 +1,7 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
 mod detour;
+pub(crate) mod generation;
 mod identity;
 pub(crate) mod pace;
 mod route;
@@ -14,6 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use generation::generation_of;
 use halocline_core::{Error, NodeId, Peer, Result, error};
 use halocline_platform::{Channel, Platform};
 use identity::Identity;
@@ -61,6 +63,8 @@ pub(crate) struct Link {
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
     pub summoned: Notify,
+    /// A copy of [`Memory::generation`] that can be waited on.
+    generation: watch::Sender<u64>,
     leader: watch::Sender<Option<Leader>>,
     /// The leader before that, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -83,6 +87,7 @@ impl Link {
             offered: SetOnce::new(),
             founder: SetOnce::new_with(founder.then_some(())),
             registered: SetOnce::new(),
+            generation: watch::Sender::new(memory.generation),
             saved: memory.clone().into(),
             memory: Mutex::new(memory),
             rumoured: AtomicUsize::new(0),
@@ -127,6 +132,7 @@ impl Link {
     }
 
     pub fn witness(&self, position: Option<Position>) {
+        self.hear_generation(position.map_or(0, |it| generation_of(it.leader_id.term)));
         let seen = &mut self.memory.lock().seen;
         *seen = position.max(*seen);
     }
@@ -178,6 +184,7 @@ impl Link {
             contacts,
             nodes: memory.addresses.len(),
             seen: memory.seen,
+            generation: memory.generation,
         }
     }
 
@@ -185,6 +192,7 @@ impl Link {
     pub fn hear(&self, greeting: &Greeting) {
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
+                self.hear_generation(greeting.generation);
                 greeting.leader.iter().for_each(|leader| self.follow(leader.clone()));
             }
             (Some(_), Some(_)) => return,

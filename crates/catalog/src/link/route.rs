@@ -15,7 +15,9 @@ use tokio::{
 };
 
 use super::{
-    Link, pace,
+    Link,
+    generation::generation_of,
+    pace,
     wire::{Errand, Leader, Refusal, Request},
 };
 
@@ -37,10 +39,13 @@ impl Link {
         self.leader.subscribe()
     }
 
-    /// Notes a leader, unless a newer one is known.
+    /// Notes a leader, unless a newer one or a later generation is known.
     pub fn follow(&self, leader: Leader) {
+        let generation = generation_of(leader.term);
+        self.hear_generation(generation);
         self.leader.send_if_modified(|known| {
-            let newer = known.as_ref().is_none_or(|known| leader > *known);
+            let newer = generation == self.generation()
+                && known.as_ref().is_none_or(|known| leader > *known);
             if newer {
                 let deposed =
                     known.as_ref().map(|it| it.peer.id).filter(|&id| id != leader.peer.id);

@@ -10,6 +10,7 @@ use super::Cluster;
 use crate::{
     Duties, Inquiry, Pruning, User,
     consensus::{Message, Position},
+    recovery::Order,
     state::{AccessQuery, Change, RosterUpdate},
 };
 
@@ -27,6 +28,7 @@ pub(crate) enum Request {
     Hello(Greeting),
     Voter(Message),
     Leader(Errand),
+    Recovery(Order),
     /// An envelope to pass to the leader. Its reply is passed back as it is.
     Relay(Bytes),
 }
@@ -49,6 +51,8 @@ pub(crate) struct Greeting {
     pub nodes: usize,
     /// The newest position that it knows to be committed.
     pub seen: Option<Position>,
+    /// See [`Link::generation`](super::Link::generation).
+    pub generation: u64,
 }
 
 /// A node that led at some time. The greater of two is the more recent.

@@ -122,6 +122,13 @@ impl Access {
         Ok(())
     }
 
+    /// Ends every token and share. Nodes may have seen any stamp up to `floor`.
+    pub fn revoke_all(&mut self, first: Digest, floor: u64) {
+        self.revoked.extend(std::mem::take(&mut self.tokens).into_keys().chain([first]));
+        self.shares.clear();
+        self.stamp = self.stamp.max(floor) + 1;
+    }
+
     fn tokens(&self, first: Digest) -> impl Iterator<Item = Arc<Token>> {
         let first = self.check(first).is_ok().then(|| Arc::new(Token::first(first)));
         first.into_iter().chain(self.tokens.values().cloned())

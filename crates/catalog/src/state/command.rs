@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Error, JobId, NodeId, Peer, ShardId};
+use halocline_core::{Digest, Error, JobId, NodeId, Peer, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{AccessChange, Retention, Step};
@@ -101,6 +101,18 @@ pub(crate) enum Change {
         act: Act,
     },
     Tidy(Retention),
+    /// After a recovery, some shards that a node has and is not known to keep.
+    Inventory {
+        node: NodeId,
+        incarnation: u64,
+        shards: Vec<ShardId>,
+        is_last: bool,
+    },
+    /// Ends a restore from a backup. `first` is the first administrator's token.
+    Restored {
+        attempt: u64,
+        first: Digest,
+    },
 }
 
 /// A change's result. It has no tag, since the caller knows which kind to expect.

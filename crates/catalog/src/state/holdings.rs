@@ -72,13 +72,17 @@ impl State {
         };
         let mut groups: Vec<_> = node.iter().flat_map(|node| &node.groups).map(held).collect();
         groups.retain(|group| only.is_none() || !group.shards.is_empty());
+        let kept_stages = |job| match self.reusable.get(&job) {
+            Some(work) => Some(work.stages),
+            None => self.is_lost_job(job).then_some(u32::MAX),
+        };
+        // With every job taken for a running one, the node deletes nothing.
+        let next_job = JobId(if self.owes_inventory(id) { 0 } else { self.last_job + 1 });
         Holdings {
             groups,
             running: asked().filter(|job| self.running.contains_key(job)).collect(),
-            reusable: asked()
-                .filter_map(|job| Some((job, self.reusable.get(&job)?.stages)))
-                .collect(),
-            next_job: JobId(self.last_job + 1),
+            reusable: asked().filter_map(|job| Some((job, kept_stages(job)?))).collect(),
+            next_job,
             discards: node.map_or(0, |node| node.discards.count),
             only,
         }

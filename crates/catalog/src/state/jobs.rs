@@ -223,6 +223,11 @@ impl State {
 
     pub fn job(&self, id: JobId) -> Result<&Arc<Job>> {
         ensure!((1..=self.last_job).contains(&id.0), NotFound, "there is no job {id}");
+        ensure!(
+            self.jobs.contains_key(&id) || !self.is_lost_job(id),
+            Gone,
+            "any record of job {id} was lost when the catalog was recovered; submit it again"
+        );
         self.jobs.get(&id).ok_or_else(|| {
             halocline_core::error!(Gone, "job {id} ended long ago, and its record has been dropped")
         })
@@ -253,8 +258,9 @@ impl State {
         let incarnation = self.incarnation(node)?;
         let held = self.running.iter().filter(|(_, job)| job.holder == Some((node, incarnation)));
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
+        let owes_inventory = self.owes_inventory(node);
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);
         let (groups_clock, discards) = (node.groups_clock, node.discards.count);
-        Some(Duties { incarnation, jobs, holdings_clock, discards, groups_clock })
+        Some(Duties { incarnation, jobs, holdings_clock, discards, groups_clock, owes_inventory })
     }
 }

@@ -23,6 +23,7 @@ mod owners;
 mod plan;
 mod racks;
 mod recent;
+mod recovery;
 mod room;
 mod suspects;
 #[cfg(test)]
@@ -59,6 +60,7 @@ pub(crate) struct State {
     clock_ms: u64,
     holdings_clock: u64,
     access: access::Access,
+    recovered: recovery::Recovered,
 
     /// Raised at each registration, retirement and change of course. Incarnations are drawn from it.
     roster_stamp: u64,
@@ -148,6 +150,10 @@ impl State {
                 groups.into_iter().for_each(|(group, epoch)| self.filled(node, group, epoch));
             }
             Change::Damaged { node, shard } => self.damaged(node, shard),
+            Change::Inventory { node, incarnation, shards, is_last } => {
+                self.take_inventory((node, incarnation), shards, is_last);
+            }
+            Change::Restored { attempt, first } => self.restored(attempt, first),
             Change::Tidy(retention) => self.tidy(retention, wall_ms),
         }
         Ok(Applied::Done)

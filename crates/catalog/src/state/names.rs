@@ -50,6 +50,10 @@ pub(super) struct Stored {
 }
 
 impl Name {
+    pub fn last_number(&self) -> u64 {
+        self.last_number
+    }
+
     pub fn current(&self) -> Option<(u64, &Entry)> {
         let (&number, newest) = self.readable.last_key_value()?;
         newest.superseded_ms.is_none().then_some((number, newest))
@@ -72,7 +76,8 @@ pub(super) fn missing(name: &str) -> Error {
 impl State {
     pub(super) fn next_number(&self, name: &str) -> u64 {
         let last = self.names.get(name).map_or(0, |name| name.last_number);
-        1 + if is_unnamed(name) { self.last_unnamed } else { last }
+        let last = if is_unnamed(name) { self.last_unnamed } else { last };
+        1 + last.max(self.recovered.version_floor)
     }
 
     pub(super) fn current(&self, name: &str) -> Option<(u64, &Entry)> {

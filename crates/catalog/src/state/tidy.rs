@@ -17,6 +17,7 @@ pub(crate) struct Retention {
 
 enum Kept {
     Work(JobId),
+    LostWork,
     Upload(JobId),
     Labels(Digest),
 }
@@ -38,7 +39,10 @@ impl State {
             .map(|(&job, running)| (running.since_ms + UPLOAD_HOURS * HOUR_MS, Kept::Upload(job)));
         let labels = self.labels.unused.iter();
         let labels = labels.map(|(&hash, since_ms)| (since_ms + HOUR_MS, Kept::Labels(hash)));
-        work.chain(uploads).chain(labels)
+        let lost = self.recovered.lost_jobs.iter();
+        let lost =
+            lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));
+        work.chain(lost).chain(uploads).chain(labels)
     }
 
     /// When there will next be something to let go of.
@@ -72,6 +76,10 @@ impl State {
             match kept {
                 Kept::Work(job) => {
                     self.reusable.remove(&job);
+                    self.holdings_clock += 1;
+                }
+                Kept::LostWork => {
+                    self.recovered.lost_jobs = None;
                     self.holdings_clock += 1;
                 }
                 Kept::Upload(job) => {

@@ -8,5 +8,6 @@ pub(crate) mod fixtures;
 mod founding;
 mod losses;
 mod parting;
+mod recovery;
 mod restarts;
 mod rig;

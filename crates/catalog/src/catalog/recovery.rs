@@ -1,0 +1,70 @@
+//! Calls for when the catalog has lost the end of its log.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use halocline_core::{Result, ShardId};
+use tokio::time::{sleep, timeout};
+
+use super::Catalog;
+use crate::{Inquiry, Recovery, config::VOTERS, state::Change, tokens::LEASES_END};
+
+/// The shards of an inventory that go into one entry of the log.
+const SHARDS_A_WRITE: usize = 4096;
+/// How long a recovery waits for the new catalog to be copied to its other voters.
+const SEATING_TIME: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+
+impl Catalog {
+    /// Says what [`recover`](Self::recover) would do, and changes nothing.
+    pub async fn plan_recovery(&self) -> Result<Recovery> {
+        self.0.node.recover(None).await
+    }
+
+    /// Rebuilds the catalog from the newest surviving log, and revokes every token and share.
+    /// `Conflict` if it may still be alive, or unless `lost` has just the silent voters' addresses.
+    pub async fn recover(&self, lost: &[String]) -> Result<Recovery> {
+        let recovery = self.0.node.recover(Some(lost)).await?;
+        let wanted = recovery.survivors.min(VOTERS);
+        let seating = async {
+            loop {
+                let nodes = self.status().await.map(|status| status.nodes).unwrap_or_default();
+                if nodes.iter().filter(|node| node.voter).count() >= wanted {
+                    return;
+                }
+                sleep(POLL).await;
+            }
+        };
+        // The recovery has happened either way, and the leader goes on looking for voters.
+        timeout(SEATING_TIME, seating).await.ok();
+        Ok(recovery)
+    }
+
+    /// Ends a restore from a backup: revokes every token and share, since some may have been revoked
+    /// after the backup, and skips the job ids and version numbers that may have been used since.
+    pub async fn end_restore(&self) -> Result<()> {
+        let link = &self.0.node.link;
+        let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
+        let () = self.write(Change::Restored { attempt, first }).await?;
+        sleep(LEASES_END).await;
+        Ok(())
+    }
+
+    /// Tells the catalog of every shard on this node's disk, as its
+    /// [`Duties::owes_inventory`](crate::Duties::owes_inventory) asks.
+    pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {
+        let (node, incarnation) = (self.me().id, self.incarnation().await?);
+        let groups = self.holdings(Inquiry::default()).await?.groups;
+        for (known, _) in groups.iter().flat_map(|group| &group.shards) {
+            shards.remove(known);
+        }
+        let mut unknown = Vec::from_iter(shards);
+        loop {
+            let shards = unknown.split_off(unknown.len().saturating_sub(SHARDS_A_WRITE));
+            let is_last = unknown.is_empty();
+            let () = self.write(Change::Inventory { node, incarnation, shards, is_last }).await?;
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+}

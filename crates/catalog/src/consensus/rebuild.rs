@@ -1,0 +1,51 @@
+//! Beginning a new generation of the catalog from one voter's log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{NodeId, Result};
+use openraft::{BasicNode, LogIdOptionExt, StoredMembership, vote::leader_id_adv::LeaderId};
+
+use super::{Membership, Position, Replica, Voter};
+use crate::{Salvage, link::generation::first_term_of};
+
+impl Voter {
+    /// The catalog as of the end of this node's log. The last entries may never have been committed,
+    /// but this node cannot tell which, so it keeps them all, as any new leader would.
+    async fn newest_replica(&self) -> Replica {
+        let mut replica = self.replica().clone();
+        let entries = self.log.entries_from(replica.applied.next_index());
+        let apply = move || {
+            entries.into_iter().for_each(|entry| drop(replica.apply(entry)));
+            replica
+        };
+        self.link.platform.workers.io(apply).await
+    }
+
+    /// What a recovery from this node's log would keep, if only these nodes survive.
+    pub async fn salvage(&self, survivors: &BTreeSet<NodeId>) -> Salvage {
+        self.newest_replica().await.state.salvage(survivors, self.log.last_date_ms())
+    }
+
+    /// Saves the first snapshot of a generation, in which this node is the only voter. That one
+    /// write is the whole change: the voter takes the snapshot up when it is next opened.
+    pub(super) async fn rebuild(
+        &self,
+        generation: u64,
+        survivors: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let Replica { mut state, applied, .. } = self.newest_replica().await;
+        let link = &self.link;
+        state.recover(
+            generation,
+            survivors,
+            link.config.admin_token_hash,
+            link.platform.host.now_ms(),
+        );
+        let nobody = LeaderId { term: first_term_of(generation), node_id: 0 };
+        let applied = Some(Position::new(nobody, applied.next_index()));
+        let me = BTreeMap::from([(link.me.id.0, BasicNode::new(&link.me.addr))]);
+        let membership = StoredMembership::new(applied, Membership::from(me));
+        self.machine.save_replica(Replica { state, applied, membership }).await?;
+        Ok(())
+    }
+}

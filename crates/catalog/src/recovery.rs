@@ -1,0 +1,260 @@
+//! Rebuilding the catalog, at an operator's word, when most of its voters are lost for good.
+//!
+//! The node that the operator asks does it in three steps.
+//!
+//! 1. It inspects every node that it can reach, and refuses if the catalog may still be alive.
+//! 2. It *fences* them: each durably takes up a new [generation](crate::link::generation). From then
+//!    on the old catalog gets no vote from them, and stops as soon as it hears from one.
+//! 3. The node with the newest log makes that the first snapshot of the new generation, and leads.
+//!
+//! No log is touched until the new generation has a leader, so a recovery that is cut short can be
+//! run again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all, stream};
+use halocline_core::{Error, JobId, NodeId, Peer, Result, ensure, error};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    codec::encode,
+    consensus::{Position, Report, peer},
+    link::{PATIENCE, generation::generation_of, wire::Request},
+    node::Node,
+};
+
+const INSPECTIONS_AT_ONCE: usize = 256;
+const INSPECTION_TIME: Duration = Duration::from_secs(5);
+/// A large catalog takes seconds to copy and to save.
+const STEP_TIME: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// What a recovery does, or would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The address of the node whose log it goes on from.
+    pub source: String,
+    /// The number of nodes that answered.
+    pub survivors: usize,
+    /// The addresses of the voters that did not.
+    pub silent_voters: Vec<String>,
+    /// How many committed changes are known to be missing from that log. There may be more.
+    pub known_missing: u64,
+    /// What that log holds.
+    pub salvage: Salvage,
+}
+
+/// What the newest surviving log holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The date of its last change, unless that is only in a snapshot.
+    pub last_change_ms: Option<u64>,
+    /// The newest job that it records.
+    pub last_job: Option<JobId>,
+    /// The number of arrays.
+    pub arrays: u64,
+    /// The jobs that it records as running, which a recovery fails.
+    pub running_jobs: Vec<JobId>,
+    /// The first hundred arrays that have a shard which no surviving node is known to keep.
+    pub unkept: Vec<String>,
+    /// The number of such arrays.
+    pub unkept_count: u64,
+}
+
+/// What the node that runs a recovery asks of the others.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Answered with a [`Finding`].
+    Inspect,
+    /// Answered with a [`Salvage`].
+    Assess {
+        survivors: BTreeSet<NodeId>,
+    },
+    Fence {
+        generation: u64,
+    },
+    Rebuild {
+        generation: u64,
+        survivors: BTreeSet<NodeId>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Finding {
+    peer: Peer,
+    generation: u64,
+    /// Whether a leader has answered its heartbeats in the last few seconds.
+    has_leader: bool,
+    log: Option<Report>,
+}
+
+/// What all the nodes that answered have said.
+struct Census {
+    findings: BTreeMap<NodeId, Finding>,
+    /// The newest position that any knew to be committed, before they described their logs.
+    seen: Option<Position>,
+}
+
+impl Census {
+    fn newest(&self) -> Option<(&Peer, &Report)> {
+        let logs = self.findings.values().filter_map(|it| Some((&it.peer, it.log.as_ref()?)));
+        logs.filter(|(_, log)| log.last.is_some()).max_by_key(|(_, log)| log.last)
+    }
+
+    fn generation(&self) -> u64 {
+        self.findings.values().map(|finding| finding.generation).max().unwrap_or(0)
+    }
+
+    fn silent_voters(&self) -> Vec<String> {
+        let Some((_, Report { membership, .. })) = self.newest() else { return Vec::new() };
+        let voters =
+            membership.nodes().filter(|(id, _)| membership.voter_ids().any(|it| it == **id));
+        let silent = voters.map(peer).filter(|voter| !self.findings.contains_key(&voter.id));
+        BTreeSet::from_iter(silent.map(|voter| voter.addr)).into_iter().collect()
+    }
+
+    /// Whether the voters that answered can elect a leader by themselves.
+    fn has_quorum(&self, newest: &Report) -> bool {
+        let has_answered = |id: &&u64| self.findings.contains_key(&NodeId(**id));
+        let mut sets = newest.membership.get_joint_config().iter();
+        // They never will if an earlier recovery has fenced them, or if they all lack a commit.
+        let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
+        !is_stuck && sets.all(|set| 2 * set.iter().filter(has_answered).count() > set.len())
+    }
+}
+
+impl Node {
+    /// Recovers the catalog if `lost` names the silent voters. With none, it only says what it would do.
+    pub async fn recover(&self, lost: Option<&[String]>) -> Result<Recovery> {
+        let census = self.census_without_leader().await?;
+        let (source, newest) = census.newest().ok_or_else(|| {
+            error!(
+                NotFound,
+                "no node that answers has a copy of the catalog; start one of its voters"
+            )
+        })?;
+        ensure!(
+            !census.has_quorum(newest),
+            Conflict,
+            "most of the catalog's voters answer, so it needs no recovery; if it has not started \
+             within a minute, their logs say why"
+        );
+        let survivors = BTreeSet::from_iter(census.findings.keys().copied());
+        let missing = census.seen.zip(newest.last).filter(|(seen, last)| seen > last);
+        let recovery = Recovery {
+            source: source.addr.clone(),
+            survivors: survivors.len(),
+            silent_voters: census.silent_voters(),
+            known_missing: missing
+                .map_or(0, |(seen, last)| seen.index.saturating_sub(last.index).max(1)),
+            salvage: self.order(source, Order::Assess { survivors: survivors.clone() }).await?,
+        };
+        let Some(lost) = lost else { return Ok(recovery) };
+        check_lost(lost, &recovery.silent_voters)?;
+
+        // Adding the source's rank keeps apart two recoveries that cannot hear each other.
+        let rank = newest.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
+        let generation = census.generation() + 1 + rank as u64;
+        let peers = census.findings.values().map(|finding| &finding.peer);
+        try_join_all(peers.map(|peer| self.order::<()>(peer, Order::Fence { generation }))).await?;
+        let () = self.order(source, Order::Rebuild { generation, survivors }).await?;
+        Ok(recovery)
+    }
+
+    /// Nodes believe in their leader for a few seconds after its loss, so this waits for that.
+    async fn census_without_leader(&self) -> Result<Census> {
+        ensure!(
+            self.link.cluster.initialized(),
+            Unavailable,
+            "this node has yet to join a cluster"
+        );
+        let started = Instant::now();
+        loop {
+            let census = self.census().await;
+            let Some(led) = census.findings.values().find(|finding| finding.has_leader) else {
+                return Ok(census);
+            };
+            ensure!(
+                started.elapsed() < PATIENCE,
+                Conflict,
+                "the catalog is alive, so it needs no recovery: its leader answers the node at {}",
+                led.peer.addr
+            );
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Asks every node that this one knows of, and those that they know of.
+    async fn census(&self) -> Census {
+        let link = &self.link;
+        let (mut asked, mut greetings) = (BTreeSet::new(), vec![link.greeting()]);
+        // Each greeting may tell of more addresses. A slow node gets a second chance.
+        for _ in 0..2 {
+            let answered = BTreeSet::from_iter(greetings.iter().map(|it| it.from.addr.clone()));
+            asked.retain(|addr| answered.contains(addr));
+            loop {
+                let next = &link.addresses() - &asked;
+                if next.is_empty() {
+                    break;
+                }
+                asked.extend(next.iter().cloned());
+                greetings.extend(link.greet_all(next).await);
+            }
+        }
+        greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
+        let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
+        let inspect = |peer: Peer| async move {
+            let finding = timeout(INSPECTION_TIME, self.order::<Finding>(&peer, Order::Inspect));
+            Some((peer.id, finding.await.ok()?.ok()?))
+        };
+        let peers = BTreeSet::from_iter(greetings.into_iter().map(|greeting| greeting.from));
+        let findings = stream::iter(peers).map(inspect).buffer_unordered(INSPECTIONS_AT_ONCE);
+        Census { findings: findings.filter_map(std::future::ready).collect().await, seen }
+    }
+
+    async fn order<T: DeserializeOwned>(&self, to: &Peer, order: Order) -> Result<T> {
+        let answer = timeout(STEP_TIME, self.link.send(to, &Request::Recovery(order))).await;
+        let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
+        answer.and_then(|answer| Ok(answer?)).map_err(|cause: Error| {
+            error!(Unavailable, "the recovery stopped at {} ({cause}); run it again", to.addr)
+        })
+    }
+
+    pub async fn carry_out(&self, order: Order) -> Result<Bytes> {
+        let link = &self.link;
+        Ok(match order {
+            Order::Inspect => {
+                let (peer, generation) = (link.me.clone(), link.generation());
+                let has_leader = self.steady_since().is_some();
+                encode(&Finding { peer, generation, has_leader, log: self.seat.report().await })
+            }
+            Order::Assess { survivors } => {
+                encode(&self.seat.taken().await.salvage(&survivors).await)
+            }
+            Order::Fence { generation } => {
+                link.hear_generation(generation);
+                encode(&link.save_memory().await?)
+            }
+            Order::Rebuild { generation, survivors } => {
+                encode(&self.seat.rebuild(generation, &survivors).await?)
+            }
+        })
+    }
+}
+
+/// A voter that is only cut off looks like one that is lost, so the operator must vouch for each.
+fn check_lost(lost: &[String], silent_voters: &[String]) -> Result<()> {
+    ensure!(
+        BTreeSet::from_iter(lost) == BTreeSet::from_iter(silent_voters),
+        Conflict,
+        "the voters that do not answer are [{}], and exactly those must be named as lost; start \
+         any that still has its disk, and make sure that the rest are not running",
+        silent_voters.join(", ")
+    );
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! Going on from a state that lacks the end of its log, after a recovery or a restore from a backup.
+//!
+//! Nobody knows what the missing entries did, so each rule here assumes the worst: that they handed
+//! out numbers, revoked tokens, ended jobs, prolonged arrays' lives and moved shards.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use halocline_core::{Digest, JobId, NodeId, ShardId, error};
+use serde::{Deserialize, Serialize};
+
+use super::{State, names::Name};
+use crate::{Salvage, Standing};
+
+/// Each generation takes its job ids, version numbers and stamps from a range of this size.
+const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
+/// What a restore skips of them: over five years of 5,000 jobs a day.
+const NUMBERS_A_RESTORE: u64 = 10_000_000;
+const SKIPPED_GROUPS: u32 = 1_000_000;
+/// How long owners have after a recovery to renew a ttl, in case that change was lost.
+const REPRIEVE_MS: u64 = 24 * 60 * 60 * 1000;
+/// The arrays that a [`Salvage`] names.
+const LISTED: usize = 100;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Recovered {
+    /// The last recovery's generation, or 0 if there has been none.
+    generation: u64,
+    /// Every new version's number is above this.
+    pub version_floor: u64,
+    /// The nodes that have said, since that recovery, which shards they have.
+    inventoried: BTreeSet<NodeId>,
+    pub lost_jobs: Option<LostJobs>,
+    /// Tells a repeat of the last restore from a new one.
+    restore_attempt: u64,
+}
+
+/// The ids that jobs of the missing entries may have had. Their work is kept as a failed job's is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LostJobs {
+    pub ids: Range<JobId>,
+    pub since_ms: u64,
+}
+
+impl State {
+    /// Makes this state the first of a generation. `first` is the first administrator's token.
+    pub fn recover(
+        &mut self,
+        generation: u64,
+        survivors: &BTreeSet<NodeId>,
+        first: Digest,
+        wall_ms: u64,
+    ) {
+        // Their users may have been told that they had failed, or had been cancelled.
+        for job in Vec::from_iter(self.running.keys().copied()) {
+            let cause =
+                error!(Unavailable, "the catalog was recovered while the job ran; submit it again");
+            self.fail(job, cause, wall_ms);
+        }
+        let floor = generation * NUMBERS_A_GENERATION;
+        let earlier = self.recovered.lost_jobs.take();
+        let start = earlier.map_or(JobId(self.last_job + 1), |lost| lost.ids.start);
+        self.skip_numbers(floor);
+        let ids = start..JobId(self.last_job + 1);
+        self.recovered.lost_jobs = Some(LostJobs { ids, since_ms: self.clock_ms });
+        self.recovered.generation = generation;
+        self.recovered.inventoried.clear();
+        self.access.revoke_all(first, floor);
+        self.postpone_expiries();
+        self.doubt_keepers(survivors, floor);
+    }
+
+    /// Makes up for what has happened since the backup that the cluster was restored from.
+    pub(super) fn restored(&mut self, attempt: u64, first: Digest) {
+        if std::mem::replace(&mut self.recovered.restore_attempt, attempt) != attempt {
+            let newest = self.names.values().map(Name::last_number).fold(self.last_job, u64::max);
+            self.skip_numbers((newest / NUMBERS_A_RESTORE + 1) * NUMBERS_A_RESTORE);
+            self.access.revoke_all(first, 0);
+        }
+    }
+
+    /// Even a name that this state has never heard of may have had versions.
+    fn skip_numbers(&mut self, floor: u64) {
+        self.last_job = self.last_job.max(floor);
+        self.recovered.version_floor = self.recovered.version_floor.max(floor);
+    }
+
+    /// Starts every retention afresh, and lets no ttl end soon.
+    fn postpone_expiries(&mut self) {
+        let (now_ms, soonest_ms) = (self.clock_ms, self.clock_ms + REPRIEVE_MS);
+        for (_, name, number) in std::mem::take(&mut self.superseded) {
+            self.amend(&name, |name| {
+                name.readable.entry(number).and_modify(|entry| entry.superseded_ms = Some(now_ms));
+            });
+            self.superseded.insert((now_ms, name, number));
+        }
+        for (at_ms, name) in self.expiring.clone() {
+            self.amend(&name, |name| name.expires_ms = Some(at_ms.max(soonest_ms)));
+        }
+    }
+
+    /// Retires the nodes that did not survive. The others must register again and check every
+    /// shard, since a move may have let them delete it.
+    fn doubt_keepers(&mut self, survivors: &BTreeSet<NodeId>, floor: u64) {
+        self.roster_stamp = self.roster_stamp.max(floor);
+        // Nodes may know of members that this state does not, so each needs the whole list.
+        self.roster_horizon = self.roster_stamp;
+        self.last_group += SKIPPED_GROUPS;
+        for id in Vec::from_iter(self.groups.keys().copied()) {
+            self.group_mut(id).epoch += floor;
+            for node in Vec::from_iter(self.groups[&id].with(Standing::Settled)) {
+                self.set_standing(id, node, Standing::Filling);
+            }
+        }
+        for id in Vec::from_iter(self.active_nodes().map(|(id, _)| id)) {
+            self.roster_stamp += 1;
+            self.node_mut(id).incarnation = self.roster_stamp;
+            if !survivors.contains(&id) {
+                self.retire(id, self.roster_stamp);
+            }
+        }
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.recovered.generation > 0
+    }
+
+    /// Whether a node may have shards that only the missing entries knew of. It deletes nothing
+    /// until it has listed them, since they may be the last copies.
+    pub(super) fn owes_inventory(&self, node: NodeId) -> bool {
+        self.is_recovered() && !self.recovered.inventoried.contains(&node)
+    }
+
+    /// Makes a node a former keeper of these shards' groups. Reads and repair can then find its
+    /// copies, and it keeps them until each group has all its own.
+    pub(super) fn take_inventory(
+        &mut self,
+        (node, incarnation): (NodeId, u64),
+        shards: Vec<ShardId>,
+        is_last: bool,
+    ) {
+        if self.incarnation(node) != Some(incarnation) {
+            return;
+        }
+        for shard in shards {
+            let group = self.versions.get(&shard.stage).and_then(|it| it.shards.get(&shard.index));
+            if let Some(&group) = group
+                && !self.groups[&group].keepers.contains_key(&node)
+            {
+                self.set_standing(group, node, Standing::Former);
+            }
+        }
+        if is_last {
+            self.recovered.inventoried.retain(|node| self.nodes.contains_key(node));
+            self.recovered.inventoried.insert(node);
+            self.node_mut(node).groups_clock += 1;
+        }
+    }
+
+    pub(super) fn is_lost_job(&self, job: JobId) -> bool {
+        self.recovered.lost_jobs.as_ref().is_some_and(|lost| lost.ids.contains(&job))
+    }
+
+    pub fn salvage(&self, survivors: &BTreeSet<NodeId>, last_change_ms: Option<u64>) -> Salvage {
+        let is_kept = |group| self.groups[group].sources().any(|node| survivors.contains(&node));
+        let unkept =
+            self.list("").filter(|it| !self.versions[&it.cells].shards.values().all(is_kept));
+        let mut unkept: Vec<_> = unkept.map(|version| version.name.clone()).collect();
+        let unkept_count = unkept.len() as u64;
+        unkept.truncate(LISTED);
+        Salvage {
+            last_change_ms,
+            last_job: self.jobs.last_key_value().map(|(&id, _)| id),
+            arrays: self.array_count() as u64,
+            running_jobs: self.running.keys().copied().collect(),
+            unkept,
+            unkept_count,
+        }
+    }
+}
