@@ -32,7 +32,7 @@ def unpacked(variable: xr.Variable) -> xr.Variable:
     if fills := stored.fills():
         attrs.pop("_FillValue", None)
         attrs["missing_value"] = np.array(fills)
-    elif not any(isinstance(attrs.get(name), float | np.floating) for name in FILLS):
+    elif not any(np.isnan(numbers_of(attrs.get(name))).any() for name in FILLS):
         attrs = {name: value for name, value in attrs.items() if name not in FILLS}
     raw = variable.to_base_variable().copy(deep=False)
     raw.attrs, raw.encoding = attrs, {k: v for k, v in raw.encoding.items() if k not in PACKING}

@@ -95,7 +95,10 @@ class Storage:
                 if self._is_packed and number.dtype.kind == "f" and not is_held:
                     packed = self._pack(reading)
                     fill = np.rint(packed) if abs(packed - np.rint(packed)) < 0.01 else fill
-                fills.add(float(fill))
+                # A number that the type cannot hold must not come to match zeros or infinities.
+                with np.errstate(all="ignore"):
+                    if self.dtype.kind != "f" or float(self.dtype.type(fill)) == fill:
+                        fills.add(float(fill))
         return sorted(fill for fill in fills if not math.isnan(fill))
 
     def integer_fill(self) -> float | None:

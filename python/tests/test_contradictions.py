@@ -78,10 +78,9 @@ class Site:
             self.cluster.run("import", sources.pop(0), name)
         if whom == "put":
             placing: Any = {"append_dim": "time"} if what == "append" else {"region": "auto"}
+            placing |= {"assume_same": True} if force else {}
             try:
-                self.client.put(
-                    name, parts[1], **placing, **({"assume_same": True} if force else {})
-                )
+                self.client.put(name, parts[1], **placing)
             except halocline.Invalid as refusal:
                 return str(refusal)
         else:

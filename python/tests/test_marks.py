@@ -32,7 +32,7 @@ class Case:
     """Stored numbers, their attributes, and the values that they stand for."""
 
     dtype: str
-    cells: list[float]
+    cells: list[Any]
     attrs: dict[str, Any]
     due: list[float]
     #: The libraries that give those values. Each of the others has a known gap here.
@@ -218,8 +218,8 @@ def test_every_way_in_gives_the_values(site: Site, name: str, way: str) -> None:
         assert (counted, array.attrs) == (case.counted, {}), form
 
 
-# Before `put` sees these, xarray has multiplied in int16, or has ignored the sign.
-SPOILED = {"integer scale", "unsigned missing"}
+# Before `put` sees these, xarray has multiplied in int16, ignored the sign, or masked the zeros.
+SPOILED = {"integer scale", "unsigned missing", "tiny missing"}
 
 
 @pytest.mark.parametrize("name", [name for name in CASES if name not in SPOILED])
@@ -302,6 +302,32 @@ def test_a_marker_is_rounded_to_float16(site: Site, form: str) -> None:
                 case.attrs
             )
     assert_values(bring(site, "command", path)[0].read(), case.due)
+
+
+@pytest.mark.parametrize("way", ["command", "nodes"])
+def test_a_v2_fill_value_neither_hides_a_marker_nor_masks_zeros_silently(site: Site, way: str) -> None:
+    def store(fill: int, **attrs: Any) -> Path:
+        attrs["_ARRAY_DIMENSIONS"], path = ["x"], site.path()
+        zarr.create_array(path, data=f4([0, -9, 7]), zarr_format=2, fill_value=fill, attributes=attrs)
+        return path
+
+    for path, apply, due, count in [
+        (store(0), True, [N, -9, 7], 1),
+        (store(0), False, [0, -9, 7], 0),
+        (store(0, _FillValue=-9), True, [0, N, 7], 0),
+        (store(7, _FillValue=-9), True, [0, N, N], 0),
+    ]:
+        array, counted = bring(site, way, path, apply)
+        assert_values(array.read(), due)
+        assert counted == count
+
+
+def test_the_masked_coordinates_of_every_file_are_counted(site: Site, tmp_path: Path) -> None:
+    for day in range(3):
+        tide, depth = [(dim, [-999.0], {"valid_min": 0.0}) for dim in "tx"]
+        part = xr.DataArray([[1.0]], {"t": [day], "tide": tide, "depth": depth}, ("t", "x"), "v")
+        part.to_netcdf(tmp_path / f"{day}.nc")
+    assert said(site.cluster.run("import", tmp_path / "*.nc", fresh(), "--concat-dim=t").stderr) == 4
 
 
 def test_put_refuses_a_range_that_arithmetic_has_left_behind(site: Site) -> None:

@@ -112,7 +112,8 @@ impl Decoder {
         let (scale, offset) = (factor(variable, "scale_factor")?, factor(variable, "add_offset")?);
 
         let single = |name: &str| types.get(name) == Some(&DType::Float32);
-        let has_fill = attrs.contains_key("_FillValue") || attrs.contains_key("missing_value");
+        let has_fill = attrs.contains_key("_FillValue") && !variable.is_fill_presumed
+            || attrs.contains_key("missing_value");
         let masks = !fills.is_empty() || valid.is_some() && ranges == Ranges::Mask;
         let dtype = match (scale, offset) {
             (None, None) if !masks || stored.is_float() => stored,

@@ -24,6 +24,8 @@ pub struct Declared<'a> {
     pub is_half: bool,
     /// Whether cells that were never written hold NetCDF's default fill.
     pub has_default_fill: bool,
+    /// Whether its `_FillValue` is only a library's default, which real cells may equal.
+    pub is_fill_presumed: bool,
     pub attrs: &'a Attrs,
     /// The types of the numeric attributes, where the format records them.
     pub attr_types: &'a BTreeMap<String, DType>,
@@ -35,7 +37,7 @@ pub struct Declared<'a> {
 pub struct Valid {
     least: f64,
     most: f64,
-    /// The default fill of packed integers, or NaN. A packing may also use it for a real value.
+    /// A default fill that may also be a real value, or else NaN.
     default_fill: f64,
 }
 
@@ -81,7 +83,8 @@ impl Declared<'_> {
     /// The stored numbers that `_FillValue` and `missing_value` name, apart from NaN.
     pub fn fills(&self) -> Vec<f64> {
         let mut fills = Vec::new();
-        for number in ["_FillValue", "missing_value"].iter().flat_map(|name| self.numbers(name)) {
+        let named = if self.is_fill_presumed { Vec::new() } else { self.numbers("_FillValue") };
+        for number in named.into_iter().chain(self.numbers("missing_value")) {
             for reading in self.readings(number) {
                 let mut fill = self.as_stored(reading);
                 // A marker that no stored integer can equal was given in unpacked units.
@@ -136,6 +139,9 @@ impl Declared<'_> {
                 DType::UInt16 | DType::UInt32 | DType::UInt64 => self.extremes()[1],
                 _ => f64::NAN,
             };
+        }
+        if self.is_fill_presumed {
+            valid.default_fill = self.factor("_FillValue", f64::NAN);
         }
         let masks_some = self.extremes().iter().any(|&x| valid.excludes(x));
         (masks_some || !valid.default_fill.is_nan()).then_some(valid)

@@ -17,9 +17,13 @@ pub const LEFT_OUT: &str = "coordinates_left_out";
 /// What is kept back for attributes, and for a series' times.
 const SPARE_BYTES: u64 = 2 << 20;
 
-/// Reads as many coordinates as labels have room for, smallest first. It also gives the number of
-/// their cells that a valid range masked.
-pub fn labels(dataset: &Dataset, variable: &Variable, ranges: Ranges) -> Result<(Labels, u64)> {
+/// Reads as many coordinates as labels have room for, smallest first. It also gives, for each,
+/// the number of its cells that a valid range masked.
+pub fn labels(
+    dataset: &Dataset,
+    variable: &Variable,
+    ranges: Ranges,
+) -> Result<(Labels, Vec<u64>)> {
     let coords = roles::coordinates(dataset, variable)?;
     let bytes = |coord: &Variable| {
         let decoder = dataset.decoder(coord, Ranges::Ignore);
@@ -36,14 +40,16 @@ pub fn labels(dataset: &Dataset, variable: &Variable, ranges: Ranges) -> Result<
         let names: Vec<_> = left_out.iter().map(|coord| coord.name()).collect();
         attrs.insert(LEFT_OUT.into(), names.join(" ").into());
     }
-    let (mut coords, mut masked) = (Vec::new(), 0);
+    let (mut coords, mut masked) = (Vec::new(), Vec::new());
     for coord in kept {
         let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
+        let mut count = 0;
         if let CoordValues::Numbers(dtype, bytes) = &mut values {
             let mut cells = Vec::from(std::mem::take(bytes));
-            masked += cf::settle(*dtype, &mut cells);
+            count = cf::settle(*dtype, &mut cells);
             *bytes = cells.into();
         }
+        masked.push(count);
         let (name, attrs) = (coord.name().to_owned(), cf::decoded_attrs(&coord.attrs));
         coords.push(Coord { name, dims: coord.dims.clone(), values, attrs });
     }
@@ -57,7 +63,7 @@ fn values(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<CoordVa
     let unranged = dataset.decoder(coord, Ranges::Ignore)?;
     let stored = dataset.file.numbers(coord, unranged.declared)?;
     let cells = stored.read(&Region::of_shape(&coord.shape))?;
-    // CF allows a dimension's own coordinate no missing values, so a range that excludes some is stale.
+    // CF allows a dimension's own coordinate no missing values, so none is presumed missing.
     let is_ranged = ranges != Ranges::Ignore && coord.dims != [coord.name()];
     let decoder = dataset.decoder(coord, if is_ranged { Ranges::Mask } else { Ranges::Ignore })?;
     // Integers stay integers where they can. As floats, times in nanoseconds would be rounded.

@@ -39,6 +39,8 @@ pub struct Variable {
     pub attrs: Attrs,
     /// The types of its numeric attributes, where the format records them.
     pub attr_types: BTreeMap<String, DType>,
+    /// Whether its `_FillValue` is only a library's default, which real cells may equal.
+    pub is_fill_presumed: bool,
 }
 
 /// What a variable's cells are.
@@ -71,6 +73,7 @@ impl Dataset {
                     dtype: *dtype,
                     is_half: *dtype == DType::Float32 && self.file.is_half(variable),
                     has_default_fill: self.file.has_default_fills(),
+                    is_fill_presumed: variable.is_fill_presumed,
                     attrs: &variable.attrs,
                     attr_types: &variable.attr_types,
                 };

@@ -50,8 +50,8 @@ pub struct Description {
     pub labels: Labels,
     /// Whether a valid range can mask some of its cells.
     pub has_range: bool,
-    /// The cells of its coordinates that a valid range masked.
-    pub masked_labels: u64,
+    /// For each coordinate, the number of its cells that a valid range masked.
+    pub masked_labels: Vec<u64>,
 }
 
 /// Where a variable is, and the state of the files that hold it.

@@ -169,6 +169,7 @@ fn variable(
         dims: dims.iter().map(|dim| dim.name.clone()).collect(),
         shape: dims.iter().map(|dim| dim.size).collect(),
         content,
+        is_fill_presumed: false,
         attr_types: attrs
             .iter()
             .filter_map(|(name, (_, t))| Some(((*name).clone(), (*t)?)))

@@ -76,10 +76,22 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
     let names = attrs.remove("_ARRAY_DIMENSIONS");
     // In v2 xarray masks the fill value. It opens only arrays with named dimensions, and in the
     // others the fill is a plain value.
-    if is_v2 && names.is_some() && !metadata["fill_value"].is_null() {
-        attrs.insert("_FillValue".into(), metadata["fill_value"].clone());
-    } else if let Some(fill) = attrs.get_mut("_FillValue") {
+    if let Some(fill) = attrs.get_mut("_FillValue") {
         *fill = base64_float(fill).unwrap_or(fill.take());
+    }
+    let fill = &metadata["fill_value"];
+    let mut is_fill_presumed = false;
+    if is_v2 && names.is_some() && !fill.is_null() {
+        // Zero is also what zarr-python writes when it is given no fill value.
+        let is_zero = fill.as_f64() == Some(0.0);
+        match attrs.get_mut("_FillValue") {
+            Some(_) if is_zero => {}
+            Some(named) => *named = Value::from([named.take(), fill.clone()]),
+            None => {
+                attrs.insert("_FillValue".into(), fill.clone());
+                is_fill_presumed = is_zero;
+            }
+        }
     }
     let names = metadata.get("dimension_names").filter(|names| names.is_array()).or(names.as_ref());
     let dim = |axis: usize| {
@@ -88,7 +100,15 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
     };
     let content = if is_v2 { content_v2(metadata) } else { content_v3(&metadata["data_type"]) };
     let (path, dims) = (path.to_owned(), (0..shape.len()).map(dim).collect());
-    Ok(Variable { path, dims, shape, content, attrs, attr_types: BTreeMap::new() })
+    Ok(Variable {
+        path,
+        dims,
+        shape,
+        content,
+        attrs,
+        attr_types: BTreeMap::new(),
+        is_fill_presumed,
+    })
 }
 
 /// xarray writes a float's `_FillValue` in v3 as the base64 of a float64.

@@ -63,7 +63,9 @@ pub struct Header {
     pub(super) is_stacked: bool,
     pub(super) meaning: Meaning,
     pub(super) has_range: bool,
+    /// The cells that a valid range masked in all its coordinates, and in those that are its own.
     pub(super) masked_labels: u64,
+    pub(super) masked_own: u64,
     /// The coordinates that may differ from file to file: scalars, and those along the dimension.
     pub(super) own: Vec<Coord>,
     /// The others.
@@ -143,6 +145,7 @@ impl Question {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
         let meaning = Meaning::of(address.name(), &labels.attrs);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
+        let mut masked_own = 0;
         if let Some(dim) = &self.dim {
             is_stacked = labels.coords.iter().any(|it| it.name == *dim && it.dims.is_empty());
             if is_stacked {
@@ -153,9 +156,10 @@ impl Question {
                 stored_chunks = stored_chunks.as_deref().map(with_one);
             }
             schema.axis(dim)?;
-            for coord in labels.coords {
+            for (coord, masked) in labels.coords.into_iter().zip(&file.masked_labels) {
                 if coord.dims.is_empty() || coord.dims.contains(dim) {
                     own.push(coord);
+                    masked_own += masked;
                 } else {
                     let (hash, meaning) = (hash(&coord), Meaning::of_coord(&coord));
                     grid.push(GridCoord { name: coord.name, hash, meaning });
@@ -172,7 +176,8 @@ impl Question {
             is_stacked,
             meaning,
             has_range: file.has_range,
-            masked_labels: file.masked_labels,
+            masked_labels: file.masked_labels.iter().sum(),
+            masked_own,
             own,
             grid,
         })

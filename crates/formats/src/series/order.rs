@@ -159,7 +159,8 @@ pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
 
     let variable = first.address.name().map(str::to_owned);
     let has_range = headers.iter().any(|header| header.has_range);
-    let masked_labels = first.masked_labels;
+    let masked_labels =
+        first.masked_labels + headers[1..].iter().map(|it| it.masked_own).sum::<u64>();
     let (is_stacked, mut end) = (*is_stacked, 0);
     let member = |Header { path, address, schema, packing, .. }| {
         let start = end;
