@@ -19,6 +19,7 @@ mod routes;
 mod server;
 mod sessions;
 mod synthetic;
+mod unread;
 
 use std::sync::Arc;
 

@@ -37,7 +37,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Api, failure::Failure, gate, model, monitor};
+use crate::{Api, failure::Failure, gate, model, monitor, unread};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Halocline"), components(schemas(model::Failure)), security(("token" = [])))]
@@ -100,6 +100,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::put_part))
         .routes(routes!(uploads::finish_upload))
+        .route_layer(middleware::from_fn_with_state(api.clone(), unread::refuse))
         .route_layer(middleware::from_fn(monitor::name_user))
         .route_layer(middleware::from_fn_with_state(api.clone(), gate::admit));
     let (router, description) = public.merge(private).split_for_parts();
@@ -107,6 +108,7 @@ pub fn router(api: Api) -> Router {
         .merge(pages::router())
         .fallback(no_route)
         .method_not_allowed_fallback(wrong_method)
+        .layer(Extension(unread::Inputs::of(&description)))
         .layer(Extension(complete(description)))
         .layer(middleware::from_fn_with_state(api.clone(), monitor::record))
         .with_state(api)
