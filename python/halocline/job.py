@@ -6,6 +6,7 @@ import warnings
 from typing import Any, Literal
 
 from ._session import Json, Session, request_id, route
+from ._strict import ReadOnly
 from .array import Array
 from .errors import JobCancelled, JobFailed, JobTimeout
 
@@ -14,7 +15,7 @@ POLL_SECONDS = 20.0
 State = Literal["running", "committed", "failed", "cancelled"]
 
 
-class Job:
+class Job(ReadOnly):
     """A job that the cluster has recorded. It goes on if this process ends."""
 
     def __init__(self, session: Session, record: Json) -> None:
