@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import struct
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -131,6 +132,21 @@ def test_an_export_that_was_changed_on_purpose_is_imported_as_the_message_says(
     for manifest in store.glob("*/halocline-manifest.json"):
         manifest.unlink()
     assert_restored(site, store)
+
+
+@pytest.mark.parametrize("scheme", ["", "file://"], ids=["client", "nodes"])
+def test_a_flipped_bit_in_a_netcdf_export_is_refused(
+    site: Cluster, shared: Path, scheme: str
+) -> None:
+    path = shared / f"{fresh()}.nc"
+    site.run("export", "lone", path)
+    assert_restored(site, f"{scheme}{path}")
+    contents = path.read_bytes()
+    in_header, in_coordinate = contents.index(b"degC"), contents.index(struct.pack(">d", -78))
+    for offset in [in_header, in_coordinate, len(contents) // 2, len(contents) - 100]:
+        flip(path, offset)
+        assert_refused(site, f"{scheme}{path}", "do not match their checksum")
+        flip(path, offset)
 
 
 @pytest.mark.filterwarnings("ignore:Numcodecs codecs")

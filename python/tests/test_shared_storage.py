@@ -88,18 +88,20 @@ def test_marks_that_two_tries_left_in_two_places_are_told_apart(site: Site) -> N
 def test_a_node_that_lacks_a_stores_chunks_never_imports_fill_values(
     site: Site, node: int, has_metadata: bool
 ) -> None:
-    name, data = fresh(), sea(times=400, lats=100, lons=100)
+    name, data = fresh(), sea(times=2)
     data.to_dataset(name="sst").to_zarr(site.shared / name)
     if has_metadata:
         shutil.copytree(site.shared / name, site.apart / name)
         shutil.rmtree(site.apart / name / "sst" / "c")
     with site.through(node) as client:
-        try:
-            array = client.import_files(name, f"{MOUNT}/{name}").result()
-        except halocline.HaloclineError:
-            assert name not in client
-        else:
-            np.testing.assert_array_equal(array.read(), data)
+        # Chance decides which nodes read the header and the cells.
+        for output in [fresh() for _ in range(40)]:
+            try:
+                array = client.import_files(output, f"{MOUNT}/{name}").result()
+            except halocline.HaloclineError:
+                assert output not in client
+            else:
+                np.testing.assert_array_equal(array.read(), data)
 
 
 @pytest.fixture(scope="module")

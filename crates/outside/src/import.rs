@@ -54,7 +54,9 @@ impl Gateway {
         let survey = survey.await?;
         let chore = |paths: &[PathBuf]| Work::Survey(survey.question.clone(), paths.into()).into();
         let chores: Vec<_> = survey.paths.chunks(CHORE_FILES).map(chore).collect();
-        let answers: Vec<Bytes> = engine.share_out(user, chores.into_iter()).try_collect().await?;
+        // This node reads the first header again, so two nodes must agree on what is in the folder.
+        let answers = engine.share_out_to_others(user, chores.into_iter());
+        let answers: Vec<Bytes> = answers.try_collect().await?;
 
         let finishing = self.blocking(move |gateway| -> Result<_> {
             let mut headers = Vec::new();

@@ -37,9 +37,33 @@ impl Engine {
         user: &str,
         chores: impl Iterator<Item = Chore> + Send,
     ) -> impl Stream<Item = Result<Bytes>> + Send {
-        let members = self.catalog.members();
-        let mut nodes: Vec<_> =
-            members.iter().filter(|it| it.alive).map(|it| (0, it.peer.clone())).collect();
+        self.share_among(self.live_peers(), user, chores)
+    }
+
+    /// As [`Self::share_out`], but this node does none of the chores unless it is alone.
+    pub fn share_out_to_others(
+        &self,
+        user: &str,
+        chores: impl Iterator<Item = Chore> + Send,
+    ) -> impl Stream<Item = Result<Bytes>> + Send {
+        let mut peers = self.live_peers();
+        if peers.len() > 1 {
+            peers.retain(|peer| peer.id != self.catalog.me().id);
+        }
+        self.share_among(peers, user, chores)
+    }
+
+    fn live_peers(&self) -> Vec<Peer> {
+        self.catalog.members().iter().filter(|it| it.alive).map(|it| it.peer.clone()).collect()
+    }
+
+    fn share_among(
+        &self,
+        peers: Vec<Peer>,
+        user: &str,
+        chores: impl Iterator<Item = Chore> + Send,
+    ) -> impl Stream<Item = Result<Bytes>> + Send {
+        let mut nodes: Vec<_> = peers.into_iter().map(|peer| (0, peer)).collect();
         let (count, first) = (nodes.len().max(1), self.platform.host.random() as usize);
         nodes.rotate_left(first % count);
         let nodes = Arc::new(Mutex::new(nodes));
@@ -52,9 +76,6 @@ impl Engine {
 
     /// Has every live node do a chore, and gives the first refusal. A silent node is passed over.
     pub async fn on_every_node(&self, user: &str, chore: Chore) -> Result<()> {
-        let members = self.catalog.members();
-        let peers: Vec<_> =
-            members.iter().filter(|it| it.alive).map(|it| it.peer.clone()).collect();
         let call = &Perform { user: user.to_owned(), chore };
         let ask = |peer: Peer| async move {
             match self.send_chore(&peer, call).await {
@@ -62,7 +83,7 @@ impl Engine {
                 _ => Ok(()),
             }
         };
-        stream::iter(peers).map(ask).buffer_unordered(NODES_AT_ONCE).try_collect().await
+        stream::iter(self.live_peers()).map(ask).buffer_unordered(NODES_AT_ONCE).try_collect().await
     }
 
     async fn send_chore(&self, peer: &Peer, call: &Perform) -> Result<Bytes> {

@@ -64,7 +64,10 @@ pub trait Blob: Send + Sync {
 
 /// The error for a file that is no longer as it was.
 pub fn changed() -> io::Error {
-    io::Error::other("it changed during the import; import again once it is at rest")
+    io::Error::other(
+        "it changed during the import, or the nodes do not all have the same storage mounted; \
+         import again once it is at rest",
+    )
 }
 
 /// [`Files::walk`], a folder at a time.
