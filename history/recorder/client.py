@@ -39,7 +39,7 @@ class Client(Session):
     def put(self, output: str, schema: Json, labelled: bool = True) -> Json | None:
         """It has random dates, unless the schema has labels."""
         cells = self.values(schema["shape"], schema["dtype"])
-        args = {**schema, "output": output}
+        args = {**schema, "output": output, "overwrite": True}
         if labelled and "labels" not in schema:
             length = schema["shape"][schema["dims"].index("t")]
             args["labels"] = inputs.labels(inputs.times(self.rng, length))

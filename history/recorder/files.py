@@ -48,7 +48,7 @@ class Porter(Client):
     def _import(self, urls: list[str], schema: Json, args: Json) -> Json | None:
         chunks = dict(zip(schema["dims"], schema["chunks"], strict=True))
         args = {**args, "sources": urls, "chunks": chunks, "output": self.output(), "wait": 1}
-        return self.follow(self.request("import", args))
+        return self.follow(self.request("import", {**args, "overwrite": True}))
 
     def _write(self, folder: Path, schema: Json, times: inputs.Cells, is_packed: bool) -> str:
         """Writes a store, and logs the cells that it must decode to."""

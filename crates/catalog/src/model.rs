@@ -193,6 +193,19 @@ pub struct Submission {
     pub reuse: bool,
     /// How long its output is to stay, unless that is left to the policy.
     pub ttl: Option<Ttl>,
+    /// What it may replace, if it must not drop any of its name's times.
+    #[serde(default)]
+    pub replacing: Option<Replacing>,
+}
+
+/// The record that a new array has been found to hold every time that its name has. The catalog
+/// cannot read dates, so it lets the job replace only what that finding covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacing {
+    /// The version that was compared, unless the name had none.
+    pub version: Option<u64>,
+    /// A hash of the new array's times. Another job's output with the same may be replaced too.
+    pub times: Digest,
 }
 
 impl Submission {

@@ -1,5 +1,7 @@
 //! Aiming new cells at an array that exists.
 
+mod overwrite;
+
 use std::collections::BTreeMap;
 
 use halocline_catalog::Version;
@@ -21,6 +23,8 @@ pub struct Aim {
     pub variable: Option<String>,
     /// Whether the user vouches that they measure what the array does.
     pub assume_same: bool,
+    /// Whether they may take the place of an array that has times which they lack.
+    pub overwrite: bool,
 }
 
 /// The version that an append or a region write starts from.
@@ -38,11 +42,11 @@ fn record_variable(labels: &mut Labels, variable: Option<&str>) {
 }
 
 /// Turns the making of a new array into an append to `name` or a write to a region of it, if the
-/// request asks for either.
+/// request asks for either. Otherwise it may drop none of the name's times without `overwrite`.
 pub async fn aim(
     api: &Api,
     name: &str,
-    Aim { append_dim, region, variable, assume_same }: Aim,
+    Aim { append_dim, region, variable, assume_same, overwrite }: Aim,
     (origin, work): (Origin, Work),
 ) -> Result<(Origin, Work)> {
     let is_edit = append_dim.is_some() || region.is_some();
@@ -50,7 +54,13 @@ pub async fn aim(
         Work::Create { op, schema, labels } if is_edit => (op, schema, labels),
         Work::Create { op, schema, mut labels } => {
             record_variable(&mut labels, variable.as_deref());
-            return Ok((origin, Work::Create { op, schema, labels }));
+            let replacing =
+                if overwrite { None } else { overwrite::check(api, name, &labels).await? };
+            let work = match replacing {
+                Some(replacing) => Work::Replace { op, schema, labels, replacing },
+                None => Work::Create { op, schema, labels },
+            };
+            return Ok((origin, work));
         }
         work => return Ok((origin, work)),
     };
@@ -58,6 +68,11 @@ pub async fn aim(
         append_dim.is_none() || region.is_none(),
         Invalid,
         "append, or write to a region, but not both at once"
+    );
+    ensure!(
+        !overwrite,
+        Invalid,
+        "overwrite replaces a whole array; leave it out of an append or a region write"
     );
     let base = base(api, name).await?;
     let stored = api.catalog().labels(&base.labels).await?;

@@ -57,7 +57,13 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
     sources.truncate(RECORDED_SOURCES);
     let origin =
         Origin::Import { sources, files: files as u64, variable, has_valid_range: has_range };
-    let aim = edit::Aim { append_dim, region, variable: found, assume_same: request.assume_same };
+    let aim = edit::Aim {
+        append_dim,
+        region,
+        variable: found,
+        assume_same: request.assume_same,
+        overwrite: request.overwrite,
+    };
     edit::aim(api, &output, aim, (origin, Work::Create { op, schema, labels })).await
 }
 

@@ -46,7 +46,7 @@ impl Order {
         let sources = match &work {
             Work::Derive { sources, .. } => &sources[..],
             Work::Edit(edit) => std::slice::from_ref(&edit.base),
-            Work::Create { .. } => &[],
+            Work::Create { .. } | Work::Replace { .. } => &[],
         };
         let description = history::description(origin, sources);
         let request = Request { request_id, user, is_admin, output, description, reuse, ttl, work };

@@ -40,13 +40,14 @@ pub async fn create_upload(
         region,
         variable,
         assume_same,
+        overwrite,
         ttl,
     } = upload;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let labels = blocking(|| labels.try_into()).await?;
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
-    let aim = edit::Aim { append_dim, region, variable, assume_same };
+    let aim = edit::Aim { append_dim, region, variable, assume_same, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
     let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
     let parts = match job.state {

@@ -58,6 +58,7 @@ impl State {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_unmoved(submission)?;
+        self.check_replacing(submission)?;
         let stored: u64 = shards.values().map(|shard| shard.stored_bytes).sum();
         let shared = self.overlap(&submission.output, shards).map_or(0, |(_, bytes)| bytes);
         self.check_growth(submission, stored - shared)
@@ -81,6 +82,22 @@ impl State {
                  run it on the current version, or write to another name"
             );
         }
+        Ok(())
+    }
+
+    /// A version that was committed while the job ran may have times that the job would drop.
+    fn check_replacing(&self, submission: &Submission) -> Result<()> {
+        let name = &submission.output;
+        let (Some(own), Some((number, entry))) = (submission.replacing, self.current(name)) else {
+            return Ok(());
+        };
+        let maker = self.jobs.get(&entry.cells.job).and_then(|job| job.submission.replacing);
+        ensure!(
+            own.version == Some(number) || maker.is_some_and(|maker| maker.times == own.times),
+            Conflict,
+            "version {number} of {name:?} was committed while the job ran, and may have times that \
+             the new cells lack; send them again to have that checked"
+        );
         Ok(())
     }
 

@@ -31,6 +31,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         labels: LabelsRef { pieces: Vec::new(), region },
         reuse: true,
         ttl: None,
+        replacing: None,
     }
 }
 

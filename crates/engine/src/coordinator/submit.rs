@@ -1,6 +1,6 @@
 //! Recording a job.
 
-use halocline_catalog::{Input, Job, LabelsRef, Source, Submission, Ttl, Version};
+use halocline_catalog::{Input, Job, LabelsRef, Replacing, Source, Submission, Ttl, Version};
 use halocline_core::{
     Digest, Error, ErrorKind, Labels, Op, Program, Result, Schema, Stage, check_name,
 };
@@ -50,6 +50,17 @@ pub enum Work {
         /// Its coordinates and attributes.
         labels: Labels,
     },
+    /// A new array that commits only if it drops none of its name's times.
+    Replace {
+        /// [`Op::Upload`] or [`Op::Import`].
+        op: Op,
+        /// What it is.
+        schema: Schema,
+        /// Its coordinates and attributes.
+        labels: Labels,
+        /// What it has been compared with.
+        replacing: Replacing,
+    },
     /// The next version of an array, which shares the cells that it does not change.
     Edit(Box<Edit>),
 }
@@ -76,6 +87,10 @@ impl Engine {
     async fn record(&self, request: Request) -> Result<Job> {
         let Request { request_id, user, is_admin, output, description, reuse, ttl, work } = request;
         check_name(&output)?;
+        let replacing = match &work {
+            Work::Replace { replacing, .. } => Some(*replacing),
+            _ => None,
+        };
         let (input, program, layout, labels) = match work {
             Work::Derive { sources, program, labels } => {
                 let last = program.stages.last().and_then(Stage::formula);
@@ -90,7 +105,7 @@ impl Engine {
                 let sources = sources.into_iter().map(Source::from).collect();
                 (Input::Versions(sources), program, layout, labels)
             }
-            Work::Create { op, schema, labels } => {
+            Work::Create { op, schema, labels } | Work::Replace { op, schema, labels, .. } => {
                 let program = Program::create(op, schema.clone());
                 let (layout, placement) = self.place(&user, &program, None, reuse).await?;
                 let labels = self.store_labels(&labels, &schema, &[]).await?;
@@ -110,6 +125,7 @@ impl Engine {
             labels,
             reuse,
             ttl,
+            replacing,
         };
         let (job, located) = match submission.input.sources().first() {
             Some(first) => {

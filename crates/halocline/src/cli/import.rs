@@ -48,6 +48,9 @@ pub struct Arguments {
     /// Nothing is converted
     #[arg(long)]
     assume_same: bool,
+    /// Replace the array even if it has times that the files lack
+    #[arg(long, conflicts_with_all = ["append_dim", "region"])]
+    overwrite: bool,
     #[command(flatten)]
     placing: placing::Arguments,
     #[command(flatten)]
@@ -108,6 +111,7 @@ impl Arguments {
             region: placing.region.clone(),
             no_valid_range: self.no_valid_range,
             assume_same: self.assume_same,
+            overwrite: self.overwrite,
             ttl: self.life.ttl,
         };
         let import = || async {
@@ -144,10 +148,21 @@ impl Arguments {
         let schema = values::rechunked(&source.schema, &chunks)?;
         let request = Client::new_upload(&name, &placing, &schema, source.labels.clone());
         let variable = source.series().variable.clone();
-        let request = NewUpload { ttl: life.ttl, variable, assume_same, ..request };
+        let request = NewUpload {
+            ttl: life.ttl,
+            variable,
+            assume_same,
+            overwrite: self.overwrite,
+            ..request
+        };
         let files = source.series().fingerprint(&schema.region);
-        let import =
-            (&name, format!("{placing:?} {:?}", request.ttl), &schema, &source.labels, files);
+        let import = (
+            &name,
+            format!("{placing:?} {:?} {}", request.ttl, request.overwrite),
+            &schema,
+            &source.labels,
+            files,
+        );
         let sending = Sending {
             client,
             bookmark: Bookmark::open(Digest::of_value(&import)),

@@ -188,6 +188,9 @@ pub struct NewUpload {
     /// Writes to an array although its names, units or scalar positions differ. Nothing is converted.
     #[serde(default)]
     pub assume_same: bool,
+    /// Replaces the output although it has times that the new cells lack.
+    #[serde(default)]
+    pub overwrite: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
 }
