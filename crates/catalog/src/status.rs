@@ -124,6 +124,8 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<JobId>,
+    /// Whether it has been caught miscalculating.
+    pub suspicion: Option<crate::Suspicion>,
     /// Its speed in recent large jobs, in percent of the median node's.
     pub pace: u16,
     /// The size of the groups that it keeps, or is copying.

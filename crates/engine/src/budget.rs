@@ -78,6 +78,8 @@ pub struct Memory {
     pub inputs: Budget,
     /// The same for summaries, by the depth of exchanges below them. Each waits only for lower ones.
     pub summary_inputs: [Budget; DEPTHS],
+    /// The same for summaries that check another node's, which may be holding up those above.
+    pub witness_inputs: [Budget; DEPTHS],
     /// Bricks being read and written.
     buffers: Budget,
     /// The part of `buffers` that large jobs may hold, so that small ones need not queue behind them.
@@ -95,6 +97,7 @@ impl Memory {
             clients: sixteenths(4),
             inputs: sixteenths(3),
             summary_inputs: [(); DEPTHS].map(|()| sixteenths(2)),
+            witness_inputs: [(); DEPTHS].map(|()| sixteenths(1)),
             buffers: sixteenths(5),
             large_buffers: Budget::new(bytes / 64 * 15),
             replies: sixteenths(1),

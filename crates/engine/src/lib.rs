@@ -12,6 +12,7 @@ mod arrival;
 mod budget;
 mod chart;
 mod coordinator;
+mod crosscheck;
 mod keeper;
 mod lag;
 mod memo;

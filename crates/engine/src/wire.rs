@@ -1,6 +1,6 @@
 //! Every call that one engine makes to another. Each is harmless when repeated.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use halocline_catalog::{Job, Located, Version};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Chore, Inspection, Phase, Progress,
+    crosscheck::Policy,
     keeper::Marks,
     probe::{NodeUsage, Test, Timing},
     transfer::WholeShard,
@@ -92,6 +93,9 @@ calls! {
     /// the values of any that lie in a `span` of time.
     Bulk GetHalo { run: RunId, node: usize, brick: BrickId, cells: Region, span: Range<u64>, taker: NodeId } -> (Marks, Option<Parcel>, Counts), "halo_bytes_sent";
 
+    /// Has a witness compute what the caller is about to give out.
+    Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
+
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
 
@@ -126,7 +130,7 @@ calls! {
     Control GetUsage {} -> NodeUsage;
 }
 
-/// One try at one stage. A stage is tried again only if its keepers disagree.
+/// One try at one stage. A job is tried again only after some nodes have disagreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId {
     pub stage: StageId,
@@ -138,6 +142,9 @@ pub struct RunId {
 pub struct Spec {
     pub user: u64,
     pub reuse: bool,
+    /// See [`halocline_catalog::Scrutiny::epoch`].
+    pub epoch: u32,
+    pub policy: Policy,
     /// Whether the job reads an edited version, and so must cost only what the edit changed.
     pub is_nightly: bool,
     /// See [`halocline_catalog::Submission::lineage`].
@@ -276,6 +283,49 @@ pub enum Term {
     Carry(Subtree),
     /// A reduction's results, from the total of this root.
     Results(Subtree),
+}
+
+/// Something that one node computes for others to use, and that a witness can compute again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Subject {
+    /// A total, a carry, or a reduction's results.
+    Face { tree: Tree, term: Term },
+    /// Some bands at the edges of a brick of a stencil's input, within a span of time.
+    Rim { node: usize, brick: BrickId, bands: Vec<Region>, span: Range<u64> },
+    /// A box of cells from an import's files.
+    Imported(Region),
+}
+
+impl Subject {
+    /// Subjects of one kind go through the same code: the formula's node, and whether they are
+    /// made from one brick.
+    pub fn kind(&self) -> (usize, bool) {
+        match self {
+            Self::Face { tree, term } => (tree.node, matches!(term, Term::Brick(_))),
+            Self::Rim { node, .. } => (*node, true),
+            Self::Imported(_) => (0, false),
+        }
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Face { term: Term::Carry(_), .. } => "a carry",
+            Self::Face { .. } => "a total",
+            Self::Rim { .. } => "a halo",
+            Self::Imported(_) => "the cells of a file",
+        })
+    }
+}
+
+/// A witness's answer.
+#[derive(Serialize, Deserialize)]
+pub struct Opinion {
+    pub witness: NodeId,
+    /// The hash of what it found. None if it could not compute that, as when its copy is damaged.
+    pub hash: Option<Digest>,
+    pub counts: Counts,
 }
 
 /// A total or a carry.

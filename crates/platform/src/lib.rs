@@ -37,6 +37,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Marks that the node has reached a named step. A fault test may end the node here.
     fn reached(&self, _step: &'static str) {}
+
+    /// Shows some bytes that the node has just computed. A fault test may change them.
+    fn computed(&self, _what: &'static str, _bytes: &mut [u8]) {}
 }
 
 /// What a process has used, as the operating system counts it.

@@ -13,7 +13,9 @@ pub async fn repaired(client: &Client<'_>) {
         check_nodes(client).await
     };
     client.cluster.eventually("repair", attempt).await;
-    client.ledger.borrow_mut().harmed.clear();
+    let mut ledger = client.ledger.borrow_mut();
+    ledger.harmed.clear();
+    ledger.repaired_at = ledger.now();
     tracing::info!("repaired");
 }
 

@@ -48,8 +48,12 @@ pub struct Ledger {
     restoring: BTreeSet<String>,
     /// Whether any disk has been full, which excuses a failure that says so.
     pub disk_was_full: bool,
+    /// The node that miscalculates, if one does.
+    pub flawed: Option<usize>,
     /// The nodes that may have lost files since repair last finished.
     pub harmed: BTreeSet<usize>,
+    /// When repair last finished.
+    pub repaired_at: Moment,
     /// When each node's latest fault ended, or the end of time while it lasts.
     faulty_until: BTreeMap<usize, Moment>,
 }
@@ -112,6 +116,14 @@ impl Ledger {
         let has_failed = |node| self.faulty_until.get(node).is_some_and(|until| until > at);
         let met_fault = self.faulty_until.keys().any(has_failed);
         met_fault && holders.iter().any(|nodes| nodes.iter().all(has_failed))
+    }
+
+    /// Whether a job may have lacked the third vote that settles a disagreement, because a second
+    /// node has failed since the job was asked for, or has yet to be repaired.
+    fn may_have_lacked_a_majority(&self, request: &str) -> bool {
+        let Some(flawed) = self.flawed else { return false };
+        let since = self.requests[request].at.min(self.repaired_at);
+        self.faulty_until.iter().any(|(&node, &until)| node != flawed && until > since)
     }
 
     pub fn cancelling(&mut self, job: &Job) {
@@ -224,6 +236,7 @@ impl Ledger {
                         rewrites.is_some() || self.may_be_removed(output, request)
                     }
                     ErrorKind::Full => self.disk_was_full,
+                    ErrorKind::Corrupt => self.may_have_lacked_a_majority(request),
                     _ => false,
                 };
                 assert!(excused, "job {} ({op:?}) failed for no good reason: {error:?}", job.id);

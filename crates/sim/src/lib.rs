@@ -16,6 +16,7 @@ mod copies;
 mod faults;
 mod files;
 mod ledger;
+mod miscalculation;
 mod nemesis;
 mod node;
 mod operator;
@@ -34,6 +35,7 @@ use futures::{
     FutureExt,
     future::{join, join3, select},
 };
+pub use miscalculation::{miscalculate, run_flawed, suspects};
 use nemesis::Nemesis;
 
 /// What a run came to. Two runs of one seed give the same.
@@ -49,6 +51,18 @@ pub struct Summary {
     pub seconds: u64,
 }
 
+impl Summary {
+    fn of(client: &Client) -> Self {
+        let cluster = client.cluster;
+        Self {
+            trace: cluster.net.trace(),
+            messages: cluster.net.messages(),
+            commits: client.ledger.borrow().commits(),
+            seconds: cluster.now().as_secs(),
+        }
+    }
+}
+
 /// Runs one seed's workload under its faults, and panics if a check fails.
 pub fn run(seed: u64) -> Summary {
     let mut rng = Rng::with_seed(seed);
@@ -57,16 +71,11 @@ pub fn run(seed: u64) -> Summary {
     let story = async {
         let done = Cell::new(false);
         let work = workload::run(&client, rng.fork()).map(|()| done.set(true));
-        let nemesis = Nemesis { client: &client, done: &done };
+        let nemesis = Nemesis { client: &client, done: &done, flawed: None };
         join3(work, nemesis.run(rng.fork()), operator::run(&client, rng.fork())).await;
         audit(&client).await;
     };
     let watchers = join(watch_copies(&client), operator::replace_removed(&client));
     cluster.run(select(story.boxed_local(), watchers.boxed_local()).map(drop));
-    Summary {
-        trace: cluster.net.trace(),
-        messages: cluster.net.messages(),
-        commits: client.ledger.borrow().commits(),
-        seconds: cluster.now().as_secs(),
-    }
+    Summary::of(&client)
 }

@@ -25,6 +25,9 @@ pub struct Nemesis<'a> {
     pub client: &'a Client<'a>,
     /// Whether the users have finished.
     pub done: &'a Cell<bool>,
+    /// A node that miscalculates throughout. It is one of the two faults, and rules out blackouts,
+    /// in which it could be the only keeper left to vote.
+    pub flawed: Option<usize>,
 }
 
 impl Nemesis<'_> {
@@ -35,7 +38,7 @@ impl Nemesis<'_> {
         let mut kinds = Fault::ALL;
         rng.shuffle(&mut kinds);
         let kinds = &kinds[..rng.usize(2..=kinds.len())];
-        if rng.u8(..8) == 0 {
+        if rng.u8(..8) == 0 && self.flawed.is_none() {
             // The cluster is still being founded.
             self.blackout(Duration::from_millis(rng.u64(..1000)), rng.fork()).await;
         }
@@ -66,7 +69,10 @@ impl Nemesis<'_> {
         {
             nodes.sort_by_key(|&node| machines[node].addr() != leader.peer.addr);
         }
-        nodes[..2].to_vec()
+        match self.flawed {
+            Some(flawed) if nodes[0] != flawed => vec![flawed, nodes[0]],
+            _ => nodes[..2].to_vec(),
+        }
     }
 
     async fn round(&self, faults: &[(usize, Fault)], images: &[Snapshot], rng: &mut Rng) {
@@ -77,7 +83,8 @@ impl Nemesis<'_> {
             |&(node, fault): &(usize, _)| self.spell(node, fault, &images[node], rng.fork());
         let spells = join_all(faults.iter().map(spell));
         let delay = Duration::from_millis(rng.u64(..6000));
-        let blackout = (rng.u8(..5) == 0).then(|| self.blackout(delay, rng.fork()));
+        let blackout =
+            (rng.u8(..5) == 0 && self.flawed.is_none()).then(|| self.blackout(delay, rng.fork()));
         join(spells, OptionFuture::from(blackout)).await;
         cluster.net.set_faults(NetFaults::default());
         for &(node, fault) in faults {

@@ -1,12 +1,20 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
-use halocline_sim::run;
+use halocline_sim::{run, run_flawed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
     for seed in 0..24 {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_them_while_a_node_miscalculates() {
+    for seed in 0..16 {
+        println!("seed {seed}");
+        assert!(run_flawed(seed).commits > 0);
     }
 }
 

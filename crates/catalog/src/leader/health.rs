@@ -49,6 +49,7 @@ impl Desk {
                 leader: id == self.link.me.id,
                 phase: state.phase(id, replica.membership.get_node(&id.0).is_some()),
                 waits_for_jobs: state.holding_up(id),
+                suspicion: state.suspicion(id),
                 pace: state.pace(id),
                 stored_bytes: state.stored_bytes(id),
                 free_bytes: beat.free_bytes,

@@ -14,7 +14,7 @@ use super::timing::Times;
 use crate::wire::{Report, RunId, Sealed};
 
 /// The counts that every job's stats have, even at zero.
-const ALWAYS_COUNTED: [&str; 16] = [
+const ALWAYS_COUNTED: [&str; 17] = [
     "bytes_read",
     "bytes_written",
     "bytes_sent",
@@ -30,6 +30,7 @@ const ALWAYS_COUNTED: [&str; 16] = [
     "most_readers",
     "hedges",
     "stand_ins",
+    "cross_checks",
     "disagreements",
 ];
 

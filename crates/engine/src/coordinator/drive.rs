@@ -85,6 +85,7 @@ impl Conductor {
             .map(|shard| (shard, placement.keepers(shard), first_duty(shard)));
         let tally = Tally::new(
             self.engine.catalog.copies() as usize,
+            spec.policy.suspects.clone(),
             (self.job.fence, self.tickets),
             shards,
             Instant::now(),
@@ -106,6 +107,16 @@ impl Conductor {
         driver.conductor.absent = ordered.filter(|&id| driver.tally.has_been_absent(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
+        let (outvoted, what) = match &result {
+            // A wrong total can turn the majority of a shard's keepers against a sound one.
+            Err(Halt::Tied(what)) => (BTreeSet::new(), Some(what.clone())),
+            _ => (driver.tally.outvoted(), None),
+        };
+        drop(driver);
+        if what.is_some() || !outvoted.is_empty() {
+            let what = what.unwrap_or_else(|| "keepers made different bricks".into());
+            self.dispute(spec.policy.dispute(run, outvoted, what)).await?;
+        }
         result.map_err(|halt| match halt {
             Halt::Stuck(error, shards) => {
                 let mut bricks = spec.layout.deal(&spec.stage.output);
@@ -114,7 +125,7 @@ impl Conductor {
                 });
                 Setback::Failure(error, unfinished.collect())
             }
-            Halt::Disagreement(what) => Setback::Disagreement(what),
+            Halt::Tied(_) => unreachable!("a tie ends the job's attempt"),
         })
     }
 }

@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::{FinishedShard, Job, JobState, Member, Outcome, Stats, Verdict};
-use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored, error};
+use halocline_catalog::{Dispute, FinishedShard, Job, JobState, Member, Outcome, Stats, Verdict};
+use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored};
 use halocline_platform::Share;
 use halocline_store::Account;
 use tokio::{
@@ -27,8 +27,6 @@ use crate::{
     wire::{Kept, Release, RunId},
 };
 
-/// Tries at a stage whose keepers disagree.
-const ATTEMPTS: u32 = 3;
 /// A job that has had this many coordinators is not passed on again.
 const COORDINATORS: u64 = 16;
 /// How long the catalog must have been up before a keeper's absence can fail a job.
@@ -36,8 +34,8 @@ const REJOIN_TIME: Duration = Duration::from_secs(6);
 
 /// Why a run gave no output.
 pub enum Setback {
-    /// Two keepers made different bricks, or a total in the tree was not its brick's.
-    Disagreement(String),
+    /// Its nodes disagreed, and the job has ended or must start again.
+    Overruled(Box<Job>),
     /// These bricks cannot be made.
     Failure(Error, Vec<BrickId>),
 }
@@ -58,6 +56,8 @@ pub struct Conductor {
     pub nodes: BTreeSet<Peer>,
     /// Those that were not answering while the last run stood still. Some may have come back since.
     pub absent: BTreeSet<NodeId>,
+    /// Whether some stage so far has checked only a sample of what its nodes computed alone.
+    pub has_unchecked: bool,
     /// Incarnations that have ended. A node that cannot reach the catalog may not know.
     pub void: BTreeSet<(NodeId, u64)>,
 }
@@ -84,6 +84,7 @@ impl Conductor {
             tickets: 0,
             nodes: BTreeSet::new(),
             absent: BTreeSet::new(),
+            has_unchecked: false,
             void: BTreeSet::new(),
         }
     }
@@ -95,16 +96,18 @@ impl Conductor {
         }
         self.costs.located = Instant::now();
         let last = self.job.submission.program.stages.len() as u32 - 1;
-        let mut run = RunId { stage: StageId { job: self.job.id, index: 0 }, attempt: 0 };
+        let stage = StageId { job: self.job.id, index: 0 };
+        let mut run = RunId { stage, attempt: self.job.scrutiny.attempt };
         loop {
             let (spec, pages) = match self.spec(run).await {
                 Ok(told) => told,
                 Err(error) => return self.fail(error, None).await,
             };
+            self.has_unchecked = spec.policy.has_unchecked;
             match self.drive(run, spec, pages).await {
                 Ok(shards) if run.stage.index < last => {
                     self.keep(run.stage, shards);
-                    (run.stage.index, run.attempt) = (run.stage.index + 1, 0);
+                    run.stage.index += 1;
                 }
                 Ok(shards) => match self.commit(&shards).await {
                     Verdict::Ended(job) => return Some(job),
@@ -117,15 +120,10 @@ impl Conductor {
                         sleep(RECHECK / 2).await;
                     }
                 },
-                Err(Setback::Disagreement(what)) => {
-                    tracing::error!(job = %self.job.id, "{what}; computing the stage again");
-                    self.costs.account.add("disagreements", 1);
-                    run.attempt += 1;
-                    if run.attempt == ATTEMPTS {
-                        let error =
-                            error!(Corrupt, "{what}, again and again; check their hardware");
-                        return self.fail(error, None).await;
-                    }
+                Err(Setback::Overruled(job)) if job.state != JobState::Running => return Some(job),
+                Err(Setback::Overruled(job)) => {
+                    self.engine.take_up(*job, None);
+                    return None;
                 }
                 Err(Setback::Failure(error, bricks)) => {
                     // Whatever one keeper says of its own copy, an absent one may have a good one.
@@ -144,6 +142,18 @@ impl Conductor {
                 }
             }
         }
+    }
+
+    /// Reports that keepers disagreed. It succeeds if the job may go on as it is.
+    pub async fn dispute(&mut self, dispute: Dispute) -> Result<(), Setback> {
+        tracing::error!(job = %self.job.id, outvoted = ?dispute.outvoted, "{}", dispute.what);
+        let job = insist(|| self.engine.catalog.dispute(dispute.clone())).await;
+        let job = job.map_err(|error| Setback::Failure(error, Vec::new()))?;
+        if job.state != JobState::Running || job.fence != self.job.fence {
+            return Err(Setback::Overruled(Box::new(job)));
+        }
+        self.job.scrutiny = job.scrutiny;
+        Ok(())
     }
 
     async fn commit(&self, shards: &BTreeMap<u32, Finished>) -> Verdict {

@@ -10,7 +10,10 @@ use super::{
     job::{Conductor, insist},
     tally::Finished,
 };
-use crate::wire::{Base, Kept, RunId, Spec};
+use crate::{
+    crosscheck::Policy,
+    wire::{Base, Kept, RunId, Spec},
+};
 
 /// For each node, the pages that it keeps of the arrays on a stage's grid.
 pub type Pages = BTreeMap<NodeId, BTreeMap<(Stored, u32), Digest>>;
@@ -104,9 +107,13 @@ impl Conductor {
                 }
             }
         }
+        let nodes = placement.nodes().len();
+        let policy = Policy::new(&self.job.scrutiny, &stage, &layout, nodes, self.has_unchecked);
         let spec = Spec {
             user: self.costs.account.share.user,
-            reuse: job.reuse && run.attempt == 0,
+            reuse: job.reuse,
+            epoch: self.job.scrutiny.epoch,
+            policy,
             is_nightly: job.input.is_nightly(),
             lineage: job.lineage(run.stage.index),
             reads: reads.into_iter().map(|stored| (stored, self.arrays[&stored].cells)).collect(),

@@ -5,8 +5,11 @@ use std::{sync::Arc, time::Duration};
 use halocline_core::{BrickId, Column, Digest, Result, Scan};
 use halocline_kernels::Scanner;
 
-use super::{run::Run, scan::hash, start::Goal, task::Supply};
-use crate::wire::{Face, Portion, Term, Tree};
+use super::{run::Run, scan::hash, start::Goal, task::Supply, tree::Here};
+use crate::{
+    crosscheck::{Cost, Role},
+    wire::{Face, Portion, Term, Tree},
+};
 
 /// How long a live keeper may take over a summary before another is asked too.
 pub const PATIENCE: Duration = Duration::from_secs(3);
@@ -56,7 +59,7 @@ impl Run {
         let is_asked = own.is_none() && column.has_carry(column.leaf());
         let carry = is_asked.then(|| Term::Carry(column.leaf()));
         let terms = [carry, column.seed().map(Term::Brick)];
-        let [carry, seed] = self.ask_both(tree, terms, None, &self.account).await?;
+        let [carry, seed] = self.ask_both(tree, terms, Here::NOWHERE, &self.account).await?;
         let carry = carry.or(own);
         if carry.is_some() {
             self.engine.platform.host.reached("carry.received");
@@ -70,21 +73,45 @@ impl Run {
     /// A brick's total.
     pub async fn scan_brick(
         self: &Arc<Self>,
-        node: usize,
+        tree: Tree,
         brick: BrickId,
         seed: Option<Face>,
+        role: Role,
     ) -> Result<Face> {
+        let node = tree.node;
+        let room = self.summary_room(node, self.summary_bytes(node, brick), role).await;
         let (cells, rounds) =
             (self.cells_read(node, brick)?, seed.as_ref().map_or(0, |it| it.rounds));
         let mut task = self.task(brick, &self.formula.nodes[node].inputs, false).await?;
         let key = task.add(node, cells.clone(), Supply::Carry(Carry { seed, ..Carry::default() }));
-        let making = async {
-            let pass = task.open(&self.exchange).await?.start(Goal::Total, &self.exchange).await?;
-            let (pass, ()) = self.summarise(pass, || (), cells, |(), _, _| ()).await?;
-            Ok(pass.scans().next_back().expect("the scan is its last node").total())
+        // Only the balance checks a confirmed total, and its job may end before that. So such totals
+        // are stored apart, and are cross-checked when a job first uses them with no balance.
+        let is_confirmed = self.confirming(node, brick).is_some();
+        let checked_key = Digest::of_value(&(key, "cross-checked"));
+        let (cost, key, other_key) = match is_confirmed {
+            true => (Cost::ConfirmedPass, key, checked_key),
+            false => (Cost::Pass, checked_key, key),
         };
-        let lanes = self.total(key, making).await?;
-        let proof = self.confirming(node, brick).map_or(0, |_| proof(node, brick, hash(&lanes)));
+        let making = async {
+            let _room = room;
+            if role == Role::Author {
+                if let Some(lanes) = self.reused_total(other_key).await {
+                    return Ok(lanes);
+                }
+                self.exchange.add("totals_computed", 1);
+            }
+            let pass = task.open(&self.exchange).await?.start(Goal::Total, &self.exchange).await?;
+            let (pass, ()) = self.summarise(role, pass, || (), cells, |(), _, _| ()).await?;
+            let total = pass.scans().next_back().expect("the scan is its last node").total();
+            Ok(total.into_iter().map(|lane| self.computed("total", lane.into())).collect())
+        };
+        let claim = self.claim_of(tree, Term::Brick(brick), cost)?;
+        let making = self.crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash(lanes));
+        let lanes = match role {
+            Role::Author => self.total(key, making).await?,
+            Role::Witness => making.await?,
+        };
+        let proof = if is_confirmed { proof(node, brick, hash(&lanes)) } else { 0 };
         Ok(Face { lanes, proof, rounds })
     }
 }

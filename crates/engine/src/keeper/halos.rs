@@ -15,6 +15,7 @@ use futures::{
 use halocline_core::{
     Action, BrickId, DType, Digest, Node, Region, Result, Stencil, copy_cells, error,
 };
+use halocline_kernels::tile;
 use halocline_store::{Buffer, Counts};
 
 use super::{
@@ -26,7 +27,8 @@ use super::{
 };
 use crate::{
     Engine,
-    wire::{GetHalo, Parcel},
+    crosscheck::{Claim, Cost, Role},
+    wire::{GetHalo, Parcel, Subject},
 };
 
 pub const ALL_TIME: Range<u64> = 0..u64::MAX;
@@ -44,6 +46,11 @@ pub struct Rim {
 }
 
 impl Rim {
+    /// The hash of its cells.
+    pub fn hash(&self) -> Digest {
+        Digest::of_value(&Vec::from_iter(self.bands.iter().map(|(_, cells)| tile::hash(cells))))
+    }
+
     pub fn bytes(&self) -> usize {
         let cells: usize = self.bands.iter().map(|(_, cells)| cells.len()).sum();
         cells + size_of_val(&self.marks.0[..])
@@ -81,9 +88,10 @@ impl Engine {
         GetHalo { run, node, brick, cells, span, taker }: GetHalo,
     ) -> Result<(Marks, Option<Parcel>, Counts)> {
         let run = self.runs.find(run).await?;
+        run.crosscheck.admit()?;
         let (question, bands) = run.rim_for(node, brick, &cells, &span)?;
         let (maker, within) = (run.clone(), span.clone());
-        let making = async move { maker.bands(node, brick, bands, within).await };
+        let making = async move { maker.checked_bands(node, brick, bands, within).await };
         let making = making.map(|rim| rim.map(Arc::new).map(Answer::Rim));
         let Answer::Rim(rim) = run.answer(question, making.boxed()).await? else {
             unreachable!("a rim's key holds a rim")
@@ -175,7 +183,7 @@ impl Run {
     ) -> BoxFuture<'_, Result<Halo>> {
         Box::pin(async move {
             let Rim { marks, mut bands } =
-                self.bands(node, brick, vec![cells.clone()], span).await?;
+                self.bands(node, brick, vec![cells.clone()], span, Role::Author).await?;
             let marks = Marks(marks.within(&cells.0[self.layout.time_axis]).to_vec());
             Ok(Halo { cells, marks, values: bands.pop().map(|(_, cells)| Values::Plain(cells)) })
         })
@@ -203,19 +211,42 @@ impl Run {
         })
     }
 
-    /// The marks of a stencil's input in a brick, and the cells of some bands within a span of time.
-    async fn bands(
+    /// As [`Run::bands`], for other bricks to use. Marks alone need no check, since a wrong one can
+    /// only hide earlier work.
+    async fn checked_bands(
         self: &Arc<Self>,
         node: usize,
         brick: BrickId,
         bands: Vec<Region>,
         span: Range<u64>,
     ) -> Result<Rim> {
-        let (input, time) = (self.formula.nodes[node].inputs[0], self.layout.time_axis);
+        let making = self.bands(node, brick, bands.clone(), span.clone(), Role::Author);
+        if span.is_empty() {
+            return making.await;
+        }
+        let claim = Claim {
+            subject: Subject::Rim { node, brick, bands, span },
+            cost: Cost::Pass,
+            witnesses: self.keepers(brick),
+            patience: self.patience(node, PATIENCE),
+        };
+        self.crosscheck.check(Role::Author, claim, making, Rim::hash).await
+    }
+
+    /// The marks of a stencil's input in a brick, and the cells of some bands within a span of time.
+    pub async fn bands(
+        self: &Arc<Self>,
+        node: usize,
+        brick: BrickId,
+        bands: Vec<Region>,
+        span: Range<u64>,
+        role: Role,
+    ) -> Result<Rim> {
+        let (input, time) = (self.stencil(node)?.0.inputs[0], self.layout.time_axis);
         let within = |band: &Region| band.intersect(&band.with(time, span.clone()));
         let bands: Vec<_> = bands.iter().filter_map(within).collect();
 
-        let _room = self.summary_room(node, brick).await;
+        let _room = self.summary_room(node, self.summary_bytes(node, brick), role).await;
         let task = self.task(brick, &[input], span != ALL_TIME).await?;
         let mut opened = task.open(&self.exchange).await?;
         let marks = opened.marks.remove(&input).expect("the input is in its own task");
@@ -229,12 +260,14 @@ impl Run {
             bands.iter().map(blank).collect::<Vec<_>>()
         };
         let whole = self.formula.nodes[input].wanted.clone();
-        let making = self.summarise(pass, bands, whole, move |bands, _, tile| {
+        let making = self.summarise(role, pass, bands, whole, move |bands, _, tile| {
             for (band, into) in bands {
                 copy_cells((&tile.region, &tile.cells), (band, into), size);
             }
         });
-        Ok(Rim { marks, bands: making.await?.1 })
+        let (_, mut bands) = making.await?;
+        bands.iter_mut().for_each(|(_, cells)| self.engine.platform.host.computed("halo", cells));
+        Ok(Rim { marks, bands })
     }
 }
 

@@ -17,16 +17,20 @@ use crate::{
 const WINDOW: usize = 32;
 /// The most tiles in one request, which are at most 8 MiB.
 const REQUEST_TILES: usize = 16;
+/// The nodes that may check what this one reads.
+const WITNESSES: usize = 4;
 /// A live reader may have many lots to read first, and a second one would only add to the work.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 impl Run {
-    async fn supply(&self) -> Result<&Supply> {
+    pub(super) async fn supply(&self) -> Result<&Supply> {
         let Op::Import { plan } = &self.stage.op else {
             return Err(error!(Invalid, "job {} is not an import", self.id.stage.job));
         };
         let (engine, account) = (self.engine.clone(), self.account.clone());
-        let open = || Supply::new(engine, plan, (&self.stage, &self.layout), account);
+        let (checks, nodes) = (self.crosscheck.clone(), || self.nodes_besides(&[], WITNESSES));
+        let open =
+            || Supply::new(engine, plan, (&self.stage, &self.layout), account, checks, nodes());
         self.supply.get_or_try_init(open).await
     }
 
@@ -40,6 +44,7 @@ impl Run {
             self.stage.dtype,
             supply.fingerprint(&cells),
         ));
+        let recipe = self.in_epoch(recipe);
         let _claim = self.claim(recipe).await;
         let key = Key { recipe, brick, ..Key::default() };
         let (entry, size, redone) = match self.reuse_brick(shard, key).await {

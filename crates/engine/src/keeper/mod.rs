@@ -19,6 +19,7 @@ mod claims;
 mod halos;
 mod import;
 mod marks;
+mod opinions;
 mod pass;
 mod patch;
 mod phases;

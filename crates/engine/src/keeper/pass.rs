@@ -158,6 +158,9 @@ impl Pass {
                 if is_root && matches!(node.action, Action::Read(_) | Action::Gather(_)) {
                     halocline_kernels::canonicalise(node.dtype, &mut output.cells);
                 }
+                if is_root {
+                    run.engine.platform.host.computed("cells", &mut output.cells);
+                }
                 tiles.insert(*done, output);
             }
         }

@@ -13,9 +13,17 @@ use halocline_kernels::{Reducer, Tally};
 use halocline_store::Buffer;
 use tokio::time::Instant;
 
-use super::{pass::Pass, run::Run, scan::hash, start::Goal, task::Task, tree::total};
+use super::{
+    pass::Pass,
+    run::Run,
+    scan::hash,
+    start::Goal,
+    task::Task,
+    tree::{Here, total},
+};
 use crate::{
     Phase,
+    crosscheck::{Cost, Role},
     wire::{Face, Portion, Term, Tree},
 };
 
@@ -41,7 +49,8 @@ impl Run {
     pub async fn column_hash(self: &Arc<Self>, node: usize, brick: BrickId) -> Result<Digest> {
         let column = self.column(node, brick)?;
         let tree = Tree { node, column: column.id(), portion: Portion::Hash };
-        let face = self.ask(tree, total(&column, column.root()), None, &self.account).await?;
+        let face =
+            self.ask(tree, total(&column, column.root()), Here::NOWHERE, &self.account).await?;
         Ok(Digest::of_value(&face.proof))
     }
 
@@ -71,7 +80,7 @@ impl Run {
             }
         }
         let ask = |(tree, boxes): (Tree, Vec<Region>)| async move {
-            let face = self.ask(tree, Term::Results(root), None, &self.account).await?;
+            let face = self.ask(tree, Term::Results(root), Here::NOWHERE, &self.account).await?;
             Ok(Vec::from_iter(boxes.into_iter().zip(face.lanes)))
         };
         stream::iter(portions).map(ask).buffer_unordered(WINDOW).try_concat().await
@@ -94,7 +103,7 @@ impl Run {
     pub fn summarisers(&self, node: usize, brick: BrickId) -> Vec<Peer> {
         let mut keepers = self.keepers(brick);
         if let Action::Reduce(reduce) = &self.formula.nodes[node].action
-            && !self.has_small_totals(node, reduce, self.layout.cuts[reduce.axis].brick)
+            && self.has_large_totals(node, reduce)
         {
             keepers.sort_by_key(|keeper| keeper != self.engine.me());
         }
@@ -116,8 +125,10 @@ impl Run {
         reduce: &Reduce,
         brick: BrickId,
         seed: Option<Face>,
+        role: Role,
     ) -> Result<Face> {
         let Tree { node, portion, .. } = tree;
+        let room = self.summary_room(node, self.summary_bytes(node, brick), role).await;
         let (this, cells) = (&self.formula.nodes[node], self.cells_read(node, brick)?);
         let task = self.task(brick, &this.inputs, portion == Portion::Hash).await?;
         let (along, origin) = (&cells.0[reduce.axis], this.domain.0[reduce.axis].start);
@@ -131,13 +142,22 @@ impl Run {
         }
 
         let key = Digest::of_value(&(key, portion, seed.as_ref().map(|seed| hash(&seed.lanes))));
-        let making = self.add_up(tree, reduce, vec![task], seed);
-        let lanes = if self.has_small_totals(node, reduce, cells.len(reduce.axis)) {
-            self.total(key, making).await?
-        } else {
-            making.await?
+        let is_stored =
+            role == Role::Author && self.has_small_totals(node, reduce, cells.len(reduce.axis));
+        let making = async {
+            let _room = room;
+            self.exchange.add("totals_computed", is_stored.into());
+            self.add_up(tree, reduce, vec![task], seed, role).await
         };
+        let claim = self.claim_of(tree, Term::Brick(brick), Cost::Pass)?;
+        let making = self.crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash(lanes));
+        let lanes = if is_stored { self.total(key, making).await? } else { making.await? };
         Ok(Face { lanes, proof: 0, rounds })
+    }
+
+    /// Whether a whole brick's total is too large to be worth storing or sending.
+    pub fn has_large_totals(&self, node: usize, reduce: &Reduce) -> bool {
+        !self.has_small_totals(node, reduce, self.layout.cuts[reduce.axis].brick)
     }
 
     fn has_small_totals(&self, node: usize, reduce: &Reduce, cells: u64) -> bool {
@@ -147,7 +167,12 @@ impl Run {
     /// The total of a portion of a few bricks that this node keeps, made with no total of each.
     ///
     /// None leaves it to the tree, which stores small totals, and gets round a damaged copy.
-    pub async fn reduce_at_once(self: &Arc<Self>, tree: Tree, term: Term) -> Option<Face> {
+    pub async fn reduce_at_once(
+        self: &Arc<Self>,
+        tree: Tree,
+        term: Term,
+        role: Role,
+    ) -> Option<Face> {
         let this = &self.formula.nodes[tree.node];
         let (Action::Reduce(reduce), Term::Total(subtree), Portion::Lanes { .. }) =
             (&this.action, term, tree.portion)
@@ -157,22 +182,19 @@ impl Run {
         let column = self.column(tree.node, tree.column).ok()?;
         let bricks: Vec<_> = column.bricks(subtree).take(AT_ONCE + 1).collect();
         if bricks.len() > AT_ONCE
-            || self.has_small_totals(tree.node, reduce, self.layout.cuts[reduce.axis].brick)
+            || !self.has_large_totals(tree.node, reduce)
             || !bricks.iter().all(|&brick| self.keepers(brick).contains(self.engine.me()))
         {
             return None;
         }
-        let bytes = bricks.iter().map(|&brick| self.task_bytes(brick, &this.inputs)).sum();
-        let depth = self.depths[tree.node];
-        let own = &self.summary_inputs[depth];
-        (bytes <= own.bytes()).then_some(())?;
-        let _room = (
-            own.reserve(bytes).await,
-            self.engine.memory.summary_inputs[depth].reserve(bytes).await,
-        );
+        let bytes = bricks.iter().map(|&brick| self.summary_bytes(tree.node, brick)).sum();
+        if bytes > self.summary_inputs[self.depths[tree.node]].bytes() {
+            return None;
+        }
+        let _room = self.summary_room(tree.node, bytes, role).await;
         let tasks = bricks.iter().map(|&brick| self.task(brick, &this.inputs, false));
         let tasks = try_join_all(tasks).await.ok()?;
-        let lanes = self.add_up(tree, reduce, tasks, None).await.ok()?;
+        let lanes = self.add_up(tree, reduce, tasks, None, role).await.ok()?;
         Some(Face { lanes, ..Face::default() })
     }
 
@@ -183,6 +205,7 @@ impl Run {
         reduce: &Reduce,
         tasks: Vec<Task>,
         seed: Option<Face>,
+        role: Role,
     ) -> Result<Vec<Bytes>> {
         let Portion::Lanes { lanes: (first, last), groups } = portion else {
             return Err(error!(Invalid, "only lanes have totals"));
@@ -204,14 +227,14 @@ impl Run {
         }
 
         // One turn serves all the passes, so that the sums stay in the cache.
-        let _turn = self.summary_turns.acquire().await;
+        let _turn = self.summary_turn(role).await;
         let (_phase, started) = (self.enter(brick, Phase::Summarising), Instant::now());
         let bytes = passes.iter().map(Pass::memory_bytes).max().unwrap_or(0);
         let (tallies, totals) = Default::default();
         let adding = Adding { reducer, axis, whole, lanes, groups, seed, passes, tallies, totals };
         let added = self.engine.in_steps(&self.exchange, bytes, adding, Adding::advance).await?;
         self.exchange.add("summarise_us", started.elapsed().as_micros() as u64);
-        Ok(added.totals)
+        Ok(added.totals.into_iter().map(|lane| self.computed("total", lane)).collect())
     }
 
     /// The parts of some lanes that have members of these groups.
@@ -240,7 +263,7 @@ impl Run {
         let along = origin + u64::from(groups.0)..origin + u64::from(groups.1);
         let lanes =
             self.lanes(axis, &self.cells_read(tree.node, tree.column)?)[first..last].to_vec();
-        let reducer = self.reducer(tree.node, reduce);
+        let (reducer, host) = (self.reducer(tree.node, reduce), self.engine.platform.host.clone());
         let concluding = self.exchange.compute(self.engine.workers(), move || {
             let mut buffer = Buffer::default();
             let conclude = |(lane, total): (&Region, &Bytes)| {
@@ -250,6 +273,7 @@ impl Run {
                     let cell = node.index_of(&overflow.cell);
                     error!(Invalid, "the sum overflows 64 bits at cell {cell:?}")
                 })?;
+                host.computed("results", results);
                 Ok(Bytes::copy_from_slice(results))
             };
             let lanes = lanes.iter().zip(&total.lanes).map(conclude).collect::<Result<_>>()?;
@@ -271,7 +295,7 @@ struct Adding {
     passes: VecDeque<Pass>,
     /// One for each lane, from the first step until the last.
     tallies: Vec<Tally>,
-    totals: Vec<Bytes>,
+    totals: Vec<Vec<u8>>,
 }
 
 impl Adding {
@@ -284,7 +308,7 @@ impl Adding {
             tallies.push(reducer.lane(&cells, groups.clone(), seed));
         }
         let Some(pass) = passes.front_mut() else {
-            totals.extend(tallies.drain(..).map(|tally| Bytes::from(tally.finish())));
+            totals.extend(tallies.drain(..).map(Tally::finish));
             return Ok(false);
         };
         let across = |cells: &Region| cells.with(*axis, 0..0).start();

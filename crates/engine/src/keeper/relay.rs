@@ -19,7 +19,10 @@ use super::{
     runs::{Answer, Question},
     scan::hash,
 };
-use crate::wire::{Face, Portion, Term, Tree};
+use crate::{
+    crosscheck::{Cost, Role},
+    wire::{Face, Portion, Term, Tree},
+};
 
 /// Totals wait outside the memory budgets, so only those of this many cells are relayed.
 const FACE_CELLS: u64 = 1 << 17;
@@ -147,16 +150,20 @@ impl Run {
     /// Hands on the totals of a pass that is starting. They serve as its summaries too.
     pub fn hand_on(self: &Arc<Self>, mut leg: Leg, promises: Vec<Promise>) {
         let brick = leg.brick;
-        let is_summariser = self.keepers(brick).first() == Some(self.engine.me());
+        // These totals have no witness, so they serve only if the balance is check enough.
+        let is_summariser = self.keepers(brick).first() == Some(self.engine.me())
+            && !self.crosscheck.always_checks(Cost::ConfirmedPass);
         for &Promise { node, key, ref lanes } in promises.iter().filter(|_| is_summariser) {
             let Ok(column) = self.column(node, brick) else { continue };
             let tree = Tree { node, column: column.id(), portion: Portion::All };
             let stopped = move |_| error!(Unavailable, "brick {brick} was not finished");
             let (run, lanes) = (self.clone(), lanes.clone().map(move |it| it.map_err(stopped)));
             let making = async move {
+                let lanes = lanes.inspect(|_| run.exchange.add("totals_computed", 1));
                 Ok(Answer::Face(confirmed(node, brick, run.total(key, lanes).await?)))
             };
-            drop(self.answer(Question::Face { tree, term: Term::Brick(brick) }, making.boxed()));
+            let question = Question::Face { tree, term: Term::Brick(brick), role: Role::Author };
+            drop(self.answer(question, making.boxed()));
         }
         drop(leg.next.take().map(|next| next.send((std::mem::take(&mut leg.totals), promises))));
     }

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use halocline_core::{
     BrickId, Digest, Formula, Layout, Node, Peer, Placement, Region, Result, ShardId, Stage,
@@ -25,6 +26,7 @@ use super::{claims::Claim, patch::Patched, relay::Relay, shard::Made};
 use crate::{
     Engine, Phase,
     budget::{Budget, DEPTHS},
+    crosscheck::CrossCheck,
     outside::Supply,
     wire::{Duty, DutyState, Kept, Report, RunId, Setup, Spec, Ticket},
 };
@@ -61,6 +63,10 @@ pub struct Run {
     /// and a large job cannot queue ahead of a small one for the node's memory.
     pub apply_turns: Semaphore,
     pub summary_turns: Semaphore,
+    pub witness_turns: Semaphore,
+    pub crosscheck: Arc<CrossCheck>,
+    /// See [`Scrutiny::epoch`](halocline_catalog::Scrutiny::epoch).
+    epoch: u32,
     pub relay: Option<Relay>,
     /// This run's part of the node's memory for carries and halos.
     pub inputs: Budget,
@@ -104,6 +110,8 @@ impl Run {
             tables,
             base,
             placement,
+            epoch,
+            policy,
         } = postcard::from_bytes(&setup.spec)?;
         let pages =
             setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
@@ -122,16 +130,24 @@ impl Run {
         let stopwatch = Stopwatch::new(cores);
         let copies = layout.positions(&stage.extent()).cells() * u64::from(engine.catalog.copies());
         let nodes_a_copy = placement.nodes().len() as f64 / f64::from(engine.catalog.copies());
+        let exchange = account(true).timed(&stopwatch, Activity::Summarise);
+        let (catalog, peers) = (engine.catalog.clone(), engine.peers.clone());
+        let host = engine.platform.host.clone();
+        let crosscheck = CrossCheck::new(id, policy, catalog, peers, host, exchange.clone());
         Ok(Self {
+            reuse: reuse && !crosscheck.is_suspect(),
+            crosscheck: Arc::new(crosscheck),
+            epoch,
             relay: Relay::of(&formula, &layout, nodes_a_copy, cores),
             outlines: formula.nodes.iter().map(Node::outline).collect(),
             bricks_a_node: copies / placement.nodes().len().max(1) as u64,
             routes: Mutex::new(Routes { placement, pages }),
             bricks: OnceCell::new(),
             account: account(false).timed(&stopwatch, Activity::Compute),
-            exchange: account(true).timed(&stopwatch, Activity::Summarise),
+            exchange,
             apply_turns: Semaphore::new(cores + 2),
             summary_turns: Semaphore::new(cores + 1),
+            witness_turns: Semaphore::new(cores),
             inputs: Budget::new(engine.memory.inputs.bytes() / 2),
             summary_inputs: engine
                 .memory
@@ -151,7 +167,6 @@ impl Run {
             id,
             stage,
             layout,
-            reuse,
             is_nightly,
             lineage,
             reads,
@@ -230,6 +245,21 @@ impl Run {
         self.routes.lock().placement.nodes().to_vec()
     }
 
+    /// Some nodes of the stage that are not among `others`, starting after this one.
+    pub fn nodes_besides(&self, others: &[Peer], count: usize) -> Vec<Peer> {
+        let routes = self.routes.lock();
+        let nodes = routes.placement.nodes();
+        let me = nodes.iter().position(|peer| peer == self.engine.me()).unwrap_or(0);
+        let ring = nodes[me..].iter().chain(&nodes[..me]).skip(1);
+        ring.filter(|peer| !others.contains(peer)).take(count).cloned().collect()
+    }
+
+    /// Takes some bytes that this node has computed past the simulator's hook.
+    pub fn computed(&self, what: &'static str, mut bytes: Vec<u8>) -> Bytes {
+        self.engine.platform.host.computed(what, &mut bytes);
+        bytes.into()
+    }
+
     pub fn keepers_of(&self, shard: u32) -> Vec<Peer> {
         self.routes.lock().placement.keepers(shard)
     }
@@ -306,6 +336,11 @@ impl Run {
 
     pub fn key_of(&self, cells: &Region, inputs: &impl Serialize) -> Digest {
         let grid = (&self.layout.cuts, self.layout.time_axis);
-        Digest::of_value(&(halocline_kernels::VERSION, grid, cells, inputs))
+        self.in_epoch(Digest::of_value(&(halocline_kernels::VERSION, grid, cells, inputs)))
+    }
+
+    /// A key that finds only the work of this job's epoch. The first epoch's keys are plain.
+    pub fn in_epoch(&self, key: Digest) -> Digest {
+        if self.epoch == 0 { key } else { Digest::of_value(&(key, self.epoch)) }
     }
 }

@@ -9,6 +9,7 @@ use tokio::{sync::watch, time::timeout};
 use super::{claims::Claims, halos::Rim, run::Run};
 use crate::{
     Engine,
+    crosscheck::Role,
     memo::{Memo, Pending, Weigh},
     wire::{Face, Order, Parcel, Release, Report, RunId, Setup, Term, Tree},
 };
@@ -23,6 +24,7 @@ pub enum Question {
     Face {
         tree: Tree,
         term: Term,
+        role: Role,
     },
     /// A rim, from one time until another.
     Rim {
@@ -143,6 +145,7 @@ impl Engine {
             .table
             .send_modify(|table| run = table.entry(id).or_insert_with(|| new.clone()).clone());
         if Arc::ptr_eq(&run, &new) {
+            self.runs.stop(|other| other.stage.job == id.stage.job && other.attempt < id.attempt);
             tokio::spawn(new.stop.clone().run_until_cancelled_owned(async move {
                 while timeout(LEASE, new.asked.notified()).await.is_ok() {}
                 if new.engine.runs.stop(|other| *other == id) {

@@ -9,22 +9,31 @@ use super::{
     pass::{Pass, Tile},
     run::Run,
 };
-use crate::Phase;
+use crate::{Phase, crosscheck::Role};
 
 /// A larger total costs more to store than to make again.
 const STORED_TOTAL_BYTES: usize = 4 << 20;
 
 impl Run {
+    /// Waits for a turn at summarising. Witnesses queue apart, since an author is waiting for them.
+    pub async fn summary_turn(&self, role: Role) -> impl Send {
+        match role {
+            Role::Author => self.summary_turns.acquire().await,
+            Role::Witness => self.witness_turns.acquire().await,
+        }
+    }
+
     /// Takes a pass to its end, a turn on a core at a time. Each tile that it delivers is cut to
     /// `wanted` and folded into a state.
     pub async fn summarise<S: Send + 'static>(
         &self,
+        role: Role,
         pass: Pass,
         start: impl FnOnce() -> S,
         wanted: Region,
         fold: impl Fn(&mut S, &[u64], &Tile) + Send + 'static,
     ) -> Result<(Pass, S)> {
-        let _turn = self.summary_turns.acquire().await;
+        let _turn = self.summary_turn(role).await;
         let _phase =
             self.layout.bricks(&wanted).next().map(|it| self.enter(it, Phase::Summarising));
         let (started, bytes) = (Instant::now(), pass.memory_bytes());
@@ -45,13 +54,17 @@ impl Run {
         make: impl Future<Output = Result<Vec<Bytes>>>,
     ) -> Result<Vec<Bytes>> {
         let claim = self.claim(key).await;
-        let (lanes, count) = match self.stored_total(key).await {
-            Some(lanes) => (lanes, "totals_reused"),
-            None => (make.await?, "totals_computed"),
+        let lanes = match self.reused_total(key).await {
+            Some(lanes) => lanes,
+            None => make.await?,
         };
-        self.exchange.add(count, 1);
         self.store_total(key, lanes.clone(), claim);
         Ok(lanes)
+    }
+
+    /// As [`Run::stored_total`], for one that the job's stats count.
+    pub async fn reused_total(&self, key: Digest) -> Option<Vec<Bytes>> {
+        self.stored_total(key).await.inspect(|_| self.exchange.add("totals_reused", 1))
     }
 
     pub async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {

@@ -12,6 +12,7 @@ use super::{
     run::{Run, Source},
     scan::hash,
 };
+use crate::{Reservation, crosscheck::Role};
 
 /// About what a schedule holds for each tile of each node.
 const STEP_BYTES: u64 = 160;
@@ -158,12 +159,21 @@ impl Run {
         self.formula.in_pass(goals).into_iter().filter_map(bytes).sum()
     }
 
-    /// Waits for room for the task behind a node's summary of a brick.
-    pub async fn summary_room(&self, node: usize, brick: BrickId) -> impl Send + use<> {
-        let bytes = self.task_bytes(brick, &self.formula.nodes[node].inputs);
-        let depth = self.depths[node];
-        let own = self.summary_inputs[depth].reserve(bytes).await;
-        (own, self.engine.memory.summary_inputs[depth].reserve(bytes).await)
+    /// About how much memory the task behind a node's summary of a brick takes.
+    pub fn summary_bytes(&self, node: usize, brick: BrickId) -> u64 {
+        self.task_bytes(brick, &self.formula.nodes[node].inputs)
+    }
+
+    /// Waits for room for such tasks.
+    pub async fn summary_room(&self, node: usize, bytes: u64, role: Role) -> Vec<Reservation> {
+        let (depth, memory) = (self.depths[node], &self.engine.memory);
+        match role {
+            Role::Author => vec![
+                self.summary_inputs[depth].reserve(bytes).await,
+                memory.summary_inputs[depth].reserve(bytes).await,
+            ],
+            Role::Witness => vec![memory.witness_inputs[depth].reserve(bytes).await],
+        }
     }
 }
 

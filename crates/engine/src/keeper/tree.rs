@@ -5,14 +5,15 @@
 //! A term is named by its subtree and is the same wherever it is evaluated, so if a block's
 //! owner is silent the next is asked, and in the end the asker evaluates it itself.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, join},
 };
 use halocline_core::{
-    Action, BrickId, Column, DType, Digest, Fold, Reduce, Result, Scan, ScanKind, Subtree, error,
+    Action, BrickId, Column, DType, Digest, Fold, Peer, Reduce, Result, Scan, ScanKind, Subtree,
+    error,
 };
 use halocline_store::{Account, Counts};
 use tokio::time::timeout;
@@ -21,14 +22,30 @@ use super::{
     carries::PATIENCE,
     run::Run,
     runs::{Answer, Question},
+    scan::hash,
 };
 use crate::{
     Engine,
-    wire::{Face, GetFace, PackedFace, Term, Tree},
+    crosscheck::{Claim, Cost, Role},
+    wire::{Face, GetFace, PackedFace, Portion, Subject, Term, Tree},
 };
 
 /// Levels of the tree in one block.
 const BLOCK_LEVELS: u32 = 3;
+/// The nodes that may witness a sum of two terms besides its owners. It needs none of their bricks.
+const SPARE_WITNESSES: usize = 3;
+
+/// The block that this node is evaluating, and why.
+#[derive(Clone, Copy)]
+pub struct Here {
+    top: Option<Subtree>,
+    role: Role,
+}
+
+impl Here {
+    /// For a caller that evaluates no block.
+    pub const NOWHERE: Self = Self { top: None, role: Role::Author };
+}
 
 /// The top of the block in which a term is evaluated. A brick's total is in none.
 fn block(term: Term) -> Option<Subtree> {
@@ -66,7 +83,7 @@ impl Engine {
         GetFace { run, tree, term }: GetFace,
     ) -> Result<(PackedFace, Counts)> {
         let run = self.runs.find(run).await?;
-        let face = run.evaluate(tree, term).await?;
+        let face = run.give_out(tree, term).await?;
         let (dtype, compress) = (run.face_dtype(tree.node, term), self.settings.compress);
         let face = run
             .exchange
@@ -107,7 +124,7 @@ impl Run {
         self: &Arc<Self>,
         tree: Tree,
         terms: [Option<Term>; 2],
-        here: Option<Subtree>,
+        here: Here,
         account: &Account,
     ) -> Result<[Option<Face>; 2]> {
         let [first, second] = terms
@@ -120,7 +137,7 @@ impl Run {
         self: &Arc<Self>,
         tree: Tree,
         term: Term,
-        here: Option<Subtree>,
+        here: Here,
         account: &Account,
     ) -> Result<Face> {
         let column = self.column(tree.node, tree.column)?;
@@ -129,23 +146,16 @@ impl Run {
         while let [Some(only), None] | [None, Some(only)] = operands(&column, term) {
             term = only;
         }
-        let (mut owners, patience) = match (term, block(term)) {
-            (Term::Brick(brick), _) => (self.summarisers(tree.node, brick), PATIENCE),
-            (_, Some(top)) if Some(top) != here => {
-                let draw = Digest::of_value(&(tree, top)).number() as u64;
-                let mut owners = self.owners(tree, column.pick(top, draw));
-                if !owners.contains(self.engine.me()) {
-                    owners.push(self.engine.me().clone());
-                }
-                // An owner may be waiting out a slow keeper itself.
-                (owners, 2 * PATIENCE)
-            }
-            _ => return self.evaluate(tree, term).await,
-        };
-        let patience = self.patience(tree.node, patience);
+        if here.top.is_some() && here.top == block(term) {
+            return self.evaluate(tree, term, here.role).await;
+        }
+        let (mut owners, patience) = self.evaluators(&column, tree, term);
+        if block(term).is_some() && !owners.contains(self.engine.me()) {
+            owners.push(self.engine.me().clone());
+        }
         // A face may be megabytes, so this node's own is not packed and unpacked.
         if owners.first() == Some(self.engine.me()) {
-            if let Ok(Ok(face)) = timeout(patience, self.evaluate(tree, term)).await {
+            if let Ok(Ok(face)) = timeout(patience, self.give_out(tree, term)).await {
                 return Ok(face);
             }
             owners.rotate_left(1);
@@ -159,10 +169,45 @@ impl Run {
         Ok(Face { rounds: face.rounds + 1, ..face })
     }
 
-    /// Evaluates a term on this node, once.
-    fn evaluate(self: &Arc<Self>, tree: Tree, term: Term) -> BoxFuture<'static, Result<Face>> {
-        let making = self.clone().make_face(tree, term).map(|face| face.map(Answer::Face));
-        self.answer(Question::Face { tree, term }, making.boxed())
+    /// The nodes to ask for a term, in order, and how long to give each.
+    fn evaluators(&self, column: &Column, tree: Tree, term: Term) -> (Vec<Peer>, Duration) {
+        let (nodes, patience) = match (term, block(term)) {
+            (Term::Brick(brick), _) => (self.summarisers(tree.node, brick), PATIENCE),
+            (_, top) => {
+                let top = top.expect("every other term is in a block");
+                let draw = Digest::of_value(&(tree, top)).number() as u64;
+                // An owner may be waiting out a slow keeper itself.
+                (self.owners(tree, column.pick(top, draw)), 2 * PATIENCE)
+            }
+        };
+        (nodes, self.patience(tree.node, patience))
+    }
+
+    /// What the cross-check needs to know of a term that this node computes.
+    pub fn claim_of(&self, tree: Tree, term: Term, cost: Cost) -> Result<Claim> {
+        let column = self.column(tree.node, tree.column)?;
+        let (mut witnesses, patience) = self.evaluators(&column, tree, term);
+        if cost == Cost::Slight {
+            witnesses.extend(self.nodes_besides(&witnesses, SPARE_WITNESSES));
+        }
+        Ok(Claim { subject: Subject::Face { tree, term }, cost, witnesses, patience })
+    }
+
+    /// Evaluates a term for a brick or for another block, unless this node is barred from that.
+    async fn give_out(self: &Arc<Self>, tree: Tree, term: Term) -> Result<Face> {
+        self.crosscheck.admit()?;
+        self.evaluate(tree, term, Role::Author).await
+    }
+
+    /// Evaluates a term on this node, once for each role.
+    pub fn evaluate(
+        self: &Arc<Self>,
+        tree: Tree,
+        term: Term,
+        role: Role,
+    ) -> BoxFuture<'static, Result<Face>> {
+        let making = self.clone().make_face(tree, term, role).map(|face| face.map(Answer::Face));
+        self.answer(Question::Face { tree, term, role }, making.boxed())
             .map(|answer| match answer? {
                 Answer::Face(face) => Ok(face),
                 _ => unreachable!("a face's key holds a face"),
@@ -170,38 +215,51 @@ impl Run {
             .boxed()
     }
 
-    async fn make_face(self: Arc<Self>, tree: Tree, term: Term) -> Result<Face> {
+    async fn make_face(self: Arc<Self>, tree: Tree, term: Term, role: Role) -> Result<Face> {
+        self.column(tree.node, tree.column)?;
+        let action = &self.formula.nodes[tree.node].action;
+        if let Term::Brick(brick) = term {
+            let seed = self.column(tree.node, brick)?.seed().map(Term::Brick);
+            let [seed, _] =
+                self.ask_both(tree, [seed, None], Here::NOWHERE, &self.exchange).await?;
+            return match action {
+                Action::Reduce(reduce) => self.reduce_brick(tree, reduce, brick, seed, role).await,
+                _ => self.scan_brick(tree, brick, seed, role).await,
+            };
+        }
+        let making = self.make_inner_face(tree, term, role);
+        // A wrong key can only hide earlier work.
+        if tree.portion == Portion::Hash {
+            return making.await;
+        }
+        let cost = match action {
+            Action::Reduce(reduce) if self.has_large_totals(tree.node, reduce) => Cost::Pass,
+            _ => Cost::Slight,
+        };
+        let claim = self.claim_of(tree, term, cost)?;
+        self.crosscheck.check(role, claim, making, |face| hash(&face.lanes)).await
+    }
+
+    /// Makes any term but a brick's total.
+    async fn make_inner_face(self: &Arc<Self>, tree: Tree, term: Term, role: Role) -> Result<Face> {
         let column = self.column(tree.node, tree.column)?;
-        if let Some(total) = self.reduce_at_once(tree, term).await {
+        if let Some(total) = self.reduce_at_once(tree, term, role).await {
             return Ok(total);
         }
-        match (&self.formula.nodes[tree.node].action, term) {
-            (action, Term::Brick(brick)) => {
-                let seed = self.column(tree.node, brick)?.seed().map(Term::Brick);
-                let [seed, _] = self.ask_both(tree, [seed, None], None, &self.exchange).await?;
-                let _room = self.summary_room(tree.node, brick).await;
-                match action {
-                    Action::Reduce(reduce) => self.reduce_brick(tree, reduce, brick, seed).await,
-                    _ => self.scan_brick(tree.node, brick, seed).await,
-                }
-            }
-            (Action::Reduce(reduce), Term::Results(root)) => {
-                // This total is of no use to others, so it had better not go through the memo.
-                let total = match self.reduce_at_once(tree, total(&column, root)).await {
-                    Some(total) => total,
-                    None => {
-                        self.ask(tree, total(&column, root), block(term), &self.exchange).await?
-                    }
-                };
-                self.conclude(tree, reduce, total).await
-            }
-            _ => match self
-                .ask_both(tree, operands(&column, term), block(term), &self.exchange)
-                .await?
-            {
-                [Some(earlier), Some(later)] => Ok(self.combine(tree.node, earlier, later).await),
-                _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
-            },
+        let here = Here { top: block(term), role };
+        if let (Action::Reduce(reduce), Term::Results(root)) =
+            (&self.formula.nodes[tree.node].action, term)
+        {
+            // This total is of no use to others, so it had better not go through the memo.
+            let total = match self.reduce_at_once(tree, total(&column, root), role).await {
+                Some(total) => total,
+                None => self.ask(tree, total(&column, root), here, &self.exchange).await?,
+            };
+            return self.conclude(tree, reduce, total).await;
+        }
+        match self.ask_both(tree, operands(&column, term), here, &self.exchange).await? {
+            [Some(earlier), Some(later)] => Ok(self.combine(tree.node, earlier, later).await),
+            _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
         }
     }
 
@@ -216,11 +274,11 @@ impl Run {
         let lanes = match &self.formula.nodes[node].action {
             Action::Scan(scan) => {
                 let scanner = self.scanner(node, *scan);
-                pairs.map(|(a, b)| scanner.combine(a, b).into()).collect()
+                pairs.map(|(a, b)| self.computed("sum", scanner.combine(a, b))).collect()
             }
             Action::Reduce(reduce) => {
                 let reducer = self.reducer(node, reduce);
-                pairs.map(|(a, b)| reducer.combine(a, b).into()).collect()
+                pairs.map(|(a, b)| self.computed("sum", reducer.combine(a, b))).collect()
             }
             _ => unreachable!("it has a column"),
         };

@@ -6,6 +6,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use halocline_core::{
     DType, Digest, Error, ErrorKind, Layout, NodeId, Op, Packing, Peer, Region, Result, Stage,
     copy_cells, ensure, limits,
 };
+use halocline_kernels::tile;
 use halocline_store::{Account, Buffer};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
@@ -23,7 +25,13 @@ use super::{
     lots::{Load, Lots},
     spool::Spool,
 };
-use crate::{Engine, budget::Budget, tiler::pack_tile, wire::Parcel};
+use crate::{
+    Engine,
+    budget::Budget,
+    crosscheck::{Claim, Cost, CrossCheck, Role},
+    tiler::pack_tile,
+    wire::{Parcel, Subject},
+};
 
 /// The most cells in memory for one lot: a tile's length of quarter-degree maps.
 const LOAD_BYTES: u64 = 64 << 20;
@@ -33,6 +41,8 @@ const STEP_TILES: usize = 8;
 const SPOOL_BYTES: u64 = 64 << 30;
 /// The nodes that may be asked for one lot.
 const READERS: usize = 4;
+/// How long a witness may take over one grain before another is asked too.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(30);
 const PIECE_BYTES: usize = 256 << 10;
 
 type Slot = Arc<OnceCell<Arc<Spool>>>;
@@ -45,6 +55,9 @@ pub struct Supply {
     origin: Vec<u64>,
     dtype: DType,
     account: Account,
+    crosscheck: Arc<CrossCheck>,
+    /// The nodes that may read a box of the files again, to check this one.
+    witnesses: Vec<Peer>,
     /// Lots queue here, and not ahead of other jobs for the node's buffers.
     memory: Budget,
     spool_bytes: u64,
@@ -71,6 +84,8 @@ impl Supply {
         plan: &[Digest],
         (stage, layout): (&Stage, &Layout),
         account: Account,
+        crosscheck: Arc<CrossCheck>,
+        witnesses: Vec<Peer>,
     ) -> Result<Self> {
         let intake = engine.outside.intake(engine.catalog.pieces(plan).await?).await?;
         let disk = engine.platform.disk.clone();
@@ -86,6 +101,8 @@ impl Supply {
             engine,
             intake,
             account,
+            crosscheck,
+            witnesses,
         })
     }
 
@@ -155,16 +172,41 @@ impl Supply {
         Ok(spool)
     }
 
+    /// The cells of a box of the files.
+    async fn read(&self, cells: &Region, reading: &Reading) -> Result<Vec<u8>> {
+        let mut values = reading(cells.minus(&self.origin)).await?;
+        self.engine.platform.host.computed("import", &mut values);
+        Ok(values)
+    }
+
+    /// Reads a grain for the keepers. Unpacking it is arithmetic that only this node does.
+    async fn read_checked(&self, grain: Region, reading: &Reading) -> Result<(Region, Vec<u8>)> {
+        let own = async {
+            self.read(&grain, reading).await.map_err(|cause| {
+                self.failure.get_or_init(|| Error { kind: ErrorKind::Invalid, ..cause }).clone()
+            })
+        };
+        let claim = Claim {
+            subject: Subject::Imported(grain.clone()),
+            cost: Cost::Pass,
+            witnesses: self.witnesses.clone(),
+            patience: WITNESS_PATIENCE,
+        };
+        let cells = self.crosscheck.check(Role::Author, claim, own, |it| tile::hash(it)).await?;
+        Ok((grain, cells))
+    }
+
+    /// The hash of a box of the files, for a node that has read it too.
+    pub async fn hash_of(&self, cells: Region) -> Result<Digest> {
+        let _memory = self.engine.memory.witness_inputs[0].reserve(self.bytes(&cells)).await;
+        Ok(tile::hash(&self.read(&cells, &self.intake.reading(Arc::default())).await?))
+    }
+
     async fn spool_load(&self, load: &Load, reading: &Reading, spool: &Arc<Spool>) -> Result<()> {
         self.failure.get().cloned().map_or(Ok(()), Err)?;
-        let read = |grain: Region| async {
-            let cells = reading(grain.minus(&self.origin)).await?;
-            Ok((grain, cells))
-        };
-        let grains = try_join_all(self.lots.grains(&load.region()).into_iter().map(read)).await;
-        let grains = Arc::new(grains.map_err(|cause: Error| {
-            self.failure.get_or_init(|| Error { kind: ErrorKind::Invalid, ..cause }).clone()
-        })?);
+        let read = |grain: Region| self.read_checked(grain, reading);
+        let grains = try_join_all(self.lots.grains(&load.region()).into_iter().map(read)).await?;
+        let grains = Arc::new(grains);
         self.account.add("bytes_decoded", self.bytes(&load.region()));
 
         let (dtype, compress) = (self.dtype, self.engine.settings.compress);

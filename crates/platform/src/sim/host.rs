@@ -13,12 +13,14 @@ use crate::Host;
 const START_MS: u64 = 1_798_761_600_000;
 
 pub(super) type Hook = Arc<dyn Fn(&'static str) + Send + Sync>;
+pub(super) type Flaw = Arc<dyn Fn(&'static str, &mut [u8]) + Send + Sync>;
 
 /// The part of a host that outlives a boot.
 pub(super) struct Hardware {
     pub rng: Rng,
     pub skew_ms: i64,
     pub hook: Option<Hook>,
+    pub flaw: Option<Flaw>,
 }
 
 pub(super) struct SimHost {
@@ -37,6 +39,13 @@ impl Host for SimHost {
 
     fn random(&self) -> u64 {
         self.hardware.lock().rng.u64(..)
+    }
+
+    fn computed(&self, what: &'static str, bytes: &mut [u8]) {
+        let flaw = self.hardware.lock().flaw.clone();
+        if let Some(flaw) = flaw {
+            flaw(what, bytes);
+        }
     }
 
     fn reached(&self, step: &'static str) {

@@ -38,7 +38,7 @@ impl Machine {
             net: net.clone(),
             addr: addr.into(),
             drive: Drive::new(rng.u64(..)),
-            hardware: Arc::new(Mutex::new(Hardware { rng, skew_ms: 0, hook: None })),
+            hardware: Arc::new(Mutex::new(Hardware { rng, skew_ms: 0, hook: None, flaw: None })),
             first_boot: Arc::default(),
             life: Arc::default(),
             work_delay: None,
@@ -113,6 +113,11 @@ impl Machine {
     /// Sets how far ahead the wall clock is.
     pub fn set_clock_skew(&self, skew_ms: i64) {
         self.hardware.lock().skew_ms = skew_ms;
+    }
+
+    /// Lets `flaw` change whatever a node on this machine computes.
+    pub fn on_computed(&self, flaw: impl Fn(&'static str, &mut [u8]) + Send + Sync + 'static) {
+        self.hardware.lock().flaw = Some(Arc::new(flaw));
     }
 
     /// Calls `hook` at each step that a node marks. The hook may crash the machine.

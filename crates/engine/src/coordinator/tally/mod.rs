@@ -1,5 +1,6 @@
 //! Who has which shard. It makes decisions, and does no I/O.
 
+mod ballot;
 mod reinforce;
 
 use std::{
@@ -11,7 +12,11 @@ use halocline_catalog::Receipt;
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer};
 use tokio::time::Instant;
 
-use crate::wire::{Duty, DutyState, Report, Sealed, Ticket};
+use self::ballot::Outline;
+use crate::{
+    crosscheck::vote::{Ballot, Suspects},
+    wire::{Duty, DutyState, Report, Sealed, Ticket},
+};
 
 /// A shard with all its receipts.
 pub struct Finished {
@@ -21,7 +26,8 @@ pub struct Finished {
 
 /// Why a run must stop.
 pub enum Halt {
-    Disagreement(String),
+    /// Nodes computed different values, and there is no majority to say which is right.
+    Tied(String),
     /// These shards cannot be finished. Each comes with its unfinished bricks, if not all are.
     Stuck(Error, Vec<(u32, Option<Vec<BrickId>>)>),
 }
@@ -40,6 +46,9 @@ struct Shard {
     keepers: Vec<Peer>,
     first_duty: Duty,
     attempts: BTreeMap<NodeId, Attempt>,
+    /// What each node that computed it found, and the result of that vote if there is one.
+    ballot: Ballot<Outline>,
+    agreed: Option<Outline>,
     /// How long the quickest keeper took.
     quickest: Option<Duration>,
 }
@@ -47,6 +56,8 @@ struct Shard {
 struct Node {
     peer: Peer,
     is_down: bool,
+    /// Whether the catalog's leader has lost touch with it too.
+    is_missed: bool,
     /// When it last answered after a silence.
     returned: Option<Instant>,
     /// The catalog has refused its receipts. Others can still copy from it.
@@ -60,6 +71,7 @@ struct Node {
 
 pub struct Tally {
     copies: usize,
+    suspects: Suspects,
     ticket: Ticket,
     shards: BTreeMap<u32, Shard>,
     /// The shards that are short of receipts from live nodes.
@@ -73,6 +85,7 @@ impl Tally {
     /// Gives each shard's duty to its first keepers.
     pub fn new(
         copies: usize,
+        suspects: Suspects,
         ticket: Ticket,
         shards: impl Iterator<Item = (u32, Vec<Peer>, Duty)>,
         now: Instant,
@@ -80,6 +93,7 @@ impl Tally {
         let (open, nodes) = Default::default();
         let mut tally = Self {
             copies,
+            suspects,
             ticket,
             shards: BTreeMap::new(),
             open,
@@ -92,6 +106,8 @@ impl Tally {
                 keepers: keepers.clone(),
                 first_duty: duty.clone(),
                 attempts: BTreeMap::new(),
+                ballot: Ballot::default(),
+                agreed: None,
                 quickest: None,
             };
             tally.shards.insert(index, shard);
@@ -113,6 +129,7 @@ impl Tally {
         self.nodes.entry(peer.id).or_insert_with(|| Node {
             peer: peer.clone(),
             is_down: false,
+            is_missed: false,
             returned: None,
             is_void: false,
             incarnation: 0,
@@ -193,7 +210,12 @@ impl Tally {
             let state = report.duties.get(&index).filter(|(ticket, _)| *ticket >= attempt.ticket);
             let state = state.map_or(DutyState::Working, |(_, state)| state.clone());
             match &state {
-                DutyState::Sealed(_) => drop(shard.quickest.get_or_insert(elapsed)),
+                DutyState::Sealed(sealed) => {
+                    shard.quickest.get_or_insert(elapsed);
+                    if !is_copy(&attempt.duty) {
+                        shard.ballot.cast(id, Outline::of(sealed));
+                    }
+                }
                 DutyState::Failed { error, .. } if error.kind == ErrorKind::Invalid => {
                     refusal = Some(error.clone())
                 }
@@ -205,8 +227,7 @@ impl Tally {
                 _ => {}
             }
             attempt.state = state;
-            self.compare(index)?;
-            self.recount(index);
+            self.count_votes(index)?;
         }
         refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
     }
@@ -241,8 +262,11 @@ impl Tally {
             .filter(|(node, _)| !node.is_down)
     }
 
+    /// The live nodes that have the shard as its keepers agreed it to be.
     fn holders(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
-        self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)))
+        let agreed = self.shards[&index].agreed;
+        let sealed = self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)));
+        sealed.filter(move |(_, sealed)| Some(Outline::of(sealed)) == agreed)
     }
 
     /// The holders that count towards a commit.
@@ -256,23 +280,6 @@ impl Tally {
         } else {
             self.open.remove(&index)
         };
-    }
-
-    fn compare(&self, index: u32) -> Result<(), Halt> {
-        let attempts = self.shards[&index].attempts.iter();
-        let sealed: Vec<_> = attempts
-            .filter_map(|(id, attempt)| Some((&self.nodes[id].peer.addr, attempt.sealed()?)))
-            .collect();
-        match sealed
-            .windows(2)
-            .find(|pair| (pair[0].1.page, pair[0].1.balance) != (pair[1].1.page, pair[1].1.balance))
-        {
-            Some(pair) => Err(Halt::Disagreement(format!(
-                "nodes {} and {} made different bricks",
-                pair[0].0, pair[1].0
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Every shard with its receipts, once all have enough.
@@ -300,7 +307,7 @@ impl Tally {
         let shards: BTreeMap<_, _> = self.shards.iter().map(finish).collect();
         match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
             0 => Ok(Some(shards)),
-            _ => Err(Halt::Disagreement(
+            _ => Err(Halt::Tied(
                 "a total in the tree was not the one that its brick's keepers found".into(),
             )),
         }

@@ -21,6 +21,7 @@ const STAND_INS: usize = 8;
 impl Tally {
     /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
+        self.note_missed(members)?;
         let changed = self.staff(self.open.clone(), members, now);
         let is_first_try = |(_, attempt): (_, &Attempt)| {
             attempt.state == DutyState::Working && attempt.failure.is_none()
@@ -173,7 +174,7 @@ mod tests {
     fn a_keeper_that_returns_too_late_to_make_progress_has_been_absent() {
         let (start, keeper) = (Instant::now(), Peer { id: NodeId(1), addr: "n1:1".into() });
         let shards = [(0, vec![keeper.clone()], Duty::Compute)];
-        let mut tally = Tally::new(1, (1, 0), shards.into_iter(), start);
+        let mut tally = Tally::new(1, <_>::default(), (1, 0), shards.into_iter(), start);
         tally.lose(keeper.id);
         assert!(tally.report(keeper.id, &Report::default(), start + GIVE_UP_AFTER).is_ok());
         assert!(!tally.is_down(keeper.id) && tally.has_been_absent(keeper.id));

@@ -1,0 +1,78 @@
+//! Comparing the copies of a shard that its keepers computed.
+//!
+//! A shard counts, and may be copied to a stand-in, only once a [vote](crate::crosscheck::vote) has
+//! settled what it is. An outvoted keeper's copy never counts, so a stand-in takes its place.
+
+use std::collections::BTreeSet;
+
+use halocline_catalog::Member;
+use halocline_core::{Digest, NodeId};
+
+use super::{Halt, Tally, is_copy};
+use crate::{
+    crosscheck::vote::Decision,
+    wire::{Duty, Sealed},
+};
+
+/// All that keepers must agree on about a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outline {
+    page: Digest,
+    balance: u128,
+}
+
+impl Outline {
+    pub fn of(sealed: &Sealed) -> Self {
+        Self { page: sealed.page, balance: sealed.balance }
+    }
+}
+
+impl Tally {
+    /// The nodes whose copy of some shard lost a vote.
+    pub fn outvoted(&self) -> BTreeSet<NodeId> {
+        let shards = self.shards.values();
+        shards.filter_map(|shard| Some(shard.ballot.dissenters(shard.agreed?))).flatten().collect()
+    }
+
+    /// Notes which of the nodes that are down the catalog has missed too. Their votes are given up.
+    pub(super) fn note_missed(&mut self, members: &[Member]) -> Result<(), Halt> {
+        for (id, node) in &mut self.nodes {
+            let is_heard = |member: &Member| member.peer.id == *id && member.alive;
+            node.is_missed = node.is_down && !members.iter().any(is_heard);
+        }
+        self.open.clone().into_iter().try_for_each(|index| self.count_votes(index))
+    }
+
+    /// Decides a shard if that is possible yet, and counts its receipts.
+    pub(super) fn count_votes(&mut self, index: u32) -> Result<(), Halt> {
+        let shard = &self.shards[&index];
+        let decision = match &shard.first_duty {
+            // An upload's client gave the hashes of its bricks.
+            Duty::Gather(page) => Decision::Agreed(Outline { page: page.hash(), balance: 0 }),
+            _ => shard.ballot.decide(&self.suspects, self.expects_vote(index)),
+        };
+        self.shard(index).agreed = match decision {
+            Decision::Agreed(outline) => Some(outline),
+            Decision::Pending => None,
+            Decision::Tied => {
+                let voters = self.shards[&index].ballot.voters();
+                let voters = Vec::from_iter(voters.map(|id| &*self.nodes[&id].peer.addr));
+                let voters = voters.join(" and ");
+                return Err(Halt::Tied(format!("nodes {voters} made different bricks")));
+            }
+        };
+        self.recount(index);
+        Ok(())
+    }
+
+    /// Whether a node is still computing the shard. The coordinator's own failure to reach one does
+    /// not excuse it, since the coordinator may be the node that is cut off.
+    fn expects_vote(&self, index: u32) -> bool {
+        let shard = &self.shards[&index];
+        shard.attempts.iter().any(|(id, attempt)| {
+            let node = &self.nodes[id];
+            let is_excused = (node.is_down && node.is_missed) || attempt.failure.is_some();
+            !is_copy(&attempt.duty) && !shard.ballot.has_voted(*id) && !is_excused
+        })
+    }
+}
