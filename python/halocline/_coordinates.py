@@ -44,7 +44,9 @@ def _read_only(plain: type) -> type:
     return ReadOnly
 
 
-_READ_ONLY = {plain: _read_only(plain) for plain in (xr.Variable, xr.IndexVariable)}
+_READ_ONLY: dict[type, type] = {
+    plain: _read_only(plain) for plain in (xr.Variable, xr.IndexVariable)
+}
 
 
 def coordinate(outline: xr.DataArray, name: Hashable) -> xr.DataArray:

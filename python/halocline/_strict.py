@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import inspect
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import wraps
 from typing import Any, NoReturn
 
@@ -80,14 +80,21 @@ def _with_checks(method: Callable[..., Any]) -> Callable[..., Any]:
 
     @wraps(method)
     def checked(self: object, /, *arguments: Any, **named: Any) -> Any:
-        mapping = arguments[0] if rest and arguments and isinstance(arguments[0], Mapping) else {}
-        if twice := [it for it in named if it in mapping and it not in by_name]:
-            raise Invalid(f"{twice[0]!r} is given twice, in the mapping and as a keyword")
+        if rest and arguments and types[in_order[0].name] & {"Mapping", "Indexers"}:
+            _check_mapping(method.__name__, arguments[0], named.keys() - by_name.keys())
         given = [check(it, it.name, value) for it, value in zip(in_order, arguments, strict=False)]
         named = {name: check(by_name.get(name, rest), name, it) for name, it in named.items()}
         return method(self, *given, *arguments[len(given) :], **named)
 
     return checked
+
+
+def _check_mapping(call: str, first: object, keywords: Iterable[str]) -> None:
+    """For a method that takes its entries as a mapping, as keywords, or both."""
+    if isinstance(first, int | float | np.number | list | tuple):
+        raise Invalid(f"{call} takes keywords or a mapping, as in time=3, and not {first!r:.40}")
+    if isinstance(first, Mapping) and (twice := [it for it in keywords if it in first]):
+        raise Invalid(f"{twice[0]!r} is given twice, in the mapping and as a keyword")
 
 
 def _annotation(parameter: inspect.Parameter) -> str:

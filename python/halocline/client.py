@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from ._access import AccessCalls
 from ._append import Region, aligned, edit, placing
+from ._builder import names
 from ._files import start_import
 from ._session import Session, request_id, route
 from ._space import Space, Ttl, ttl_text
@@ -73,6 +74,8 @@ class Client(AccessCalls, Space):
         if not (isinstance(name, str) and re.fullmatch(r"[^@]+(@[0-9]+)?", name)):
             raise Invalid(f'give an array\'s name, such as "sst" or "sst@3", not {name!r}')
         name, pinned, number = name.partition("@")
+        if pinned and version not in (None, int(number)):
+            raise Invalid(f"{name}@{number} and version={version} disagree; give one")
         stored = self._session.call(
             "GET", route("arrays", name, version=number if pinned else version)
         )
@@ -122,7 +125,9 @@ class Client(AccessCalls, Space):
             assume_same: Writes to an array although its name, units or level differ from the
                 values'. Nothing is converted.
         """
-        dims = [dims] if isinstance(dims, str) else dims
+        if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
+            raise Invalid("a set has no order; give dims and chunks in the order of the axes")
+        dims = None if dims is None else names(dims)
         base = None if append_dim is None and region is None else self.open(name)
         if isinstance(values, str | os.PathLike):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")

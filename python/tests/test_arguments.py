@@ -127,6 +127,7 @@ def test_keep_attrs_keeps_them(sst: halocline.Array) -> None:
         (lambda a: a.sum("time", False), "False for min_count"),
         (lambda a: a.std("time", ddof=True), "True for ddof"),
         (lambda a: a.head(time=True), "True"),
+        (lambda a: a.head(0), "keywords or a mapping"),
         (lambda a: a.isel(time=0, drop="no"), "True or False"),
         (lambda a: a.isel({"time": 0}, time=1), "twice"),
         (lambda a: a.shift({"time": 1}, time=2), "twice"),
@@ -160,7 +161,11 @@ def test_an_argument_that_would_be_ignored_or_misread(
     [
         (lambda client, name: client.delete(name, purge="no"), "True or False"),
         (lambda client, name: client.set_ttl(name, False), "False for ttl"),
+        (lambda client, name: client.open(f"{name}@1", version=2), "disagree"),
+        (lambda client, name: client.put(name, np.ones((2, 3)), {"y", "x"}), "no order"),
+        (lambda client, name: client.put(name, np.ones((2, 3)), {"y": 3, "x": 2}), "list of names"),
         (lambda client, name: setattr(client, "timeout", 5), "cannot be changed"),
+        (lambda client, name: setattr(client.jobs(1)[0], "ttl", name), "cannot be changed"),
     ],
 )
 def test_a_client_refuses_them_too(
