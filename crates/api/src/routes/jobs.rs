@@ -26,7 +26,7 @@ const LONGEST_LIST: usize = 1000;
 pub struct Wait {
     /// Answer when the job ends, or after this many seconds: 0 unless given, and at most 60.
     #[serde(default)]
-    wait: f64,
+    pub wait: f64,
 }
 
 impl Wait {

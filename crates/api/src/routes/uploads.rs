@@ -5,10 +5,12 @@ use halocline_catalog::{JobState, User};
 use halocline_core::{BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits};
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::{
     edit,
+    jobs::Wait,
     space::ttl_if_given,
     submit::{Order, new_schema},
 };
@@ -116,13 +118,21 @@ pub async fn put_part(
     Ok(Json(PartReceipt { hash: hash.to_string() }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Patience {
+    /// Answer after this many seconds, at most 60, even if the job has not ended.
+    wait: Option<f64>,
+}
+
 /// Commits an upload whose parts are all stored, and answers once it has ended.
-#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path)),
+#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path), Patience),
     request_body = FinishUpload, responses((status = OK, body = Job)))]
 pub async fn finish_upload(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Path(id): Path<u64>,
+    Query(Patience { wait }): Query<Patience>,
     Payload(finish, room): Payload<FinishUpload, LARGE_JSON>,
 ) -> Reply<Json<Job>> {
     api.catalog().check_user(JobId(id), &user).await?;
@@ -132,6 +142,17 @@ pub async fn finish_upload(
     let hashes = blocking(move || finish.hashes.into_iter().map(parse).collect::<Result<_>>());
     let hashes = hashes.await?;
     drop(room);
-    api.engine.finish_upload(JobId(id), hashes).await?;
+    let engine = api.engine.clone();
+    let finishing = async move { engine.finish_upload(JobId(id), hashes).await };
+    match wait {
+        None => finishing.await?,
+        Some(wait) => {
+            // As a task of its own, the work goes on once the wait is over.
+            let waited = timeout(Wait { wait }.duration(), tokio::spawn(finishing)).await;
+            if let Ok(outcome) = waited {
+                outcome.map_err(|cause| error!(Unavailable, "the upload stopped: {cause}"))??;
+            }
+        }
+    }
     Ok(Json(present::job(api.catalog().job(JobId(id)).await?, Progress::default())?))
 }

@@ -1,5 +1,7 @@
 //! Weighted sums of the cells around each cell.
 
+use std::hint::select_unpredictable;
+
 use halocline_core::{Edge, MissingTaps, Reach};
 
 use super::{
@@ -71,30 +73,43 @@ impl Taps {
     #[inline(always)]
     fn batch<F: Float>(&self, rule: MissingTaps, cells: &[f64]) -> [F; BATCH] {
         let centers = &cells[self.center..][..BATCH];
-        let (mut sums, mut present) = ([0.0; BATCH], [0.0; BATCH]);
-        for &(place, weight) in &self.each {
-            let taps = &cells[place..][..BATCH];
+        let mut sums = match rule {
+            MissingTaps::Propagate => self.sum(cells, |weight, cell, _| weight * cell),
+            MissingTaps::Center => self.sum(cells, |weight, cell, at| {
+                let center = centers[at];
+                weight * if cell.is_nan() { center } else { cell }
+            }),
+            // A sum from +0.0 is never -0.0, so adding zero changes nothing.
+            MissingTaps::Rescale | MissingTaps::Zero => {
+                self.sum(cells, |weight, cell, _| if cell.is_nan() { 0.0 } else { weight * cell })
+            }
+        };
+        if rule == MissingTaps::Rescale {
+            let present =
+                self.sum(cells, |weight, cell, _| if cell.is_nan() { 0.0 } else { weight });
             for at in 0..BATCH {
-                let is_missing = taps[at].is_nan();
-                sums[at] += match rule {
-                    MissingTaps::Propagate => weight * taps[at],
-                    MissingTaps::Center => weight * if is_missing { centers[at] } else { taps[at] },
-                    // A sum from +0.0 is never -0.0, so adding zero changes nothing.
-                    _ if is_missing => 0.0,
-                    _ => weight * taps[at],
-                };
-                if rule == MissingTaps::Rescale {
-                    present[at] += if is_missing { 0.0 } else { weight };
-                }
+                let scaled = sums[at] / present[at] * self.total;
+                sums[at] = select_unpredictable(present[at] == self.total, sums[at], scaled);
             }
         }
         let mut output = [F::MISSING; BATCH];
         for at in 0..BATCH {
-            let is_scaled = rule == MissingTaps::Rescale && present[at] != self.total;
-            let sum = if is_scaled { sums[at] / present[at] * self.total } else { sums[at] };
             let is_missing = rule != MissingTaps::Propagate && centers[at].is_nan();
-            output[at] = F::round(if is_missing { f64::NAN } else { sum }).canonical();
+            output[at] = F::round(if is_missing { f64::NAN } else { sums[at] }).canonical();
         }
         output
+    }
+
+    /// For each place in a batch, adds up a term of each weight, its cell, and the place.
+    #[inline(always)]
+    fn sum(&self, cells: &[f64], term: impl Fn(f64, f64, usize) -> f64) -> [f64; BATCH] {
+        let mut sums = [0.0; BATCH];
+        for &(place, weight) in &self.each {
+            let taps = &cells[place..][..BATCH];
+            for at in 0..BATCH {
+                sums[at] += term(weight, taps[at], at);
+            }
+        }
+        sums
     }
 }
