@@ -24,6 +24,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Thin outputs](thin-outputs.md) | Left in place |
 | [Kernels](kernels.md), [compression](compression.md) | Vectors across cells, and a codec of our own |
 | [Rolling windows](windows.md) | Blocks as long as the window, with unfinished sums kept between tiles |
+| [Variances](variances.md) | Spreads on large offsets, and weights that wrapped |
+| [Strict arguments](strict-arguments.md) | Whatever is accepted takes effect |
 | [Fusion](fusion.md) | Inner scans and stencils are computed again for each summary |
 | [Planning a whole calculation](planner.md) | One graph, cut by a cost model |
 | [Functions of cells, and gathers](cells.md) | One loop a function, with constants in short runs |
