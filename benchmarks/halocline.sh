@@ -12,9 +12,8 @@ trap 'halocline down >/dev/null; rm -rf "$HALOCLINE_CLUSTER"' EXIT
 halocline up "${up[@]}" >/dev/null
 halocline import "$1" source >/dev/null
 sync
-# Halocline writes past the page cache. Dask's source is in it, so put this one there too.
-find "$HALOCLINE_CLUSTER" -type f -size +64k -print0 | xargs -0 -P 8 -n 16 cat >/dev/null
-halocline bench --source source --no-floor --json "${bench[@]}" | python3 -c '
+# Dask's source is in the page cache, so this one is too.
+halocline bench --source source --warm --no-limit --json "${bench[@]}" | python3 -c '
 import itertools, json, sys
 
 for job, group in itertools.groupby(json.load(sys.stdin)["runs"], lambda run: run["op"]):

@@ -166,7 +166,7 @@ def describe(run: dict[str, Any]) -> str:
     return (
         f"{run['op']:7}{run['build']:10}{run['seconds']:8.2f} s  "
         f"read {run['copies_read']:.2f} copies  wrote {stats['bytes_written'] / GIB:.2f} GiB  "
-        f"sent {stats['bytes_sent'] / GIB:.2f} GiB  {run['cpu_ms_per_gib']:.0f} CPU ms/GiB  "
+        f"sent {stats['bytes_sent'] >> 20} MiB  {run['cpu_ms_per_gib']:.0f} CPU ms/GiB  "
         f"checked {run['checked_share']:.1%}"
     )
 

@@ -38,7 +38,7 @@ def run(lab: Lab, nodes: int) -> None:
 
 
 def bench(lab: Lab, *flags: str) -> subprocess.Popen[bytes]:
-    command = [str(lab.binary), "bench", "--json", "--no-floor", "--repeats", "1", *flags]
+    command = [str(lab.binary), "bench", "--json", "--warm", "--no-limit", "--repeats", "1", *flags]
     return subprocess.Popen([*command, "--cluster", str(lab.folder)], stdout=subprocess.PIPE)
 
 
