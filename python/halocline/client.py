@@ -106,6 +106,7 @@ class Client(AccessCalls, Space):
         ttl: Ttl | None = None,
         valid_range: bool = True,
         assume_same: bool = False,
+        overwrite: bool = False,
     ) -> Array:
         """Stores `values` as the next version of `name`. On any error, nothing is stored.
 
@@ -124,6 +125,7 @@ class Client(AccessCalls, Space):
                 `valid_max` become NaN. A warning says how many did.
             assume_same: Writes to an array although its name, units or level differ from the
                 values'. Nothing is converted.
+            overwrite: Replaces an array even if it has times that the values lack.
         """
         if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
             raise Invalid("a set has no order; give dims and chunks in the order of the axes")
@@ -144,13 +146,13 @@ class Client(AccessCalls, Space):
                 raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
         else:
             source = Source.of(values, dims if base is None else dims or base.dims)
-        source.ttl = ttl_text(ttl)
+        source.ttl, source.placing = ttl_text(ttl), {"overwrite": bool(overwrite)}
         if base is None:
             source.chunks = source.chunks if chunks is None else chunks
             return Job(self._session, upload(self._session, name, source)).result()
         if chunks is not None and chunk_lengths(chunks, base.dims, base.shape) != list(base.chunks):
             raise Invalid(f"{name} keeps its chunks, {base.chunks}; leave chunks out")
-        source.placing = placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
+        source.placing |= placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
         source.placing["assume_same"], source.onto = bool(assume_same), base.dtype
         return Job(self._session, edit(self._session, name, source)).result()
 
@@ -167,6 +169,7 @@ class Client(AccessCalls, Space):
         ttl: Ttl | None = None,
         valid_range: bool = True,
         assume_same: bool = False,
+        overwrite: bool = False,
     ) -> Job:
         """Has the nodes read NetCDF files or Zarr stores. Returns once every header is checked.
 
@@ -182,11 +185,13 @@ class Client(AccessCalls, Space):
             ttl: As for `put`.
             valid_range: As for `put`.
             assume_same: As for `put`, and among the files too.
+            overwrite: As for `put`.
         """
         sizes = {} if region is None else self.open(name).sizes
         options = {"variable": variable, "concat_dim": concat_dim, "chunks": dict(chunks or {})}
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
+        options |= {"overwrite": bool(overwrite)}
         return Job(self._session, start_import(self._session, name, sources, options))
 
     def generate(

@@ -1,0 +1,152 @@
+"""An import or a put that would drop times which its name has is refused, unless that is asked for."""
+
+from base64 import b64encode
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import halocline
+from conftest import Cluster, started
+from support import fresh, sea
+from test_http import Http
+
+ARCHIVE, TONIGHT = sea(times=11)[:10], sea(times=11)[10:]
+
+#: Stores an array under a name, with or without `overwrite`, and raises `Conflict` on a refusal.
+Write = Callable[[str, xr.DataArray, bool], object]
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A cluster whose nodes may read the folder above its own."""
+    folder = tmp_path_factory.mktemp("overwrites")
+    (folder / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"')
+    with started(folder / "cluster", "--locations", folder / "locations.toml") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(site: Cluster) -> Iterator[halocline.Client]:
+    with halocline.connect(site.dir) as connected:
+        yield connected
+
+
+@pytest.fixture(params=["import", "import by the nodes", "put", "import_files"])
+def write(request: pytest.FixtureRequest, site: Cluster, client: halocline.Client) -> Write:
+    def written(name: str, data: xr.DataArray, overwrite: bool) -> object:
+        path: Path = site.dir.parent / f"{fresh()}.nc"
+        data.to_dataset(name="sst").to_netcdf(path)
+        options: dict[str, Any] = {"overwrite": True} if overwrite else {}
+        if request.param == "put":
+            return client.put(name, data, **options)
+        if request.param == "import_files":
+            return client.import_files(name, f"file://{path}", **options).result()
+        source = path if request.param == "import" else f"file://{path}"
+        done = site.run("import", source, name, *(f"--{flag}" for flag in options), check=False)
+        if done.returncode != 0:
+            raise halocline.Conflict(done.stderr)
+        return done
+
+    return written
+
+
+def test_a_forgotten_append_is_refused_until_overwrite_is_given(
+    client: halocline.Client, write: Write
+) -> None:
+    write(name := fresh(), ARCHIVE, False)
+    with pytest.raises(halocline.Conflict, match="lack 10 of the 10, starting with 2006-12-01"):
+        write(name, TONIGHT, False)
+    xr.testing.assert_equal(client[name].to_xarray(), ARCHIVE)
+    write(name, TONIGHT, True)
+    xr.testing.assert_equal(client[name].to_xarray(), TONIGHT)
+
+
+@pytest.mark.parametrize(
+    "new",
+    [
+        sea(times=11)[1:],
+        sea(times=40).drop_isel(time=4),
+        TONIGHT[0],
+        TONIGHT.drop_vars("time"),
+        ARCHIVE.convert_calendar("noleap"),
+    ],
+    ids=["shifted", "longer with a gap", "a scalar time", "no times", "another calendar"],
+)
+def test_every_way_of_dropping_a_time_is_refused(
+    client: halocline.Client, write: Write, new: xr.DataArray
+) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    with pytest.raises(halocline.Conflict, match=r"--append-dim time.*--overwrite"):
+        write(name, new, False)
+    assert client[name].version == 1
+
+
+def test_the_same_times_or_more_need_no_overwrite(client: halocline.Client, write: Write) -> None:
+    in_hours = sea(times=12).rename(time="valid_time")
+    in_hours.valid_time.encoding["units"] = "hours since 1900-01-01"
+    client.put(name := fresh(), ARCHIVE)
+    for new in [ARCHIVE + 1, ARCHIVE[::-1], in_hours]:
+        write(name, new, False)
+    assert client[name].version == 4
+
+
+def test_a_name_without_times_or_that_was_removed_may_be_replaced(client: halocline.Client) -> None:
+    client.put(name := fresh(), np.arange(9))
+    client.put(name, np.arange(2))
+    client.put(name, ARCHIVE)
+    client.delete(name)
+    assert client.put(name, TONIGHT).version == 4
+
+
+def test_overwrite_does_not_go_with_an_append(client: halocline.Client) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    with pytest.raises(halocline.Invalid, match="overwrite"):
+        client.put(name, TONIGHT, append_dim="time", overwrite=True)
+
+
+class Upload:
+    """An upload over HTTP of one cell for each of some days, which is finished later."""
+
+    def __init__(self, site: Cluster, name: str, days: list[int], **fields: object) -> None:
+        self.http = Http(site.file["url"], site.file["token"])
+        attrs = {"units": "days since 2000-01-01"}
+        data = b64encode(np.array(days, "<i8").tobytes()).decode()
+        time = {"name": "time", "dims": ["time"], "dtype": "int64", "data": data, "attrs": attrs}
+        array = {"dims": ["time"], "shape": [len(days)], "dtype": "uint8"}
+        request = {"request_id": fresh(), "output": name, "labels": {"coords": [time]}}
+        self.status, self.answer = self.http("POST", "/v1/uploads", request | array | fields)
+        self.cells = bytes(len(days))
+
+    def finish(self) -> Any:
+        path = f"/v1/uploads/{self.answer['job']['id']}"
+        receipt = self.http.ok("PUT", f"{path}/parts/{self.answer['parts'][0]['id']}", self.cells)
+        return self.http.ok("POST", f"{path}/finish", {"hashes": [receipt["hash"]]})
+
+
+def test_the_rule_holds_over_http(site: Cluster) -> None:
+    Upload(site, name := fresh(), [1, 2]).finish()
+    assert Upload(site, name, [3]).status == 409
+    assert Upload(site, name, [3], overwrite=True).finish()["state"] == "committed"
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_times_that_arrive_while_an_import_runs_are_not_dropped(
+    site: Cluster, client: halocline.Client, exists: bool
+) -> None:
+    name = fresh()
+    if exists:
+        Upload(site, name, [1, 2]).finish()
+    slow = Upload(site, name, [1, 2])
+    Upload(site, name, [3], append_dim="time" if exists else None).finish()
+    assert slow.finish()["error"]["kind"] == "conflict"
+    assert client[name].shape == ((3,) if exists else (1,))
+
+
+def test_of_two_imports_of_the_same_times_the_last_wins(site: Cluster) -> None:
+    name = fresh()
+    first, second = Upload(site, name, [1, 2]), Upload(site, name, [1, 2])
+    assert [second.finish()["state"], first.finish()["state"]] == ["committed"] * 2
