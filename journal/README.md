@@ -43,6 +43,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Space and ownership](space.md) | A low estimate at submit, and the true size at commit |
 | [Appends and reruns](appends.md) | Brick files share tiles, and each slab has a key |
 | [Imports and exports](imports.md) | Each file is read once, and keepers pull their tiles |
+| [Backups and overwrites](backups.md) | Checksums where other readers do not look, a mark that every node must see, and no dropped times |
 | [Reads](reads.md) | Keepers send stored tiles, and the client decodes them |
 | [Dropped dimensions](dropped-dimensions.md) | A hidden axis of one cell |
 | [xarray](xarray.md) | An engine, pinned to one version |
