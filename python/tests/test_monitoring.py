@@ -69,6 +69,8 @@ def test_every_node_has_metrics_and_only_the_leader_the_clusters(
     assert len(scrape(cluster, "disk_free_bytes")) == 5
     eventually(lambda: scrape(cluster, "cluster_losses_tolerable") == [2])
     eventually(lambda: scrape(cluster, "cluster_node_alive") == [1] * 5)
+    (age,) = scrape(cluster, "cluster_oldest_check_seconds")
+    assert 0 <= age <= client.status()["oldest_check_seconds"] + 5
 
 
 def test_logs_are_json_and_hold_no_secret(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

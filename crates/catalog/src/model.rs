@@ -154,8 +154,8 @@ impl Input {
         self.sources().iter().map(|it| (&*it.name, it.number, it.cells)).chain(base)
     }
 
-    /// Whether it reads an edited version, and so must cost only what the edit changed.
-    pub fn is_nightly(&self) -> bool {
+    /// Whether an append or a region write made any version that its formulas read.
+    pub fn reads_edited_version(&self) -> bool {
         self.sources().iter().any(|source| source.is_edited)
     }
 

@@ -9,8 +9,12 @@ use halocline_store::{Account, Store, Totals};
 use parking_lot::Mutex;
 
 use crate::{
-    Outside, Probe, Reservation, Settings, budget::Memory, coordinator::Post, keeper::Runs,
-    peers::Peers, upkeep::Alarms,
+    Outside, Probe, Reservation, Settings,
+    budget::Memory,
+    coordinator::Post,
+    keeper::Runs,
+    peers::Peers,
+    upkeep::{Alarms, Committed},
 };
 
 /// A handle to a running node.
@@ -28,6 +32,7 @@ pub struct Node {
     pub(crate) probe: Probe,
     pub(crate) memory: Memory,
     pub(crate) alarms: Arc<Alarms>,
+    pub(crate) committed: Committed,
     /// The stages that it works on as a keeper.
     pub(crate) runs: Runs,
     /// The jobs that it coordinates.
@@ -85,6 +90,7 @@ impl Engine {
             totals,
             memory,
             alarms,
+            committed: Committed::default(),
         }));
         tokio::spawn(engine.clone().take_over_jobs());
         tokio::spawn(engine.clone().keep_up());

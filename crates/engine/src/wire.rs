@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{
     Chore, Inspection, Phase, Progress,
     crosscheck::Policy,
-    keeper::Marks,
+    keeper::{Marks, ReuseCheck},
     probe::{NodeUsage, Test, Timing},
     transfer::WholeShard,
 };
@@ -145,8 +145,7 @@ pub struct Spec {
     /// See [`halocline_catalog::Scrutiny::epoch`].
     pub epoch: u32,
     pub policy: Policy,
-    /// Whether the job reads an edited version, and so must cost only what the edit changed.
-    pub is_nightly: bool,
+    pub reuse_check: ReuseCheck,
     /// See [`halocline_catalog::Submission::lineage`].
     pub lineage: u64,
     pub stage: Stage,

@@ -1,7 +1,11 @@
 //! What a user can do. Each request goes to a random node, is repeated until it is answered, and
 //! has its answer checked.
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -30,17 +34,28 @@ pub struct Client<'a> {
     pub cluster: &'a Cluster,
     pub(crate) ledger: RefCell<Ledger>,
     rng: RefCell<Rng>,
+    always_reuses: Cell<bool>,
 }
 
 impl<'a> Client<'a> {
     /// A client that knows nothing yet.
     pub fn new(cluster: &'a Cluster, rng: Rng) -> Self {
-        Self { cluster, ledger: RefCell::default(), rng: RefCell::new(rng) }
+        Self {
+            cluster,
+            ledger: RefCell::default(),
+            rng: RefCell::new(rng),
+            always_reuses: Cell::new(false),
+        }
     }
 
     /// From now on a request may be refused, or a job may fail, for want of room.
     pub fn expect_full_disks(&self) {
         self.ledger.borrow_mut().disk_was_full = true;
+    }
+
+    /// From now on every job may reuse earlier work. Otherwise one in four may not.
+    pub fn always_reuse(&self) {
+        self.always_reuses.set(true);
     }
 
     /// Asks one random node, once.
@@ -77,7 +92,7 @@ impl<'a> Client<'a> {
         let id = self.ledger.borrow_mut().request(expected);
         let (reuse, repeats) = {
             let mut rng = self.rng.borrow_mut();
-            (rng.u8(..4) > 0, rng.u8(..8) == 0)
+            (rng.u8(..4) > 0 || self.always_reuses.get(), rng.u8(..8) == 0)
         };
         let request = Request {
             request_id: id.clone(),
@@ -94,7 +109,8 @@ impl<'a> Client<'a> {
             let job = self.insist("a job's id", async move |engine| engine.submit(request).await);
             job.await.inspect(|job| self.ledger.borrow_mut().saw_job(job))
         };
-        let job = send().await?;
+        let job = send().await;
+        let job = job.inspect_err(|_| self.ledger.borrow_mut().refused(&request.request_id))?;
         info!(job = %job.id, request.request_id, output, "submitted");
         if repeats {
             assert_eq!(send().await.map(|again| again.id), Ok(job.id), "a repeat was refused");

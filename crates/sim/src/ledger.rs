@@ -8,7 +8,7 @@ use std::{
     rc::Rc,
 };
 
-use halocline_catalog::{Job, JobState, Version};
+use halocline_catalog::{Job, JobState, Submission, Version};
 use halocline_core::{Error, ErrorKind, JobId};
 use halocline_reference::Array;
 
@@ -24,6 +24,7 @@ struct Asked {
     job: Option<JobId>,
     end: Option<JobState>,
     cancelled: bool,
+    was_refused: bool,
     /// For each part of an upload, the keepers that had it when it was acknowledged, or all its
     /// keepers if it was refused.
     holders: Vec<Vec<usize>>,
@@ -50,6 +51,8 @@ pub struct Ledger {
     pub disk_was_full: bool,
     /// The node that miscalculates, if one does.
     pub flawed: Option<usize>,
+    /// Whether work that was kept for reuse has rotted, perhaps on all its keepers.
+    pub kept_work_has_rotted: bool,
     /// The nodes that may have lost files since repair last finished.
     pub harmed: BTreeSet<usize>,
     /// When repair last finished.
@@ -87,6 +90,7 @@ impl Ledger {
             job: None,
             end: None,
             cancelled: false,
+            was_refused: false,
             holders: Vec::new(),
         };
         self.requests.insert(id.clone(), asked);
@@ -95,6 +99,23 @@ impl Ledger {
 
     fn asked(&mut self, request: &str) -> &mut Asked {
         self.requests.get_mut(request).expect("every job was asked for")
+    }
+
+    pub fn refused(&mut self, request: &str) {
+        self.asked(request).was_refused = true;
+    }
+
+    /// Whether every job is known to have ended.
+    pub fn is_idle(&self) -> bool {
+        self.requests.values().all(|asked| asked.end.is_some() || asked.was_refused)
+    }
+
+    /// A job on an edited version links its earlier stages unread, so a later stage may find that
+    /// they have no sound copy. It must then fail, and commit nothing.
+    fn may_have_met_rot(&self, job: &Job) -> bool {
+        let Submission { reuse, program, input, .. } = &job.submission;
+        let links_unread = *reuse && program.stages.len() > 1 && input.reads_edited_version();
+        self.kept_work_has_rotted && links_unread
     }
 
     pub fn fault_begins(&mut self, node: usize) {
@@ -229,6 +250,9 @@ impl Ledger {
             JobState::Failed { error, .. } => {
                 let op = &job.submission.program.stages[0].op;
                 let excused = match error.kind {
+                    ErrorKind::Unavailable | ErrorKind::Corrupt if self.may_have_met_rot(job) => {
+                        true
+                    }
                     // Until its upload is committed, a part may be on just one keeper.
                     ErrorKind::Unavailable => self.may_have_lost_a_part(job),
                     ErrorKind::Invalid => self.asked(request).expected.is_none(),

@@ -201,7 +201,7 @@ impl State {
             let purpose = match &job.submission.input {
                 _ if is_unnamed(&job.submission.output) => Purpose::Unnamed,
                 _ if !committed => Purpose::Resubmit,
-                input if stages == 0 || input.is_nightly() => Purpose::Nightly,
+                input if stages == 0 || input.reads_edited_version() => Purpose::Nightly,
                 _ => Purpose::Variant,
             };
             self.reusable

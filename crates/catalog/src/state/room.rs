@@ -63,7 +63,9 @@ impl State {
         let whole: f64 = job.program.stages.iter().map(size).sum();
         // Last night's run is likely to have made all but the newest cells, in every stage.
         let made = match (&job.input, previous) {
-            (input @ Input::Versions(_), Some(previous)) if input.is_nightly() && job.reuse => {
+            (input @ Input::Versions(_), Some(previous))
+                if input.reads_edited_version() && job.reuse =>
+            {
                 previous.schema.bytes() as f64 / job.program.output.bytes().max(1) as f64
             }
             _ => 0.0,

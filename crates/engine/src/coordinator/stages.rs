@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     crosscheck::Policy,
+    keeper::ReuseCheck,
     wire::{Base, Kept, RunId, Spec},
 };
 
@@ -114,7 +115,7 @@ impl Conductor {
             reuse: job.reuse,
             epoch: self.job.scrutiny.epoch,
             policy,
-            is_nightly: job.input.is_nightly(),
+            reuse_check: ReuseCheck::of(job, index),
             lineage: job.lineage(run.stage.index),
             reads: reads.into_iter().map(|stored| (stored, self.arrays[&stored].cells)).collect(),
             stage,

@@ -26,6 +26,7 @@ mod phases;
 mod reductions;
 mod relay;
 mod resume;
+mod reuse;
 mod run;
 mod runs;
 mod scan;
@@ -41,4 +42,5 @@ mod tree;
 
 pub use brick::{PRODUCER_BYTES, Producer};
 pub use marks::Marks;
+pub use reuse::ReuseCheck;
 pub use runs::Runs;

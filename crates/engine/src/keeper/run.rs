@@ -22,7 +22,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{claims::Claim, patch::Patched, relay::Relay, shard::Made};
+use super::{claims::Claim, patch::Patched, relay::Relay, reuse::Inspector, shard::Made};
 use crate::{
     Engine, Phase,
     budget::{Budget, DEPTHS},
@@ -45,7 +45,7 @@ pub struct Run {
     pub depths: Vec<usize>,
     pub layout: Layout,
     pub reuse: bool,
-    is_nightly: bool,
+    pub inspector: Inspector,
     pub lineage: u64,
     reads: BTreeMap<Stored, StageId>,
     pub tables: BTreeMap<Stored, Kept>,
@@ -102,7 +102,7 @@ impl Run {
         let Spec {
             user,
             reuse,
-            is_nightly,
+            reuse_check,
             lineage,
             stage,
             layout,
@@ -167,7 +167,7 @@ impl Run {
             id,
             stage,
             layout,
-            is_nightly,
+            inspector: Inspector::new(reuse_check),
             lineage,
             reads,
             tables,
@@ -310,18 +310,6 @@ impl Run {
         let link =
             move |store: &Store| store.link(&store.brick(shard, found, &account)?, to, entry);
         self.engine.store.blocking(link).await
-    }
-
-    /// Whether an earlier brick is fit to go into the output, which reading it through shows.
-    ///
-    /// A nightly job cannot afford that. Like its source, its output shares bytes with last night's,
-    /// and leaves them to the scrub.
-    pub async fn may_share(&self, Source { shard, entry }: Source) -> bool {
-        if self.is_nightly {
-            return true;
-        }
-        let _turn = self.apply_turns.acquire().await;
-        self.engine.check_brick(shard, entry, &self.account).await.is_ok()
     }
 
     /// Waits for any other job that is making this key here, unless earlier work is to be ignored.

@@ -287,7 +287,7 @@ impl Run {
     ) -> Option<(Entry, Size, Vec<Digest>)> {
         let (found, from) = self.engine.store.find(key.recipe).filter(|_| self.reuse)?;
         let (earlier, entry) = (Source { shard: from, entry: found }, Entry { key, ..found });
-        if !self.may_share(earlier).await {
+        if !self.inspector.approves(self, earlier, key.line).await {
             return None;
         }
         let brick = self.link(earlier, shard, entry).await.ok()?;

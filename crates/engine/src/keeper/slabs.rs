@@ -56,7 +56,7 @@ impl Run {
 
         let mut stale = stale(&keys, earlier.as_ref());
         if let Some(forerunner) = forerunner.filter(|_| stale.len() < keys.len())
-            && !self.may_share(forerunner).await
+            && !self.inspector.approves(self, forerunner, line).await
         {
             stale = 0..keys.len();
         }

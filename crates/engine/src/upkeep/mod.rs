@@ -7,6 +7,7 @@
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
 mod check;
+mod committed;
 mod fill;
 mod kin;
 mod scrub;
@@ -15,6 +16,7 @@ mod sweep;
 use std::{collections::BTreeSet, time::Duration};
 
 pub use check::Verification;
+pub use committed::Committed;
 use fill::{Ledger, Left};
 use halocline_catalog::{Duties, Holdings, Inquiry, Standing};
 use halocline_core::{Result, ShardId};
@@ -143,6 +145,7 @@ impl Engine {
         // An alarm that came before its shard was committed could not be reported then.
         let committed_since = ledger.suspect.iter().filter(|shard| !known.held.contains(shard));
         committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
+        self.committed.update(&held);
         *known = Known { held, discards: Some(holdings.discards) };
 
         let left = match holdings.only {

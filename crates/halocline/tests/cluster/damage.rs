@@ -135,7 +135,7 @@ async fn reuse_of_part_of_a_brick_never_commits_a_damaged_tile() {
     assert!(lab.compute(&sea, &until(602), "third").await.count("chunks_reused") > 500);
 }
 
-/// A job on an edited version reads no tile that it reuses, so it shares the rot until something does.
+/// A job on an edited version reads no committed tile that it reuses, so it shares unnoticed rot.
 #[tokio::test]
 async fn rot_that_a_nightly_job_shares_is_gone_round_and_repaired() {
     let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
@@ -152,6 +152,35 @@ async fn a_nightly_job_never_commits_a_copy_whose_index_is_damaged() {
     let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
     let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
     spoil_output(&lab, &sea, &cumsum(), &[1], cut_short).await;
+    lab.check_copies(&lab.commit(&sea, &cumsum(), "second").await).await;
+}
+
+/// The lost tile lies in a layer, which has another name in the folder of each rerun.
+#[tokio::test]
+async fn a_rerun_computes_again_a_tile_that_is_known_to_be_lost() {
+    let lab = Lab::start("--nodes 5").await;
+    let days = |seed, days| Cases::new(seed).sea(DType::Float64, [days, 16, 16], [1, 16, 16]);
+    let sea = lab.append(&lab.put("sea", days(1, 400)).await, &days(2, 1)).await;
+    spoil_output(&lab, &sea, &cumsum(), &[0, 1, 2, 3, 4], flip_a_bit).await;
+    let sea = lab.append(&sea, &days(3, 1)).await;
+    let unaware = lab.commit(&sea, &cumsum(), "second").await;
+    assert_eq!(lab.verify(&unaware).await.bricks_lost, 1);
+
+    let rerun = lab.commit(&sea, &cumsum(), "third").await;
+    lab.check_copies(&rerun).await;
+    lab.check(&rerun).await;
+    eventually("the rerun mends it", async || lab.verify(&unaware).await.copies_damaged == 0).await;
+}
+
+#[tokio::test]
+async fn known_damage_is_not_reused_after_a_restart() {
+    let mut lab = Lab::start("--nodes 5").await;
+    let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
+    spoil_output(&lab, &sea, &cumsum(), &[0, 1, 2, 3, 4], flip_a_bit).await;
+    let first = lab.client.array("first", None).await.unwrap();
+    assert!(lab.client.verify(&first).await.unwrap().bricks_lost > 0);
+    lab.kill(&[0, 1, 2, 3, 4]).await;
+    lab.up("").await;
     lab.check_copies(&lab.commit(&sea, &cumsum(), "second").await).await;
 }
 

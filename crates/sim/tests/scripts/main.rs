@@ -7,7 +7,9 @@ mod imports;
 mod links;
 mod messages;
 mod moves;
+mod repairs;
 mod retries;
+mod rot;
 mod space;
 mod stalls;
 

@@ -1,0 +1,202 @@
+//! Rot in kept work, in files that have many names, and across restarts.
+
+use std::time::Duration;
+
+use halocline_catalog::{JobState, Status, Version};
+use halocline_core::StageId;
+use halocline_engine::Verification;
+use halocline_platform::sim::Machine;
+use halocline_sim::{Client, Cluster, Setup, repaired};
+use serde_json::{Value, json};
+
+use crate::{SECOND, committed, cumsum, derive, play};
+
+/// The brick files that a machine has of a stage.
+pub fn bricks(machine: &Machine, stage: StageId) -> Vec<String> {
+    let folders = format!("shards/{}.{}.", stage.job, stage.index);
+    let paths = machine.drive().files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.starts_with(&folders) && path.split('-').count() == 3).collect()
+}
+
+/// Damages the first tile in each of those files, which leaves its index sound.
+pub fn rot(machines: &[Machine], stage: StageId) {
+    let mut count = 0;
+    for machine in machines {
+        for path in bricks(machine, stage) {
+            machine.drive().flip_bit(&path, 9).unwrap();
+            count += 1;
+        }
+    }
+    assert!(count > 0, "nothing of {stage:?} is there");
+}
+
+pub async fn verify(cluster: &Cluster, version: &Version) -> Verification {
+    let version = version.clone();
+    cluster.ask(0, async move |engine| engine.verify(&version).await).await.unwrap()
+}
+
+pub async fn status(cluster: &Cluster) -> Status {
+    let ask = async || cluster.ask(0, async |engine| engine.catalog().status().await).await;
+    cluster.eventually("the status", ask).await
+}
+
+async fn assert_sound(cluster: &Cluster, version: &Version) {
+    let found = verify(cluster, version).await;
+    assert_eq!(found.copies_good, 3 * found.bricks, "{found:?}");
+}
+
+async fn append(client: &Client<'_>, base: &Version) -> Version {
+    let (region, end) = (&base.schema.region, base.schema.region.0[0].end);
+    committed(client, client.edit(base, region.with(0, end..end + 1)).await.unwrap()).await.0
+}
+
+fn mean() -> Value {
+    json!([{"op": "mean", "dims": ["time"]}])
+}
+
+/// Its first stage is the [`mean`], which is kept.
+fn against_the_mean(op: &str) -> Value {
+    json!([
+        {"op": "isel", "ranges": {}}, mean()[0], {"op": "recall", "step": 0},
+        {"op": op, "other": {"step": 1}},
+    ])
+}
+
+fn scrubbing_each_minute() -> Cluster {
+    let mut setup = Setup { dead_after: 600 * SECOND, ..Setup::new(0) };
+    setup.settings.scrub_interval = 60 * SECOND;
+    Cluster::new(setup)
+}
+
+#[test]
+fn kept_work_is_checked_before_it_is_first_committed() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let source = append(client, &source).await;
+        let (_, job) = derive(client, &source, &against_the_mean("subtract")).await;
+        rot(&cluster.machines, StageId { job: job.id, index: 0 });
+        let output = client.wait(&client.derive(&source, &mean(), "b").await.unwrap()).await;
+        let JobState::Committed(output) = output.state else { panic!("{output:?}") };
+        assert_sound(&cluster, &output).await;
+    });
+}
+
+#[test]
+fn the_scrub_finds_rot_in_kept_work_before_a_later_stage_needs_it() {
+    let cluster = scrubbing_each_minute();
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let source = append(client, &source).await;
+        let (_, job) = derive(client, &source, &against_the_mean("subtract")).await;
+        rot(&cluster.machines, StageId { job: job.id, index: 0 });
+        cluster.sleep(60 * SECOND).await;
+        derive(client, &source, &against_the_mean("add")).await;
+    });
+}
+
+#[test]
+fn damage_that_is_found_under_one_name_is_repaired_under_all() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, first| {
+        let mut versions = vec![first];
+        for _ in 0..4 {
+            versions.push(append(client, versions.last().unwrap()).await);
+        }
+        rot(&cluster.machines[2..4], versions[0].cells);
+        assert!(verify(&cluster, &versions[0]).await.copies_damaged > 0);
+        cluster.sleep(20 * SECOND).await;
+        for version in versions.iter().rev() {
+            assert_sound(&cluster, version).await;
+        }
+    });
+}
+
+#[test]
+fn the_scrub_covers_a_node_that_keeps_restarting() {
+    let cluster = scrubbing_each_minute();
+    play(&cluster, async |_, source| {
+        rot(&cluster.machines[6..], source.cells);
+        for _ in 0..20 {
+            cluster.sleep(3 * SECOND).await;
+            cluster.boot(6);
+        }
+        cluster.sleep(10 * SECOND).await;
+        assert_sound(&cluster, &source).await;
+    });
+}
+
+#[test]
+fn the_scrub_goes_on_while_the_catalog_is_out_of_reach() {
+    let cluster = scrubbing_each_minute();
+    play(&cluster, async |_, source| {
+        rot(&cluster.machines[6..], source.cells);
+        crate::cut_off(&cluster, &[6]);
+        cluster.sleep(60 * SECOND).await;
+        cluster.net.heal();
+        cluster.sleep(20 * SECOND).await;
+        assert_sound(&cluster, &source).await;
+    });
+}
+
+#[test]
+fn the_oldest_check_stays_within_the_interval_and_is_not_reset_by_a_restart() {
+    let cluster = scrubbing_each_minute();
+    play(&cluster, async |_, _| {
+        let mut oldest = Duration::ZERO;
+        for _ in 0..100 {
+            cluster.sleep(2 * SECOND).await;
+            oldest = oldest.max(status(&cluster).await.oldest_check().unwrap());
+        }
+        assert!((45 * SECOND..60 * SECOND).contains(&oldest), "{oldest:?}");
+
+        cluster.machines[6].crash();
+        cluster.sleep(70 * SECOND).await;
+        assert!(status(&cluster).await.oldest_check().unwrap() > 60 * SECOND);
+        cluster.boot(6);
+        cluster.sleep(5 * SECOND).await;
+        assert!(status(&cluster).await.oldest_check().unwrap() < 60 * SECOND, "it has caught up");
+        // Node 6 has just checked all its files, so it must remember that they are this old.
+        cluster.sleep(30 * SECOND).await;
+        cluster.boot(6);
+        cluster.sleep(3 * SECOND).await;
+        let nodes = status(&cluster).await.nodes;
+        let node = nodes.iter().find(|node| node.peer.addr == cluster.machines[6].addr()).unwrap();
+        assert!(node.oldest_check.unwrap() > 30 * SECOND);
+    });
+}
+
+#[test]
+fn a_rerun_reads_no_tile_that_a_committed_version_has() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let source = append(client, &source).await;
+        let (_, cold) = derive(client, &source, &mean()).await;
+        assert!(cold.stats.counts["bytes_read"] > 0);
+        // The newest name of each brick is now in kept work, but its file is the committed one.
+        derive(client, &source, &against_the_mean("subtract")).await;
+        for _ in 0..2 {
+            let (_, rerun) = derive(client, &source, &mean()).await;
+            assert_eq!(rerun.stats.counts.get("bytes_read").copied().unwrap_or(0), 0);
+        }
+    });
+}
+
+#[test]
+fn a_power_cut_forgets_no_damage() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let (lost, _) = derive(client, &source, &cumsum()).await;
+        rot(&cluster.machines, lost.cells);
+        assert!(verify(&cluster, &lost).await.bricks_lost > 0);
+        cluster.machines.iter().for_each(Machine::power_cut);
+        (0..7).for_each(|node| cluster.boot(node));
+        cluster.sleep(30 * SECOND).await;
+        let status = status(&cluster).await;
+        assert!(status.backlog.groups_unavailable > 0 && status.data_losses_tolerable == 0);
+
+        client.remove("b", true).await;
+        repaired(client).await;
+    });
+}
