@@ -21,6 +21,7 @@ mod nemesis;
 mod node;
 mod operator;
 mod plans;
+mod rot;
 mod steward;
 mod workload;
 

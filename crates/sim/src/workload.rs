@@ -6,7 +6,7 @@ use fastrand::Rng;
 use futures::future::{join, join_all};
 use halocline_catalog::{Job, JobState, Version};
 
-use crate::{Client, arrays, plans::Plan, steward};
+use crate::{Client, arrays, plans::Plan, rot::rot_kept_work, steward};
 
 pub const NAMES: [&str; 3] = ["a", "b", "c"];
 const USERS: usize = 3;
@@ -43,6 +43,9 @@ async fn act(client: &Client<'_>, rng: &mut Rng) {
                 if let Some(job) = client.derive_from(&source, &others, &steps, output).await {
                     follow(client, rng, job).await;
                 }
+                if rng.u8(..4) == 0 {
+                    rot_kept_work(client, rng).await;
+                }
             }
         }
         _ => {
@@ -73,11 +76,23 @@ async fn nights(client: &Client<'_>, rng: &mut Rng, mut source: Version, output:
             plan = client.draw_plan(rng, &next).await;
         }
         source = next;
+        if output != source.name && rng.u8(..3) == 0 {
+            abandon(client, rng, &source, &plan, output).await;
+        }
         if output != source.name
             && let Some(job) = client.derive_from(&source, &plan.others, &plan.steps, output).await
         {
             follow(client, rng, job).await;
         }
+    }
+}
+
+/// Cancels a job part of the way through, and rots the work that it leaves for the next try.
+async fn abandon(client: &Client<'_>, rng: &mut Rng, source: &Version, plan: &Plan, output: &str) {
+    if let Some(job) = client.derive_from(source, &plan.others, &plan.steps, output).await {
+        client.cluster.sleep(Duration::from_millis(rng.u64(..40) << rng.u8(..4))).await;
+        client.cancel(&job).await;
+        rot_kept_work(client, rng).await;
     }
 }
 
