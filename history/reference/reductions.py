@@ -25,8 +25,8 @@ def reduce(array: Array, step: Json) -> Array:
     labels = dates.every_period(array.coords["t"], name)
     if len(labels) == len(totals.coords["t"]):
         return totals
-    lines, kind = np.moveaxis(totals.cells, totals.axis("t"), 0), totals.cells.dtype
-    dtype = np.dtype(float) if kind == bool else np.result_type(kind, np.float32)
+    lines, own = np.moveaxis(totals.cells, totals.axis("t"), 0), totals.cells.dtype
+    dtype = np.dtype(float) if own.kind == "b" else np.result_type(own, np.float32)
     cells = np.full((len(labels), *lines.shape[1:]), np.nan, dtype)
     cells[np.isin(labels, totals.coords["t"])] = lines
     cells = np.moveaxis(cells, 0, totals.axis("t"))

@@ -1,10 +1,9 @@
 //! Coordinates of neighbouring files, made into one although their types and time units differ.
 
 use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
-use num_traits::AsPrimitive;
 
-use super::{Calendar, TimeUnits, dates::calendar, is_time, text, written::write_date};
-use crate::numbers::{cast, cells, common_type, with_type};
+use super::{Calendar, TimeUnits, counts, dates::calendar, is_time, text, written::write_date};
+use crate::numbers::{cast, common_type};
 
 /// The units that times fall back on, when they are not round numbers of the first file's.
 const FINER_UNITS: [&str; 6] =
@@ -42,14 +41,8 @@ fn parse(name: &str, like: &Coord) -> Result<TimeUnits> {
 
 /// A coordinate's own numbers.
 fn numbers(coord: &Coord) -> Result<Vec<Position>> {
-    let CoordValues::Numbers(dtype, bytes) = &coord.values else {
-        return Err(error!(Invalid, "it is text"));
-    };
-    let split = with_type!(*dtype, T => cells::<T>(bytes)
-        .map(|x| (x as i128, AsPrimitive::<f64>::as_(x) % 1.0))
-        .collect::<Vec<_>>());
-    ensure!(split.iter().all(|(_, part)| part.is_finite()), Invalid, "it has missing values");
-    Ok(split)
+    let all: Option<_> = counts(coord)?.into_iter().collect();
+    all.ok_or_else(|| error!(Invalid, "it has missing values"))
 }
 
 /// One of a coordinate's values as a user would write it: a date, or else a number and its units.

@@ -24,7 +24,7 @@ pub use periods::Frequency;
 pub use portable::portable;
 pub use ticks::Ticks;
 pub use time::{TimeUnits, duration};
-pub use timeline::{Timeline, counts};
+pub use timeline::{Timeline, counts, with_missing_times};
 pub use units::same_unit;
 pub use written::Date;
 

@@ -35,6 +35,8 @@ pub fn portable(mut coord: Coord) -> Coord {
         return coord;
     };
     if let Some(name) = text(&coord.attrs, "calendar").map(|name| name.trim().to_lowercase()) {
+        // Few readers know `tai`, whose dates are those of the proleptic Gregorian calendar.
+        let name = if name == "tai" { timeline.calendar.name() } else { &name };
         coord.attrs.insert("calendar".into(), name.into());
     }
     if !timeline.is_datetime64() {
@@ -107,8 +109,10 @@ impl<'a> Encoding<'a> {
     fn is_safe(&self) -> bool {
         let TimeUnits { step, origin } = self.units;
         let suits_cftime = || {
-            let needs_pandas =
-                self.timeline.is_datetime64() && self.offsets().any(|it| it.is_none());
+            // A missing time also keeps xarray from seeing that dates are out of pandas' range.
+            let starts_in_pandas = self.timeline.fits_datetime64([origin].into_iter());
+            let needs_pandas = (self.timeline.is_datetime64() || starts_in_pandas)
+                && self.offsets().any(|it| it.is_none());
             step >= MICROSECOND
                 && !needs_pandas
                 && self.offsets().flatten().all(|offset| (offset / step).abs() <= EXACT_FLOATS)

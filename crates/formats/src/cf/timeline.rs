@@ -93,3 +93,13 @@ pub fn counts(coord: &Coord) -> Result<Vec<Option<Position>>> {
         .map(|x| Some((x as i128, AsPrimitive::<f64>::as_(x) % 1.0)).filter(is_there))
         .collect()))
 }
+
+/// Int64 times with "not a time" wherever `masked`, the same times as float64, has NaN. It gives
+/// `None` if the floats are exact, as they are for all but counts such as nanoseconds since 1970.
+pub fn with_missing_times(integers: &[u8], masked: &[u8]) -> Option<CoordValues> {
+    let pairs = || cells::<i64>(integers).zip(cells::<f64>(masked));
+    let is_rounded = pairs().any(|(exact, float)| !float.is_nan() && float as i128 != exact.into());
+    let times = pairs().map(|(exact, float)| if float.is_nan() { NOT_A_TIME } else { exact });
+    is_rounded
+        .then(|| CoordValues::Numbers(DType::Int64, times.flat_map(i64::to_le_bytes).collect()))
+}

@@ -1,6 +1,6 @@
 //! A variable's coordinates and attributes.
 
-use halocline_core::{Coord, CoordValues, Labels, Region, Result, limits};
+use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result, limits};
 
 use super::{
     about,
@@ -71,5 +71,10 @@ fn values(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<CoordVa
     if keeps_type && !decoder.changes(&cells) {
         return Ok(CoordValues::Numbers(decoder.stored, cells.into()));
     }
-    Ok(CoordValues::Numbers(decoder.dtype, decoder.decode(cells.into())?.cells.into()))
+    let is_packed = ["scale_factor", "add_offset"].iter().any(|it| coord.attrs.contains_key(*it));
+    let may_round = cf::is_time(&coord.attrs) && decoder.stored == DType::Int64 && !is_packed;
+    let integers = may_round.then(|| cells.to_vec());
+    let decoded = decoder.decode(cells.into())?.cells;
+    let exact = integers.and_then(|integers| cf::with_missing_times(&integers, &decoded));
+    Ok(exact.unwrap_or_else(|| CoordValues::Numbers(decoder.dtype, decoded.into())))
 }
