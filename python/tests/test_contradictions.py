@@ -93,6 +93,8 @@ class Site:
                 return done.stderr
         np.testing.assert_array_equal(self.client[name].read(), whole)
         assert self.client[name].attrs == whole.attrs
+        if "wave" in whole.coords:
+            np.testing.assert_array_equal(self.client[name].to_xarray().wave, whole.wave)
         return ""
 
 
@@ -126,6 +128,7 @@ LABELS: dict[str, Change] = {
 #: Grids that contradict it, which no flag overrules.
 GRIDS: dict[str, Change] = {
     '"lat" has other values': lambda it: it.assign_coords(lat=it.lat.variable.copy(data=np.eye(2))),
+    "has other values": lambda it: it.assign_coords(lat=(("x", "y"), it.lat.values, it.lat.attrs)),
     '"born"': labelled("born", calendar="360_day"),
 }
 
@@ -161,6 +164,7 @@ HARMLESS: dict[str, Change] = {
         long_name="Sea temperature", cell_methods="area: mean time: mean (interval: 1 hour)"
     ),
     "narrower level": lambda it: it.assign_coords(depth=it.depth.variable.astype("f4")),
+    "transposed coordinate": lambda it: it.assign_coords(lat=it.lat.variable.T),
     "calendar's other name": labelled("born", calendar="365_day"),
 }
 
@@ -169,6 +173,14 @@ HARMLESS: dict[str, Change] = {
 @pytest.mark.parametrize("change", HARMLESS)
 def test_another_way_to_say_the_same_joins(site: Site, way: str, change: str) -> None:
     assert not site.join(way, HARMLESS[change])
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_coordinate_may_have_its_own_order_of_dimensions(site: Site, way: str) -> None:
+    def wave(data: xr.DataArray) -> xr.DataArray:
+        return data.assign_coords(wave=data.variable.isel(y=0))
+
+    assert not site.join(way, wave, lambda it: it.assign_coords(wave=wave(it).wave.variable.T))
 
 
 def test_a_file_without_units_does_not_bridge_two_that_differ(site: Site, tmp_path: Path) -> None:

@@ -305,10 +305,14 @@ def test_a_marker_is_rounded_to_float16(site: Site, form: str) -> None:
 
 
 @pytest.mark.parametrize("way", ["command", "nodes"])
-def test_a_v2_fill_value_neither_hides_a_marker_nor_masks_zeros_silently(site: Site, way: str) -> None:
+def test_a_v2_fill_value_neither_hides_a_marker_nor_masks_zeros_silently(
+    site: Site, way: str
+) -> None:
     def store(fill: int, **attrs: Any) -> Path:
         attrs["_ARRAY_DIMENSIONS"], path = ["x"], site.path()
-        zarr.create_array(path, data=f4([0, -9, 7]), zarr_format=2, fill_value=fill, attributes=attrs)
+        zarr.create_array(
+            path, data=f4([0, -9, 7]), zarr_format=2, fill_value=fill, attributes=attrs
+        )
         return path
 
     for path, apply, due, count in [
@@ -327,7 +331,9 @@ def test_the_masked_coordinates_of_every_file_are_counted(site: Site, tmp_path: 
         tide, depth = [(dim, [-999.0], {"valid_min": 0.0}) for dim in "tx"]
         part = xr.DataArray([[1.0]], {"t": [day], "tide": tide, "depth": depth}, ("t", "x"), "v")
         part.to_netcdf(tmp_path / f"{day}.nc")
-    assert said(site.cluster.run("import", tmp_path / "*.nc", fresh(), "--concat-dim=t").stderr) == 4
+    assert (
+        said(site.cluster.run("import", tmp_path / "*.nc", fresh(), "--concat-dim=t").stderr) == 4
+    )
 
 
 def test_put_refuses_a_range_that_arithmetic_has_left_behind(site: Site) -> None:

@@ -1,6 +1,6 @@
 //! Whether two coordinates put cells in the same place. Their units are compared elsewhere.
 
-use halocline_core::{Coord, CoordValues, DType, Error, Result, error};
+use halocline_core::{Coord, CoordValues, DType, Error, Result, Schema, error};
 
 use super::order::show;
 use crate::{
@@ -27,6 +27,36 @@ const PLACES: [&str; 16] = [
     "pressure",
     "pressure_level",
 ];
+
+/// A coordinate of the array `schema`, with its dimensions in the order that they have in `order`.
+pub fn transposed(coord: &Coord, schema: &Schema, order: &[String]) -> Result<Coord> {
+    let dims: Vec<_> = order.iter().filter(|dim| coord.dims.contains(dim)).cloned().collect();
+    if dims == coord.dims || dims.len() != coord.dims.len() {
+        return Ok(coord.clone());
+    }
+    let turned = Coord { dims, ..coord.clone() };
+    let (from, to) =
+        (coord.project(schema, &schema.region)?, turned.project(schema, &schema.region)?);
+    let axes = coord.dims.iter().filter_map(|dim| turned.dims.iter().position(|own| own == dim));
+    let axes: Vec<_> = axes.collect();
+    let place =
+        |point: Vec<u64>| from.place(&axes.iter().map(|&axis| point[axis]).collect::<Vec<_>>());
+    let places: Vec<_> = to.points().map(|point| place(point) as usize).collect();
+    Ok(Coord { values: gather(&coord.values, &places), ..turned })
+}
+
+/// The values at these places.
+pub fn gather(values: &CoordValues, places: &[usize]) -> CoordValues {
+    match values {
+        CoordValues::Text(names) => {
+            CoordValues::Text(places.iter().map(|&place| names[place].clone()).collect())
+        }
+        CoordValues::Numbers(dtype, bytes) => {
+            let cell = |&place: &usize| &bytes[place * dtype.size()..][..dtype.size()];
+            CoordValues::Numbers(*dtype, places.iter().flat_map(cell).copied().collect())
+        }
+    }
+}
 
 /// Whether both have the same values, whatever their types and their units of time.
 pub fn same_values(due: &Coord, own: &Coord) -> bool {
@@ -79,7 +109,7 @@ fn compare(due: &Coord, own: &Coord, agree: impl Fn(f64, f64) -> bool) -> bool {
 /// Refuses a change in a scalar that gives the cells' level or place. Any other may come to lie
 /// along the dimension on which cells are joined.
 pub fn check_may_vary(due: &Coord, own: &Coord) -> Result<()> {
-    if is_place(due) || is_place(own) { Err(moved(due, own)) } else { Ok(()) }
+    if (is_place(due) || is_place(own)) && !fits(due, own) { Err(moved(due, own)) } else { Ok(()) }
 }
 
 fn is_place(coord: &Coord) -> bool {

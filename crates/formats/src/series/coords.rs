@@ -7,12 +7,7 @@ use crate::cf;
 
 /// The first file's labels, with each coordinate that changes from file to file joined along `dim`.
 /// One that some file lacks describes only part of the array, and is left out.
-pub fn join(
-    mut labels: Labels,
-    headers: &[Header],
-    dim: &str,
-    assume_same: bool,
-) -> Result<Labels> {
+pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels> {
     let first = &headers[0];
     let mut coords = Vec::new();
     for coord in std::mem::take(&mut labels.coords) {
@@ -20,17 +15,20 @@ pub fn join(
             coords.push(coord);
             continue;
         }
-        let is_twin = |other: &&Coord| other.name == coord.name && other.dims == coord.dims;
-        let parts = headers.iter().map(|header| header.own.iter().find(is_twin));
-        let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
-        if coord.dims.is_empty() && coord.name != dim {
-            let Some(odd) = parts.iter().position(|part| !agree::same_values(&coord, part)) else {
-                coords.push(coord);
-                continue;
-            };
-            if !assume_same {
-                agree::check_may_vary(&coord, parts[odd]).map_err(misfit(&headers[odd], first))?;
+        let mut twins = Vec::new();
+        for header in headers {
+            if let Some(own) = header.own.iter().find(|own| own.name == coord.name) {
+                twins.push(agree::transposed(own, &header.schema, &coord.dims)?);
             }
+        }
+        let parts: Vec<_> = twins.iter().filter(|twin| twin.dims == coord.dims).collect();
+        if parts.len() < headers.len() {
+            continue;
+        }
+        let is_constant = || parts.iter().all(|part| agree::same_values(&coord, part));
+        if coord.dims.is_empty() && coord.name != dim && is_constant() {
+            coords.push(coord);
+            continue;
         }
         let mut chained = cf::chain(&parts).map_err(|(i, cause)| {
             misfit(&headers[i], first)(error!(Invalid, "coordinate {:?}: {cause}", coord.name))
@@ -74,14 +72,6 @@ pub fn interleave(chained: Coord, schema: &Schema, steps: &[usize], dim: &str) -
     };
     let fits = count == places.iter().max().map_or(0, |last| last + 1);
     ensure!(fits, Invalid, "coordinate {:?} cannot be joined along {dim:?}", chained.name);
-    let values = match &chained.values {
-        CoordValues::Text(names) => {
-            CoordValues::Text(places.iter().map(|&place| names[place].clone()).collect())
-        }
-        CoordValues::Numbers(dtype, bytes) => {
-            let cell = |&place: &usize| &bytes[place * dtype.size()..][..dtype.size()];
-            CoordValues::Numbers(*dtype, places.iter().flat_map(cell).copied().collect())
-        }
-    };
+    let values = agree::gather(&chained.values, &places);
     Ok(Coord { dims, values, ..chained })
 }

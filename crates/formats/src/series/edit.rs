@@ -53,6 +53,8 @@ impl Labelled<'_> {
     /// The array with `new` after its end on `dim`: its schema and labels, and where `new` is in it.
     pub fn append(self, new: Labelled, dim: &str) -> Result<(Schema, Labels, Region)> {
         self.check_alike(new)?;
+        let labels = new.turned_like(self)?;
+        let new = Labelled { labels: &labels, ..new };
         let (axis, mut schema) = (self.schema.axis(dim)?, self.schema.clone());
         let (has, gets) = (self.schema.region.shape(), new.schema.region.shape());
         for other in (0..has.len()).filter(|&other| other != axis) {
@@ -108,6 +110,8 @@ impl Labelled<'_> {
     /// The box that `new` replaces. It is found by label on each dimension that `given` leaves out.
     pub fn region(self, new: Labelled, given: &BTreeMap<String, Range<u64>>) -> Result<Region> {
         self.check_alike(new)?;
+        let labels = new.turned_like(self)?;
+        let new = Labelled { labels: &labels, ..new };
         given.keys().try_for_each(|dim| self.schema.axis(dim).map(drop))?;
         let place = |(axis, dim): (usize, &String)| {
             let (has, gets) = (self.schema.region.len(axis), new.schema.region.len(axis));
@@ -160,6 +164,16 @@ impl Labelled<'_> {
         new.labels.encode(gets).map(drop)
     }
 
+    /// Its labels, with each coordinate's dimensions in the order of the array's own.
+    fn turned_like(self, array: Labelled) -> Result<Labels> {
+        let turn = |own: &Coord| match array.coord(&own.name) {
+            Some(due) => agree::transposed(own, self.schema, &due.dims),
+            None => Ok(own.clone()),
+        };
+        let coords = self.labels.coords.iter().map(turn).collect::<Result<_>>()?;
+        Ok(Labels { attrs: self.labels.attrs.clone(), coords })
+    }
+
     /// Its coordinate that stands for one of the array's: by name, or else by `standard_name`.
     fn counterpart(&self, due: &Coord, array: Labelled) -> Option<&Coord> {
         self.coord(&due.name).or_else(|| {
@@ -187,7 +201,7 @@ impl Labelled<'_> {
         ensure!(
             own.dims.is_empty() || own.dims == due.dims,
             Invalid,
-            "the new coordinate {name:?} lies along ({dims}), not ({others}); transpose or drop it"
+            "the new coordinate {name:?} lies along ({dims}), not ({others}); correct or drop it"
         );
         let agrees =
             if own.dims.is_empty() { agree::all_equal(due, own) } else { agree::fits(due, own) };

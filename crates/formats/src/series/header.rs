@@ -11,7 +11,7 @@ use halocline_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Series, coords, order};
+use super::{Series, agree, coords, order};
 use crate::{
     cf::{self, Meaning, Ranges},
     files::{Files, about_file, expand},
@@ -101,7 +101,7 @@ impl Survey {
         let again = again.and_then(|again| again.address.check(&first.address).map(|()| again));
         let mut labels = again.map_err(about_file(&first.path))?.labels;
         if let Some(dim) = dim {
-            labels = coords::join(labels, &headers, dim, *assume_same)?;
+            labels = coords::join(labels, &headers, dim)?;
         }
         if headers.len() > 1 {
             drop_ranges(&mut labels.attrs);
@@ -161,7 +161,8 @@ impl Question {
                     own.push(coord);
                     masked_own += masked;
                 } else {
-                    let (hash, meaning) = (hash(&coord), Meaning::of_coord(&coord));
+                    let hash = hash(&agree::transposed(&coord, &schema, &schema.dims)?);
+                    let meaning = Meaning::of_coord(&coord);
                     grid.push(GridCoord { name: coord.name, hash, meaning });
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use halocline_core::{Coord, Error, Result, Schema, ensure, error};
 
-use super::{Header, Member, Series, header::GridCoord};
+use super::{Header, Member, Series, agree, header::GridCoord};
 use crate::{
     cf::{self, Meaning, Position},
     grid,
@@ -29,6 +29,7 @@ pub fn arrange(headers: Vec<Header>, dim: Option<&str>, assume_same: bool) -> Re
     let (Some(dim), [first, _, ..]) = (dim, &headers[..]) else { return Ok(headers) };
     if !assume_same {
         check_meanings(&headers)?;
+        check_places(&headers, dim)?;
     }
     let mut spans = Vec::new();
     for header in &headers {
@@ -128,6 +129,20 @@ fn check_meanings(headers: &[Header]) -> Result<()> {
                 if earlier.len() < DESCRIPTIONS {
                     earlier.push((meaning, header));
                 }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses files whose scalar coordinates put them at different levels or places.
+fn check_places(headers: &[Header], dim: &str) -> Result<()> {
+    let mut firsts = BTreeMap::new();
+    for header in headers {
+        for own in header.own.iter().filter(|own| own.dims.is_empty() && own.name != dim) {
+            let (due, file) = *firsts.entry(&own.name).or_insert((own, header));
+            if !agree::same_values(due, own) {
+                agree::check_may_vary(due, own).map_err(misfit(header, file))?;
             }
         }
     }
