@@ -102,8 +102,10 @@ class Marks:
             )
         if self.masked:
             cells = f"{self.masked:,} cell{'s' * (self.masked > 1)}"
-            message = f"masked {cells} outside the valid range; if that range is wrong, {remedy}"
-            warnings.warn(message, stacklevel=2)
+            cause = "outside the valid range or equal to a default fill"
+            warnings.warn(
+                f"masked {cells} {cause}; if they are real values, {remedy}", stacklevel=2
+            )
 
 
 def masked_coord(name: str, variable: xr.Variable, marks: Marks, valid_range: bool) -> xr.Variable:

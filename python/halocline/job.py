@@ -101,10 +101,11 @@ class Job(ReadOnly):
 
 def _report_masked(record: Json) -> None:
     """Warns of what a valid range has done to an import, since a range can be stale."""
-    stats, remedy = record["stats"], "if that range is wrong, import again with valid_range=False"
+    stats, remedy = record["stats"], "if they are real values, import again with valid_range=False"
     if masked := stats.get("cells_masked"):
         cells = f"{masked:,} cell{'s' * (masked > 1)}"
-        warnings.warn(f"masked {cells} outside the valid range; {remedy}", stacklevel=3)
+        message = f"masked {cells} outside the valid range or equal to a default fill; {remedy}"
+        warnings.warn(message, stacklevel=3)
     if record["request"].get("has_valid_range") and stats.get("chunks_reused"):
         warnings.warn(
             "the reused chunks were not read again, so any of their cells that the valid range "

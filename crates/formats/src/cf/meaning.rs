@@ -21,9 +21,13 @@ pub struct Meaning {
     units: Option<String>,
     calendar: Option<String>,
     positive: Option<String>,
+    grid_digest: Option<String>,
 }
 
 impl Meaning {
+    /// The attribute that stands for the coordinates which were too large to keep.
+    pub const GRID_DIGEST: &str = "coordinates_left_out_digest";
+
     /// That of a variable.
     pub fn of(name: Option<&str>, attrs: &Attrs) -> Self {
         let attr = |name| {
@@ -38,6 +42,7 @@ impl Meaning {
             units: attr("units").or(number.map(ToString::to_string)),
             calendar: attr("calendar"),
             positive: attr("positive"),
+            grid_digest: attr(Self::GRID_DIGEST),
         }
     }
 
@@ -81,6 +86,12 @@ impl Meaning {
             let agree = own.iter().all(|(dim, how)| due.get(dim).is_none_or(|due| due == how));
             ensure!(agree, Invalid, "{}", refuse("cell_methods", pair));
         }
+        ensure!(
+            both(&self.grid_digest, &due.grid_digest).is_none_or(|(own, due)| own == due),
+            Invalid,
+            "its coordinates that are too large to keep have other values; \
+             store it as another array, {ASSUME_SAME}"
+        );
         self.check_scale("its", due)
     }
 

@@ -6,6 +6,7 @@ mod dataset;
 mod filters;
 mod halves;
 mod hdf5;
+mod left_out;
 mod misread;
 mod netcdf;
 mod roles;
@@ -31,7 +32,7 @@ use self::{
     store::Store,
 };
 use crate::{
-    cf::{Decoded, Decoder, Ranges},
+    cf::{Decoded, Decoder, Meaning, Ranges},
     files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
     integrity::trailer,
@@ -95,7 +96,10 @@ impl Description {
             let (schema, stored_chunks) =
                 schema(&dataset, variable, &decoder).map_err(about(variable))?;
             let (packing, has_range) = (decoder.packing(), decoder.has_range());
-            let (labels, masked_labels) = coords::labels(&dataset, variable, ranges)?;
+            let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges)?;
+            if let Some(digest) = left_out::digest(&dataset, variable, &labels)? {
+                labels.attrs.insert(Meaning::GRID_DIGEST.into(), digest.into());
+            }
             Ok(Self { address, schema, stored_chunks, packing, labels, has_range, masked_labels })
         };
         watched.vouch(read)

@@ -3,7 +3,7 @@
 use std::{fs, io::Write, path::Path};
 
 use halocline_core::{CoordValues, DType};
-use halocline_formats::Source;
+use halocline_formats::{Question, Source};
 use serde_json::{Value, json};
 use tempfile::tempdir;
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
@@ -133,6 +133,29 @@ fn coordinates_with_no_room_among_the_labels_are_named_and_left_out() {
     assert_eq!(labels.attrs[halocline_formats::LEFT_OUT], "lat lon");
     assert_eq!(labels.coords.iter().map(|coord| &coord.name).collect::<Vec<_>>(), ["x"]);
     assert_eq!(Source::open(store.path(), Some("lat")).unwrap().schema.dims, ["y", "x"]);
+}
+
+#[test]
+fn coordinates_that_are_left_out_still_tell_grids_apart() {
+    let folder = tempdir().unwrap();
+    let day = |day: i16, latitude: f64| {
+        let store = folder.path().join(day.to_string());
+        for (name, fill) in [("sst", 0.0), ("lat", latitude), ("lon", 0.0)] {
+            let grid = json!({"shape": [3000, 2000], "chunks": [500, 500], "dtype": "<f8"});
+            put(&store, &format!("{name}/.zarray"), v2(grid).replace(":7", ":null"));
+            put(&store, &format!("{name}/0.0"), bytes(&vec![fill; 500 * 500]));
+            let attributes = json!({"_ARRAY_DIMENSIONS": ["y", "x"], "coordinates": "lat lon t"});
+            put(&store, &format!("{name}/.zattrs"), attributes.to_string());
+        }
+        put(&store, "t/.zarray", v2(json!({"shape": [], "chunks": []})));
+        put(&store, "t/.zattrs", r#"{"_ARRAY_DIMENSIONS": [], "units": "days since 2000-01-01"}"#);
+        put(&store, "t/0", bytes(&[day]));
+        store
+    };
+    let stores = [day(1, 60.0), day(2, 60.0), day(3, -60.0)];
+    let join = |stores| Source::open_many(stores, Question::default(), |_| {}).map(|it| it.schema);
+    assert_eq!(join(&stores[..2]).unwrap().region.shape(), [2, 3000, 2000]);
+    assert_refused(join(&stores), &["too large to keep have other values"]);
 }
 
 #[test]

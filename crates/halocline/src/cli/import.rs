@@ -185,10 +185,12 @@ struct Imported {
 
 /// A range can be stale, so the user is told what it has done.
 fn report_masked(job: &Job, masked: u64) {
-    const REMEDY: &str = "if that range is wrong, import again with --no-valid-range";
+    const REMEDY: &str = "if they are real values, import again with --no-valid-range";
     if masked > 0 {
         let cells = counted(masked, "cell");
-        complain(format_args!("note: masked {cells} outside the variable's valid range; {REMEDY}"));
+        complain(format_args!(
+            "note: masked {cells} outside the valid range or equal to a default fill; {REMEDY}"
+        ));
     }
     let has_range = matches!(job.request, Origin::Import { has_valid_range: true, .. });
     if has_range && job.stats.counts.get("chunks_reused").is_some_and(|&count| count > 0) {
