@@ -41,6 +41,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
 | [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |
 | [Space and ownership](space.md) | A low estimate at submit, and the true size at commit |
+| [Masking what xarray leaves](decoding.md) | Ranges and default fills are applied, counted, and never shown |
+| [Writes that contradict their array](contradictions.md) | Refuse on evidence, and parse units |
 | [Appends and reruns](appends.md) | Brick files share tiles, and each slab has a key |
 | [Imports and exports](imports.md) | Each file is read once, and keepers pull their tiles |
 | [Backups and overwrites](backups.md) | Checksums where other readers do not look, a mark that every node must see, and no dropped times |

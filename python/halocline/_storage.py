@@ -74,7 +74,7 @@ class Storage:
 
     def _has_unsigned_range(self) -> bool:
         least, most = self._given_limits()
-        return (
+        return bool(
             isinstance(least, np.integer) and most is not None and least >= 0 and 127 < most < 256
         )
 
