@@ -1,4 +1,4 @@
-"""The wheel's build: maturin packs the binary, and this adds the Rust client's shared library."""
+"""The wheel's build: maturin packs the binary, and this adds the extension module."""
 
 import json
 import subprocess
@@ -8,7 +8,7 @@ from typing import Any
 import maturin
 from maturin import *  # noqa: F403 - its other hooks serve as they are.
 
-LIBRARY = Path("python/halocline/libhalocline_python.so")
+LIBRARY = Path("python/halocline/_rust.abi3.so")
 
 
 def build_wheel(*arguments: Any, **named: Any) -> str:
@@ -31,5 +31,5 @@ def _build_library() -> None:
     output = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     messages = map(json.loads, output.splitlines())
     files = (Path(file) for message in messages for file in message.get("filenames", []))
-    built = next(file for file in files if file.name == LIBRARY.name)
+    built = next(file for file in files if file.name == "libhalocline_python.so")
     subprocess.run(["strip", "-o", LIBRARY, built], check=True)

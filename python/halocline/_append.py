@@ -1,19 +1,16 @@
 """Appends and region writes, which start again when another writer gets in first."""
 
+import json
 import operator
-import random
-import time
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
+from ._native import library
 from ._session import Json, Session
 from ._upload import Source, upload
 from .errors import Invalid
 
 Region = Literal["auto"] | Mapping[str, slice | Literal["auto"]] | None
-
-# One of the writers wins each round, so this many can race.
-TRIES = 100
 
 
 def aligned(array: Any, dims: Sequence[str]) -> Any:
@@ -49,11 +46,5 @@ def _range(dim: str, part: object, size: int) -> list[int]:
 
 def edit(session: Session, name: str, source: Source) -> Json:
     """Uploads until no other writer has moved the array meanwhile. Returns the job's record."""
-    for losses in range(TRIES - 1):
-        start = time.monotonic()
-        record = upload(session, name, source)
-        if (record["error"] or {}).get("kind") != "conflict":
-            return record
-        # The more often it has lost, the more writers there are to make room for.
-        time.sleep((time.monotonic() - start) * random.uniform(0, min(losses, 16)))
-    return upload(session, name, source)
+    record = library().until_unmoved(lambda: json.dumps(upload(session, name, source)))
+    return dict(json.loads(record))

@@ -1,14 +1,12 @@
-"""Imports and exports that run on the nodes."""
+"""Imports that run on the nodes."""
 
-import json
 from collections.abc import Sequence
 
-from ._session import Json, Session, _encode, request_id, route
+from ._session import Json, Session, request_id, route
 from .errors import Invalid
 
 #: The nodes read every file's header before they answer.
 SURVEY_SECONDS = 24 * 3600.0
-POLL_SECONDS = 5.0
 
 
 def start_import(session: Session, name: str, sources: str | Sequence[str], options: Json) -> Json:
@@ -23,11 +21,3 @@ def start_import(session: Session, name: str, sources: str | Sequence[str], opti
     request = {"request_id": request_id(), "output": name, "sources": listed} | options
     record: Json = session.call("POST", route("imports"), request, SURVEY_SECONDS)
     return record
-
-
-def export(session: Session, name: str, version: int, url: str) -> None:
-    """Asks after an export until it is finished, at the node that is running it."""
-    request = _encode({"source": name, "version": version, "url": url})
-    target, nodes = route("exports", wait=POLL_SECONDS), list[str]()
-    while not (news := session.send("POST", target, request, json.load, prefer=nodes))["finished"]:
-        nodes = [news["node"]]

@@ -12,5 +12,5 @@ from ._session import Json, Session
 def read(session: Session, array: Json, box: tuple[range, ...]) -> NDArray[Any]:
     """The cells of a box of one version."""
     cells = np.empty([len(axis) for axis in box], array["dtype"])
-    session.native().read(array, box, cells)
+    session.read(array, box, cells)
     return cells if sys.byteorder == "little" else cells.byteswap(inplace=True)

@@ -1,36 +1,31 @@
-"""Calls to a cluster. Every call is safe to repeat, so one that fails moves to another node."""
+"""Calls to a cluster. The Rust client makes them all, and fails over between the nodes."""
 
 import json
+import math
 import os
 import random
-import threading
-import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
 from functools import lru_cache
-from http import HTTPStatus
-from http.client import HTTPResponse
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote, urlencode
 
 import numpy as np
+from numpy.typing import NDArray
 
-from . import _native
-from ._node import NETWORK_ERRORS, Node, WrongCluster
-from .errors import BY_KIND, HaloclineError, Invalid, Unauthenticated, Unavailable
+from ._native import library
+from .errors import Invalid
+
+if TYPE_CHECKING:
+    from . import _rust
 
 T = TypeVar("T")
 U = TypeVar("U")
 Json = dict[str, Any]
 
-#: How long a node that failed is tried last.
-SUSPECT_SECONDS = 30.0
 #: How long one call waits for a node that is alive but slow.
 CALL_SECONDS = 300.0
-#: After so many nodes have each said "unavailable", the fault is not with the node.
-REFUSALS = 5
 #: Parts in flight at once.
 PARALLEL_CALLS = 8
 
@@ -63,64 +58,43 @@ def in_parallel(
 
 
 class Session:
-    """The known nodes of one cluster. Safe to share between threads, and to pickle."""
+    """Connections to one cluster. Safe to share between threads, to fork and to pickle."""
 
     def __init__(self, urls: Sequence[str], token: str, timeout: float) -> None:
+        #: Where a new Rust client starts, in a forked process or after `close`.
+        self._urls = list(urls)
         self._token = token
         self._timeout = timeout
-        self._lock = threading.Lock()
-        self._nodes = {url: Node(url, token) for url in urls}
-        self._seeds = tuple(urls)
-        self._native: _native.Client | None = None
-        self._suspect_until: dict[str, float] = {}
-        self._learn_after = float("inf")
-        #: The node that is asked first.
-        self.url = urls[0]
+        self._client: _rust.Client | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        with self._lock:
-            return _shared, (tuple(sorted(self._nodes)), self._token, self._timeout)
+        return _shared, (tuple(sorted(self._connected().urls())), self._token, self._timeout)
 
     @property
     def cluster(self) -> str:
         """The fingerprint of the cluster's authority, which every token holds."""
         return self._token.split("_")[1]
 
-    def environment(self) -> dict[str, str]:
-        """The variables that lead the command line to this cluster."""
-        urls = ",".join(node.url for node in self._ranked(())[:REFUSALS])
-        return {"HALOCLINE_CLUSTER": urls, "HALOCLINE_TOKEN": self._token}
-
-    def native(self) -> _native.Client:
-        """The Rust client for the same cluster, which moves all cells."""
-        client = self._native
-        if client is None or client.pid != os.getpid():
-            urls = [node.url for node in self._ranked(())]
-            client = self._native = _native.Client(urls, self._token, self._timeout)
-        return client
-
-    def close(self) -> None:
-        self._native = None
-        for node in self._ranked(()):
-            node.close()
+    @property
+    def url(self) -> str:
+        """The node that is asked first."""
+        return self._connected().url()
 
     def learn(self) -> None:
-        """Learns of some live nodes, and forgets the rest. Each known node is tried only once."""
-        alive = self.send("GET", route("contacts"), None, json.load, retry=False)["urls"]
-        with self._lock:
-            urls = [*self._seeds, self.url, *alive]
-            self._nodes = {url: self._nodes.get(url) or Node(url, self._token) for url in urls}
+        """Checks the token, and learns of other nodes. It fails at once if no node listens."""
+        client: _rust.Client = library().Client(self._urls, self._token, self._timeout, False)
+        client.learn_nodes()
+        self._client, self._urls = client, client.urls()
+
+    def close(self) -> None:
+        self._urls, self._client = self._connected().urls(), None
 
     def call(
         self, method: str, target: str, body: Json | None = None, seconds: float = CALL_SECONDS
     ) -> Any:
         """Sends JSON, and returns JSON."""
-        if time.monotonic() > self._learn_after:
-            self._learn_after = float("inf")
-            with suppress(Unavailable):
-                self.learn()
         data = None if body is None else _encode(body)
-        return self.send(method, target, data, json.load, seconds=seconds)
+        return json.loads(self._connected().call(method, target, data, seconds))
 
     def pages(self, *segments: object, **query: object) -> Iterator[Json]:
         """The arrays of a list, fetched a page at a time."""
@@ -130,79 +104,29 @@ class Session:
             page = self.call("GET", route(*segments, after=page["next"], **query))
             yield from page["arrays"]
 
-    def send(
-        self,
-        method: str,
-        target: str,
-        body: bytes | memoryview | None,
-        consume: Callable[[HTTPResponse], T],
-        *,
-        prefer: Sequence[str] = (),
-        seconds: float = CALL_SECONDS,
-        retry: bool = True,
-    ) -> T:
-        """Tries node after node until one answers. Without `retry`, each is tried only once."""
-        give_up, pause, refusals = float("inf"), 0.05, 0
-        while True:
-            for node in self._ranked(prefer):
-                try:
-                    with self._paced(node, method, target, body, seconds) as response:
-                        refusal = _refusal(response)
-                        if refusal is None:
-                            self.url = self.url if prefer else node.url
-                            return consume(response)
-                except WrongCluster as cause:
-                    refusal = Unauthenticated(f"{node.url} is not the token's cluster: {cause}")
-                except NETWORK_ERRORS as cause:
-                    refusal = Unavailable(f"no node answers; the last was {node.url}: {cause}")
-                else:
-                    refusals += 1
-                    is_limited = response.status == HTTPStatus.TOO_MANY_REQUESTS
-                    if is_limited or not isinstance(refusal, Unavailable) or refusals == REFUSALS:
-                        raise refusal
-                self._suspect(node)
-                give_up = min(give_up, time.monotonic() + self._timeout)
-                if time.monotonic() > give_up:
-                    raise refusal
-            if not retry and refusal is not None:
-                raise refusal
-            time.sleep(pause)
-            pause = min(2 * pause, 1.0)
+    def read(self, array: Json, box: tuple[range, ...], cells: NDArray[Any]) -> None:
+        """Fills contiguous `cells` with a box of one version."""
+        ranges = [(axis.start, axis.stop) for axis in box]
+        request = {"array": array | {"attrs": None}, "ranges": ranges}
+        self._connected().read(_encode(request), _bytes_of(cells))
 
-    @contextmanager
-    def _paced(
-        self, node: Node, method: str, target: str, body: bytes | memoryview | None, seconds: float
-    ) -> Iterator[HTTPResponse]:
-        """A node's answer. While that is "too many requests", it waits and asks the same node."""
-        give_up = time.monotonic() + self._timeout
-        while True:
-            with node.request(method, target, body, seconds) as response:
-                if response.status != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > give_up:
-                    yield response
-                    return
-                response.read()
-            wait = float(response.getheader("Retry-After", "1"))
-            time.sleep(wait * random.SystemRandom().uniform(1, 2))
+    def send_part(self, upload: Json, part: Json, packing: str | None, cells: NDArray[Any]) -> str:
+        """Compresses and sends one part of an upload, and gives its hash."""
+        pairs = [[float(number) for number in packing.split(",")]] if packing else []
+        request = {"job": upload["job"]["id"], "tiler": upload["tiler"], "part": part}
+        request["packings"] = [pair for pair in pairs if all(map(math.isfinite, pair))]
+        return self._connected().send_part(_encode(request), _bytes_of(cells))
 
-    def _ranked(self, prefer: Sequence[str]) -> list[Node]:
-        places = {url: place for place, url in reversed(list(enumerate([*prefer, self.url])))}
-        now = time.monotonic()
+    def export(self, array: Json, steps: list[Json], path: str, form: str, overwrite: bool) -> None:
+        """Exports a selection to a path on this machine, or has the nodes export to a URL."""
+        request = {"array": array | {"attrs": None}, "steps": steps}
+        self._connected().export(_encode(request | {"format": form, "overwrite": overwrite}), path)
 
-        def rank(node: Node) -> tuple[float, float]:
-            return max(self._suspect_until.get(node.url, now), now), places.get(node.url, np.inf)
-
-        with self._lock:
-            for url in set(prefer).difference(self._nodes):
-                self._nodes[url] = Node(url, self._token)
-            return sorted(self._nodes.values(), key=rank)
-
-    def _suspect(self, node: Node) -> None:
-        node.close()
-        until = time.monotonic() + SUSPECT_SECONDS
-        with self._lock:
-            self._suspect_until[node.url] = until
-            # The cluster's members may be changing.
-            self._learn_after = min(self._learn_after, until)
+    def _connected(self) -> "_rust.Client":
+        client = self._client
+        if client is None or client.pid != os.getpid():
+            client = self._client = library().Client(self._urls, self._token, self._timeout, True)
+        return client
 
 
 @lru_cache(maxsize=16)
@@ -223,11 +147,5 @@ def _encode(body: Json, indent: int | None = None) -> bytes:
         raise Invalid(f"an argument cannot be sent: {cause}") from None
 
 
-def _refusal(response: HTTPResponse) -> HaloclineError | None:
-    if response.status == HTTPStatus.OK:
-        return None
-    try:
-        failure = json.load(response)
-        return BY_KIND.get(failure["kind"], HaloclineError)(failure["message"])
-    except (ValueError, KeyError, TypeError):
-        return Unavailable(f"HTTP {response.status} {response.reason}, not from a Halocline node")
+def _bytes_of(cells: NDArray[Any]) -> NDArray[np.uint8]:
+    return cells.reshape(-1).view(np.uint8)

@@ -83,7 +83,7 @@ def chunk_lengths(chunks: Chunks, dims: Sequence[str], shape: Sequence[int]) -> 
 
 def upload(session: Session, name: str, source: Source) -> Json:
     """Sends every part and asks for the commit. Returns the job's record."""
-    dtype, native = source.dtype, session.native()
+    dtype = source.dtype
     request = {
         "request_id": request_id(),
         "output": name,
@@ -101,7 +101,7 @@ def upload(session: Session, name: str, source: Source) -> Json:
     parts = started["parts"]
 
     def send(number: int, cells: NDArray[Any]) -> str:
-        return native.send(started, parts[number], source.packing, cells)
+        return session.send_part(started, parts[number], source.packing, cells)
 
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]

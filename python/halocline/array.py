@@ -4,7 +4,7 @@ import math
 from functools import cached_property
 from typing import Any
 
-from ._files import export
+from ._export import export_by_nodes
 from ._frozen import frozen
 from ._graph import Step
 from ._session import Json, Session, route
@@ -52,7 +52,7 @@ class Array(Plan):
 
         Nothing there is replaced. If it is interrupted, the same call finishes it.
         """
-        export(self._session, self.name, self.version, url)
+        export_by_nodes(self._session, self._source, url)
 
     def verify(self) -> dict[str, int]:
         """Re-reads and checks every copy, and queues what is damaged for repair."""

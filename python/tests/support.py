@@ -1,5 +1,8 @@
 """Data and shortcuts that several test files use."""
 
+import os
+import signal
+import time
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -21,6 +24,15 @@ def fresh() -> str:
 
 def run(plan: halocline.Plan) -> halocline.Array:
     return plan.submit(fresh()).result()
+
+
+def pause(pid: int) -> None:
+    """Stops a process, and waits until it has. On a busy machine it runs on for a while."""
+    os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + 60
+    while "(stopped)" not in Path(f"/proc/{pid}/status").read_text():
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
 
 
 def assert_same(actual: NDArray[Any], expected: NDArray[Any]) -> None:

@@ -1,5 +1,6 @@
 """Exports from Python and to NetCDF read back as the array that they came from."""
 
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -14,7 +15,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster
-from support import assert_same, fresh, run, sea
+from support import assert_same, fresh, pause, run, sea
 
 TYPES = ["?", "i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8"]
 
@@ -112,3 +113,46 @@ def test_a_stopped_export_leaves_no_netcdf_file(
     assert len(left) == (stop == signal.SIGKILL)
     assert folder / "a.nc" not in left
     assert not any(it.read_bytes().startswith(b"CDF") for it in folder.rglob("*") if it.is_file())
+
+
+def test_an_interrupted_export_leaves_nothing(own_cluster: Cluster, tmp_path: Path) -> None:
+    array = halocline.connect(own_cluster.dir).generate("sea", {"t": 256, "y": 256, "x": 512})
+    (folder := tmp_path / "out").mkdir()
+
+    def interrupt_once_begun(*_: object) -> None:
+        if any(folder.iterdir()):
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            raise KeyboardInterrupt
+
+    handler = signal.signal(signal.SIGALRM, interrupt_once_begun)
+    # Some of the parts wait for this node, so the export is still running when it is interrupted.
+    paused = next(it for it in own_cluster.file["nodes"] if it["url"] != array._session.url)
+    pause(paused["pid"])
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+        with pytest.raises(KeyboardInterrupt):
+            array.to_zarr(folder / "a.zarr")
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, handler)
+        os.kill(paused["pid"], signal.SIGCONT)
+    assert not any(folder.iterdir())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_exports_too(client: halocline.Client, tmp_path: Path) -> None:
+    values = np.arange(2_000_000.0).reshape(200, -1)
+    array = client.put(fresh(), values, chunks=(10, 5000))
+
+    def export(name: str) -> None:
+        array.to_zarr(tmp_path / f"{name}.zarr")
+        array.to_netcdf(tmp_path / f"{name}.nc")
+
+    export("parent")
+    child = multiprocessing.get_context("fork").Process(target=export, args=["child"])
+    child.start()
+    child.join(120)
+    child.kill()
+    assert child.exitcode == 0
+    for name in ("child.zarr", "child.nc"):
+        assert_same(xr.load_dataarray(tmp_path / name).values, values)

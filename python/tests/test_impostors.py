@@ -1,6 +1,9 @@
-"""Other programs that take a stopped node's port, and holders of the keys who sign for other sites."""
+"""Programs that take a stopped node's port, and holders of the keys who sign for other sites."""
 
 import json
+import os
+import pickle
+import signal
 import ssl
 import stat
 import subprocess
@@ -13,24 +16,25 @@ from pathlib import Path
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
 
 import halocline
 from conftest import Cluster, started
+from support import assert_same
 
 
 @contextmanager
 def impostor(url: str, answer: bytes = b"{}") -> Iterator[list[bytes]]:
-    """A server on a dead node's port that gives one answer to everything. Gives all that it hears."""
+    """A server on a dead node's port with one answer to everything. Gives all that it hears."""
     heard: list[bytes] = []
 
     class Handler(BaseRequestHandler):
         def handle(self) -> None:
             with suppress(OSError):
-                while request := self.request.recv(1 << 16):
-                    heard.append(request)
-                    head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(answer)
-                    self.request.sendall(head + answer)
+                heard.append(self.request.recv(1 << 16))
+                head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                self.request.sendall(head % len(answer) + answer)
 
     class Server(ThreadingTCPServer):
         allow_reuse_address = daemon_threads = True
@@ -72,10 +76,44 @@ def test_the_command_line_sends_an_impostor_no_token(
     own_cluster.run("down")
     with impostor(own_cluster.file["url"], answer) as heard:
         keys = own_cluster.dir / "secrets"
-        for command in (["ls"], ["token", "create", "bo", "--secrets", keys]):
-            assert "no node answers" in own_cluster.run(*command, check=False).stderr
-        assert "cannot listen" in own_cluster.run("up", check=False).stderr
+        commands = (["ls"], ["token", "create", "bo", "--secrets", keys], ["up"])
+        ls, rescue, up = (own_cluster.run(*it, check=False).stderr for it in commands)
     assert_no_token(heard, own_cluster)
+    assert "no node answers" in ls
+    assert "no node answers" in rescue
+    assert "cannot listen" in up
+
+
+@pytest.mark.parametrize("has_certificate", [False, True])
+def test_python_sends_an_impostor_no_token(own_cluster: Cluster, has_certificate: bool) -> None:
+    answer = public_certificate(own_cluster) if has_certificate else b"{}"
+    client = halocline.connect(own_cluster.file["url"], own_cluster.file["token"], timeout=1)
+    array = client.put("sst", [1, 2])
+    copy = pickle.loads(pickle.dumps(array))
+    own_cluster.run("down")
+    calls = [client.status, array.read, copy.read, lambda: halocline.connect(own_cluster.dir)]
+    failures = []
+    with impostor(own_cluster.file["url"], answer) as heard:
+        for call in calls:
+            try:
+                call()
+            except Exception as failure:
+                failures.append(type(failure))
+    assert_no_token(heard, own_cluster)
+    assert failures == [halocline.Unavailable] * len(calls)
+
+
+def test_clients_read_round_an_impostor_at_a_learnt_address(own_cluster: Cluster) -> None:
+    first, *others = own_cluster.file["nodes"]
+    clients = [halocline.connect(first["url"], own_cluster.file["token"]) for _ in range(8)]
+    values = np.arange(3_000_000)
+    clients[0].put("counts", values)
+    for node in (first, others[0]):
+        os.kill(node["pid"], signal.SIGKILL)
+    with impostor(first["url"]) as heard, impostor(others[0]["url"]) as also_heard:
+        for client in clients:
+            assert_same(client["counts"].read(), values)
+    assert_no_token(heard + also_heard, own_cluster)
 
 
 def test_a_client_passes_over_another_clusters_node(own_cluster: Cluster, cluster: Cluster) -> None:
@@ -86,6 +124,7 @@ def test_a_client_passes_over_another_clusters_node(own_cluster: Cluster, cluste
         assert own_cluster.file["url"] in {node["url"] for node in status["nodes"]}
         alone = own_cluster.run("ls", "--cluster", cluster.file["url"], check=False)
         assert "the token is not from the cluster" in alone.stderr
+        assert own_cluster.file["url"] in repr(halocline.connect(urls))
 
 
 def test_other_users_cannot_read_a_nodes_files(tmp_path: Path) -> None:

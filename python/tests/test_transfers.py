@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import signal
+import sys
 import threading
 import time
 from typing import Any
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 import halocline
 from conftest import Cluster
 from halocline import _lazy, _native
-from support import assert_same, fresh, run
+from support import assert_same, fresh, pause, run
 
 
 def field(dtype: str, shape: tuple[int, ...] = (70, 190, 333)) -> NDArray[Any]:
@@ -31,11 +32,12 @@ def test_tiles_and_plain_cells_agree(own_cluster: Cluster, dtype: str) -> None:
     assert_same(tiled.read(), values)
     assert_same(cut.isel(t=slice(1, 130), y=slice(1, 189)).read(), values[4:133, 1, 1:189, 5:330])
     target = "/v1/arrays/tiled/cells?version=1&box=20:80,0:2,0:190,0:333"
-    plain = tiled._session.send("GET", target, None, lambda response: response.read())
+    plain = tiled._session._connected().call("GET", target, None, 300)
     assert plain == values[20:80].tobytes()
 
 
 def test_a_missing_library_is_named(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_native, "MODULE", "halocline._absent")
     monkeypatch.setattr(_native, "FILE", "libabsent.so")
     with pytest.raises(halocline.HaloclineError, match=r"libabsent\.so is missing"):
         _native.library.__wrapped__()
@@ -88,20 +90,26 @@ def test_an_interrupt_ends_a_read_that_waits(own_cluster: Cluster) -> None:
     values = field("float32")
     array = halocline.connect(own_cluster.dir).put("sea", values)
     pids = [node["pid"] for node in own_cluster.file["nodes"]]
+    cells = np.zeros_like(values)
+    references = sys.getrefcount(cells)
     # A shell's background jobs ignore the signal.
     handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        threading.Timer(0.5, signal.raise_signal, [signal.SIGINT]).start()
-        with pytest.raises(KeyboardInterrupt):
-            array.read()
+            pause(pid)
+        box = tuple(map(range, values.shape))
+        for read in (array.read, lambda: array._session.read(array._source, box, cells)):
+            threading.Timer(0.5, signal.raise_signal, [signal.SIGINT]).start()
+            with pytest.raises(KeyboardInterrupt):
+                read()
     finally:
         signal.signal(signal.SIGINT, handler)
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    assert not _native._lent
     assert_same(array.read(), values)
+    # The extension has let go of the memory, and has not written to it since.
+    assert sys.getrefcount(cells) == references
+    assert not cells.any()
 
 
 @pytest.mark.parametrize("seed", range(4))

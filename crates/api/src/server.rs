@@ -11,7 +11,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use tokio::{select, sync::Semaphore};
+use tokio::{io, select, sync::Semaphore, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::{Api, rate::Rates, routes, sessions::Sessions};
@@ -20,6 +20,8 @@ use crate::{Api, rate::Rates, routes, sessions::Sessions};
 const CONNECTIONS: usize = 8192;
 /// How long a client may keep a connection, or room in the memory budget, without moving a byte.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a connection that has had its last answer is still read from.
+const LINGER: Duration = Duration::from_secs(10);
 
 /// Serves the API to `clients` until the node is parting and has answered those that it has. Each
 /// user may make `request_rate` requests a second.
@@ -48,22 +50,34 @@ pub async fn serve(
         let service = TowerToHyperService::new(router.clone());
         let catalog = catalog.clone();
         tokio::spawn(async move {
-            let mut connection = pin!(
-                http1::Builder::new()
-                    .timer(TokioTimer::new())
-                    .header_read_timeout(PATIENCE)
-                    .serve_connection(TokioIo::new(Box::pin(stream)), service)
-            );
-            let ended = select! {
-                biased;
-                ended = connection.as_mut() => ended,
-                () = catalog.parting() => {
-                    connection.as_mut().graceful_shutdown();
-                    connection.await
+            let mut stream = pin!(stream);
+            let ended = {
+                let mut connection = pin!(
+                    http1::Builder::new()
+                        .timer(TokioTimer::new())
+                        .header_read_timeout(PATIENCE)
+                        .serve_connection(TokioIo::new(stream.as_mut()), service)
+                );
+                select! {
+                    biased;
+                    ended = connection.as_mut() => ended,
+                    () = catalog.parting() => {
+                        connection.as_mut().graceful_shutdown();
+                        connection.await
+                    }
                 }
             };
-            if let Err(cause) = ended {
-                tracing::debug!(%client, %cause, "a client's connection ended");
+            match ended {
+                // A request may be refused before its body has arrived. To close with that unread
+                // would reset the connection, and the client could lose the answer.
+                Ok(()) => {
+                    let mut sink = io::sink();
+                    select! {
+                        _ = timeout(LINGER, io::copy(&mut stream, &mut sink)) => {}
+                        () = catalog.parting() => {}
+                    }
+                }
+                Err(cause) => tracing::debug!(%client, %cause, "a client's connection ended"),
             }
             drop(slot);
         });

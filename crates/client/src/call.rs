@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halocline_core::{Error, ErrorKind, Result, error};
+use halocline_core::{Error, ErrorKind, Result, ensure, error};
 use reqwest::{Method, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::sleep;
@@ -21,12 +21,14 @@ use crate::model::{Contacts, Health};
 const PING: Duration = Duration::from_secs(1);
 /// Nodes fail over inside, so this many answers of "unavailable" mean that it really is.
 const REFUSALS: usize = 8;
+/// The longest that any call may take.
+const LONGEST: Duration = Duration::from_hours(24);
 
 /// A request under `/v1`.
 pub(super) struct Call {
     method: Method,
-    path: Vec<String>,
-    query: Vec<(&'static str, String)>,
+    /// Its path and query, on a host that stands for any node.
+    target: Url,
     body: Option<(&'static str, Bytes)>,
     preferred: Vec<Url>,
     /// The longest that a node may take, even though it answers pings.
@@ -35,9 +37,10 @@ pub(super) struct Call {
 
 impl Call {
     pub fn new(method: Method, path: &[&str]) -> Self {
-        let path = ["v1"].iter().chain(path).map(|&segment| segment.to_owned()).collect();
+        let mut target = Url::parse("http://node/v1").expect("it is a URL");
+        target.path_segments_mut().expect("it has a host").extend(path);
         let limit = Duration::from_secs(300);
-        Self { method, path, query: Vec::new(), body: None, preferred: Vec::new(), limit }
+        Self { method, target, body: None, preferred: Vec::new(), limit }
     }
 
     pub fn get(path: &[&str]) -> Self {
@@ -49,7 +52,7 @@ impl Call {
     }
 
     pub fn query(mut self, name: &'static str, value: impl ToString) -> Self {
-        self.query.push((name, value.to_string()));
+        self.target.query_pairs_mut().append_pair(name, &value.to_string());
         self
     }
 
@@ -74,15 +77,13 @@ impl Call {
 
     /// Marks a call that reads a whole array before it answers.
     pub fn long(self) -> Self {
-        Self { limit: Duration::from_secs(24 * 3600), ..self }
+        Self { limit: LONGEST, ..self }
     }
 
     fn url(&self, node: &Url) -> Url {
         let mut url = node.clone();
-        url.path_segments_mut().expect("it has a host").clear().extend(&self.path);
-        if !self.query.is_empty() {
-            url.query_pairs_mut().extend_pairs(&self.query);
-        }
+        url.set_path(self.target.path());
+        url.set_query(self.target.query());
         url
     }
 }
@@ -98,25 +99,48 @@ enum Miss {
 }
 
 impl Client {
+    /// Makes any call of the HTTP API that is safe to repeat, and gives the answer's body.
+    ///
+    /// `target` is a percent-encoded path with its query. `limit` is how long a node that is alive
+    /// may take.
+    pub async fn request_raw(
+        &self,
+        method: &str,
+        target: &str,
+        json: Option<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes> {
+        let method = method.parse().map_err(|_| error!(Invalid, "{method:?} is no HTTP method"))?;
+        let body = json.map(|json| ("application/json", json));
+        let mut call = Call { body, limit: limit.min(LONGEST), ..Call::new(method, &[]) };
+        let (path, query) = target.split_once('?').unzip();
+        let path = path.unwrap_or(target);
+        call.target.set_path(path);
+        call.target.set_query(query);
+        // A URL resolves `.` and `..` as folders, which would make this a call to another route.
+        ensure!(call.target.path() == path, Invalid, "a name may not start with '.', as in {path}");
+        self.bytes(call).await
+    }
+
+    /// Asks the cluster for its live nodes now. That also shows whether the token works.
+    pub async fn learn_nodes(&self) -> Result<()> {
+        self.nodes.begin_refresh();
+        let Contacts { urls } = parse(&self.fail_over(&Call::get(&["contacts"])).await?)?;
+        self.nodes.learn(&urls);
+        Ok(())
+    }
+
     pub(super) async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
-        serde_json::from_slice(&self.bytes(call).await?).map_err(|cause| {
-            error!(Corrupt, "cannot read the cluster's answer ({cause}); do the versions match?")
-        })
+        parse(&self.bytes(call).await?)
     }
 
     pub(super) async fn bytes(&self, call: Call) -> Result<Bytes> {
         if self.learns && self.nodes.begin_refresh() {
-            tokio::spawn(self.clone().learn_nodes());
+            // A failure here is left for the user's own call to report.
+            let client = self.clone();
+            tokio::spawn(async move { client.learn_nodes().await });
         }
         self.fail_over(&call).await
-    }
-
-    /// A failure here is left for the user's own call to report.
-    async fn learn_nodes(self) {
-        let answer = self.fail_over(&Call::get(&["contacts"])).await.unwrap_or_default();
-        if let Ok(Contacts { urls }) = serde_json::from_slice(&answer) {
-            self.nodes.learn(&urls);
-        }
     }
 
     async fn fail_over(&self, call: &Call) -> Result<Bytes> {
@@ -192,6 +216,12 @@ impl Client {
             None => Err(Miss::Refused(refusal(node, status, &body))),
         }
     }
+}
+
+fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
+    serde_json::from_slice(answer).map_err(|cause| {
+        error!(Corrupt, "cannot read the cluster's answer ({cause}); do the versions match?")
+    })
 }
 
 /// How long to wait, if the answer is that there were too many requests.

@@ -25,16 +25,24 @@ impl Placing {
         F: Future<Output = Result<Job, E>>,
     {
         let is_edit = self.append_dim.is_some() || self.region.is_some();
-        for losses in 0..TRIES - 1 {
-            let start = Instant::now();
-            let job = write().await?;
-            if !is_edit || job.error.as_ref().is_none_or(|it| it.kind != ErrorKind::Conflict) {
-                return Ok(job);
-            }
-            // The more often it has lost, the more writers there are to make room for.
-            let turns = fastrand::f64() * f64::from(losses.min(16));
-            tokio::time::sleep(start.elapsed().mul_f64(turns)).await;
-        }
-        write().await
+        if is_edit { retry_conflicts(write).await } else { write().await }
     }
+}
+
+/// Runs `write`, which makes a new request each time, until its job does not end in a conflict.
+pub async fn retry_conflicts<E, F>(mut write: impl FnMut() -> F) -> Result<Job, E>
+where
+    F: Future<Output = Result<Job, E>>,
+{
+    for losses in 0..TRIES - 1 {
+        let start = Instant::now();
+        let job = write().await?;
+        if job.error.as_ref().is_none_or(|it| it.kind != ErrorKind::Conflict) {
+            return Ok(job);
+        }
+        // The more often it has lost, the more writers there are to make room for.
+        let turns = fastrand::f64() * f64::from(losses.min(16));
+        tokio::time::sleep(start.elapsed().mul_f64(turns)).await;
+    }
+    write().await
 }

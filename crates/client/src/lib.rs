@@ -1,4 +1,4 @@
-//! The Rust client.
+//! The client that the command line and the Python package share.
 //!
 //! Every call is safe to repeat, so a call that meets a dead, stalled or unready node moves to
 //! another. A job that fails is not a failed call: its record comes back, with the cause.
@@ -21,6 +21,7 @@ mod call;
 mod cluster;
 mod edit;
 mod encode;
+mod export;
 mod files;
 mod inspect;
 mod jobs;
@@ -35,8 +36,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use call::Call;
 pub use call::{Probe, probe};
 pub use cluster::{Cluster, Node};
-pub use edit::Placing;
+pub use edit::{Placing, retry_conflicts};
 pub use encode::Cells;
+pub use export::{Destination, ExportFormat};
 use halocline_core::{Result, ensure, error};
 pub use halocline_protocol::model;
 pub use inspect::Plot;
@@ -123,6 +125,23 @@ impl Client {
     /// Stops it from looking for more nodes than it was given, so that every read goes through those.
     pub fn with_given_nodes_only(self) -> Self {
         Self { learns: false, ..self }
+    }
+
+    /// Tells it that the cluster has answered before. Its first call then keeps trying like any
+    /// other, where it would fail at once if no node listened.
+    pub fn resumed(self) -> Self {
+        self.nodes.assume_answered();
+        self
+    }
+
+    /// The URL of the node that it asks first, which has answered if any node has.
+    pub fn node_url(&self) -> String {
+        self.nodes.current().origin().ascii_serialization()
+    }
+
+    /// The URLs of all the nodes that it knows, with [`Client::node_url`] first.
+    pub fn node_urls(&self) -> Vec<String> {
+        self.nodes.known().iter().map(|url| url.origin().ascii_serialization()).collect()
     }
 
     /// How the cluster stands.

@@ -1,7 +1,7 @@
 //! The nodes that a client knows of, and which to try next.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     hash::{BuildHasher, Hash, RandomState},
     net::IpAddr,
     time::{Duration, Instant},
@@ -24,6 +24,8 @@ pub(super) struct Nodes {
 
 #[derive(Default)]
 struct State {
+    /// The node that is asked first. It changes when it has failed and another answers.
+    current: Option<Url>,
     learnt: Vec<Url>,
     refreshed: Option<Instant>,
     failed: HashMap<Url, Instant>,
@@ -42,7 +44,7 @@ impl Nodes {
     pub fn pick(&self, preferred: &[Url]) -> Url {
         let state = self.state.lock();
         let failure = |url: &&Url| state.failed.get(url).filter(|at| at.elapsed() < MEMORY);
-        let all = || preferred.iter().chain(&self.given).chain(&state.learnt);
+        let all = || preferred.iter().chain(self.in_order(&state));
         let best = all().find(|url| failure(url).is_none()).or_else(|| all().min_by_key(failure));
         best.expect("there is always a given node").clone()
     }
@@ -60,6 +62,27 @@ impl Nodes {
         let mut state = self.state.lock();
         state.failed.remove(url);
         state.has_answered = true;
+        if state.current.as_ref().is_none_or(|current| state.failed.contains_key(current)) {
+            state.current = Some(url.clone());
+        }
+    }
+
+    pub fn assume_answered(&self) {
+        self.state.lock().has_answered = true;
+    }
+
+    pub fn current(&self) -> Url {
+        self.state.lock().current.as_ref().unwrap_or(&self.given[0]).clone()
+    }
+
+    /// Each known node once, in the order in which they are tried.
+    pub fn known(&self) -> Vec<Url> {
+        let (state, mut seen) = (self.state.lock(), HashSet::new());
+        self.in_order(&state).filter(|&url| seen.insert(url)).cloned().collect()
+    }
+
+    fn in_order<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a Url> {
+        state.current.iter().chain(&self.given).chain(&state.learnt)
     }
 
     pub fn has_answered(&self) -> bool {
@@ -118,7 +141,7 @@ pub(super) fn parse(text: &str) -> Result<Url> {
     ensure!(
         url.scheme() == "https" || is_loopback(&url),
         Invalid,
-        "{text} would send the token unencrypted; use https for another machine"
+        "{text} would send the token unencrypted; use https:// for another machine"
     );
     Ok(url)
 }
@@ -144,6 +167,19 @@ mod tests {
         let tried: Vec<_> = (0..4).map(attempt).collect();
         let expected = [("keeper", false), ("a", false), ("b", true), ("keeper", true)];
         assert_eq!(tried, expected.map(|(host, all)| (host.to_owned(), all)));
+    }
+
+    #[test]
+    fn a_node_that_fails_any_call_is_left_for_the_next_that_answers() {
+        let nodes = Nodes::new(["https://a:1", "https://b:1"]).unwrap();
+        let [a, keeper] = ["https://a:1", "https://keeper:1"].map(|url| parse(url).unwrap());
+        nodes.answered(&a);
+        nodes.answered(&keeper);
+        assert_eq!(nodes.current(), a);
+        nodes.failed(&a, Instant::now());
+        nodes.answered(&keeper);
+        nodes.answered(&a);
+        assert_eq!([nodes.current(), nodes.pick(&[])], [keeper.clone(), keeper]);
     }
 
     #[test]

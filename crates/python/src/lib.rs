@@ -1,95 +1,45 @@
-//! The Rust client as a shared library, which moves the Python package's cells.
+//! `halocline._rust`: the Rust client as a Python extension module.
 //!
-//! `python/halocline/_native.py` is its only caller. Requests and errors are JSON. A transfer runs
-//! on threads of its own, so that Python can wait for it a moment at a time, and see a Ctrl-C.
+//! The package makes every call through it, so failover, retries and TLS exist once. Requests and
+//! answers cross as JSON, and cells as buffers. `python/halocline/_rust.pyi` has the types.
 
-use std::{
-    ffi::{CStr, CString, c_char},
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+mod runtime;
 
-use halocline_client::Client;
-use halocline_core::{Canvas, Packing, Region, Result, ensure, error};
+use std::{mem::ManuallyDrop, path::PathBuf, process, sync::Arc, time::Duration};
+
+use halocline_client::{Destination, ExportFormat, retry_conflicts};
+use halocline_core::{Canvas, Packing, Region, Result, Step, ensure, error};
 use halocline_protocol::{
     Tiler,
-    model::{ArrayInfo, Part, Ranges},
+    model::{ArrayInfo, Job, Part, Ranges},
 };
+use pyo3::{buffer::PyBuffer, exceptions::PyValueError, prelude::*, types::PyBytes};
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::{runtime::Runtime, task::AbortHandle};
 
-/// The threads that receive. Others decode.
-const THREADS: usize = 8;
-const MOMENT: Duration = Duration::from_millis(50);
+use runtime::{exception, run};
 
-/// Starts the threads of one process, which never end. Gives null if it cannot.
-#[unsafe(no_mangle)]
-pub extern "C" fn halocline_runtime() -> Option<Box<Runtime>> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores.min(THREADS)).max_blocking_threads(cores.max(4));
-    builder.thread_name("halocline").enable_all().build().ok().map(Box::new)
+#[pymodule]
+mod _rust {
+    #[pymodule_export]
+    use super::{Client, until_unmoved};
 }
 
-/// A client, or why there is none.
-pub struct Connection(&'static Runtime, Result<Client>);
-
-#[derive(Deserialize)]
-struct Connect {
-    urls: Vec<String>,
-    token: String,
-    seconds: f64,
+/// One process's connections to one cluster. Many threads may use it at a time.
+#[pyclass(frozen, module = "halocline._rust")]
+struct Client {
+    client: ManuallyDrop<halocline_client::Client>,
+    /// The process that made it. No other may use it.
+    #[pyo3(get)]
+    pid: u32,
 }
 
-/// Makes a client. It calls no node yet.
-///
-/// # Safety
-/// `request` is a C string.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn halocline_connect(
-    runtime: &'static Runtime,
-    request: *const c_char,
-) -> Box<Connection> {
-    // SAFETY: the caller promises it.
-    let request = parse(unsafe { CStr::from_ptr(request) });
-    let client = request.and_then(|Connect { urls, token, seconds }| {
-        let patience = Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX);
-        // The package's own calls use no proxy.
-        Ok(Client::new(urls, &token)?.with_patience(patience).without_proxy())
-    });
-    Box::new(Connection(runtime, client))
-}
-
-/// Closes a client's connections, once its transfers have ended.
-#[unsafe(no_mangle)]
-pub extern "C" fn halocline_disconnect(_: Box<Connection>) {}
-
-/// Cells on their way into or out of Python's memory.
-pub struct Transfer {
-    task: AbortHandle,
-    ended: mpsc::Receiver<Result<serde_json::Value>>,
-    outcome: CString,
-    /// Returns once nothing will touch that memory again.
-    give_back: Box<dyn Fn()>,
-}
-
-impl Connection {
-    fn start<F>(&self, work: impl FnOnce(Client) -> Result<(F, Box<dyn Fn()>)>) -> Box<Transfer>
-    where
-        F: Future<Output = Result<serde_json::Value>> + Send + 'static,
-    {
-        let (work, give_back) = match self.1.clone().and_then(work) {
-            Ok((work, give_back)) => (Ok(work), give_back),
-            Err(cause) => (Err(cause), Box::new(|| ()) as _),
-        };
-        let (end, ended) = mpsc::channel();
-        let task = self.0.spawn(async move { end.send(async { work?.await }.await) });
-        Box::new(Transfer {
-            task: task.abort_handle(),
-            ended,
-            outcome: CString::default(),
-            give_back,
-        })
+impl Drop for Client {
+    fn drop(&mut self) {
+        // In a forked process, the connections and their locks are still the parent's.
+        if self.pid == process::id() {
+            // SAFETY: the field is never used again.
+            unsafe { ManuallyDrop::drop(&mut self.client) };
+        }
     }
 }
 
@@ -99,37 +49,8 @@ struct Read {
     ranges: Ranges,
 }
 
-/// Starts to read a box of an array into `cells`.
-///
-/// # Safety
-/// `request` is a C string. Nothing else uses the `len` bytes at `cells` until [`halocline_end`].
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn halocline_read(
-    connection: &Connection,
-    request: *const c_char,
-    cells: *mut u8,
-    len: usize,
-) -> Box<Transfer> {
-    // SAFETY: the caller promises it, and `halocline_end` has the canvas give the memory back.
-    let (request, memory) =
-        unsafe { (CStr::from_ptr(request), std::slice::from_raw_parts_mut(cells, len)) };
-    connection.start(|client| {
-        let Read { array, ranges } = parse(request)?;
-        let (region, size) = (Region::from(&ranges), array.schema.dtype.size());
-        let fits = region.cells().checked_mul(size as u64) == Some(len as u64);
-        ensure!(fits, Invalid, "box {ranges} does not have {len} bytes");
-        let canvas = Arc::new(Canvas::in_memory(&region, size, memory));
-        let filling = canvas.clone();
-        let read = async move {
-            let paste = move |piece: &Region, cells: &[u8]| filling.paste(piece, cells);
-            client.read_pieces(&array, &region, paste).await.map(Into::into)
-        };
-        Ok((read, Box::new(move || canvas.give_back()) as _))
-    })
-}
-
 #[derive(Deserialize)]
-struct Upload {
+struct SendPart {
     job: u64,
     tiler: Tiler,
     part: Part,
@@ -137,51 +58,122 @@ struct Upload {
     packings: Vec<(f64, f64)>,
 }
 
-/// Encodes an upload's part, and starts to send it. The outcome is its hash.
-///
-/// # Safety
-/// `request` is a C string, and `cells` has `len` bytes.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn halocline_send(
-    connection: &Connection,
-    request: *const c_char,
-    cells: *const u8,
-    len: usize,
-) -> Box<Transfer> {
-    // SAFETY: the caller promises it, and neither is kept.
-    let (request, cells) =
-        unsafe { (CStr::from_ptr(request), std::slice::from_raw_parts(cells, len)) };
-    connection.start(|client| {
-        let Upload { job, tiler, part, packings } = parse(request)?;
-        let packings: Vec<_> = packings.into_iter().map(|it| Packing::new(it.0, it.1)).collect();
-        let region = Region::from(&part.ranges);
-        let tiles = tiler.encode(&region, &region, (&region, cells), &packings)?;
-        let send = async move { client.send_part(job, &part, tiles.into()).await.map(Into::into) };
-        Ok((send, Box::new(|| ()) as _))
-    })
+#[derive(Deserialize)]
+struct Export {
+    array: ArrayInfo,
+    steps: Vec<Step>,
+    format: ExportFormat,
+    overwrite: bool,
 }
 
-/// Waits a moment. Gives null, or `{"Ok": ...}` or `{"Err": ...}`, which lasts until [`halocline_end`].
-#[unsafe(no_mangle)]
-pub extern "C" fn halocline_wait(transfer: &mut Transfer) -> *const c_char {
-    let outcome = match transfer.ended.recv_timeout(MOMENT) {
-        Ok(outcome) => outcome,
-        Err(mpsc::RecvTimeoutError::Timeout) => return std::ptr::null(),
-        Err(_) => Err(error!(Corrupt, "the Rust client has panicked; please report it")),
+#[pymethods]
+impl Client {
+    /// Calls no node yet. `is_resumed` says that the cluster has answered an earlier client.
+    #[new]
+    fn new(urls: Vec<String>, token: &str, patience: f64, is_resumed: bool) -> PyResult<Self> {
+        let client = halocline_client::Client::new(urls, token).map_err(exception)?;
+        let client = client.with_patience(duration(patience)).without_proxy();
+        let client = if is_resumed { client.resumed() } else { client };
+        Ok(Self { client: ManuallyDrop::new(client), pid: process::id() })
+    }
+
+    fn url(&self) -> String {
+        self.client.node_url()
+    }
+
+    fn urls(&self) -> Vec<String> {
+        self.client.node_urls()
+    }
+
+    fn learn_nodes(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, self.client.learn_nodes())
+    }
+
+    fn call<'py>(
+        &self,
+        py: Python<'py>,
+        method: &str,
+        target: &str,
+        json: Option<&[u8]>,
+        seconds: f64,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let json = json.map(|json| json.to_vec().into());
+        let answer = wait(py, self.client.request_raw(method, target, json, duration(seconds)))?;
+        Ok(PyBytes::new(py, &answer))
+    }
+
+    /// Decodes a box of an array straight into `cells`, which nothing else may use meanwhile.
+    fn read(&self, py: Python<'_>, request: &[u8], cells: PyBuffer<u8>) -> PyResult<()> {
+        let Read { array, ranges } = parse(request).map_err(exception)?;
+        let (region, size) = (Region::from(&ranges), array.schema.dtype.size());
+        let fits = region.cells().checked_mul(size as u64) == Some(cells.len_bytes() as u64);
+        if !fits || cells.readonly() || !cells.is_c_contiguous() {
+            return Err(PyValueError::new_err("the cells must be writable, and fit the box"));
+        }
+        // SAFETY: the buffer is writable and contiguous, and is held until this function returns.
+        // By then the canvas has given the memory back, so no task that is still running can reach it.
+        let memory =
+            unsafe { std::slice::from_raw_parts_mut(cells.buf_ptr().cast(), cells.len_bytes()) };
+        let canvas = Arc::new(Canvas::in_memory(&region, size, memory));
+        let filling = canvas.clone();
+        let paste = move |piece: &Region, cells: &[u8]| filling.paste(piece, cells);
+        let ended = wait(py, self.client.read_pieces(&array, &region, paste));
+        canvas.give_back();
+        ended
+    }
+
+    /// Compresses and sends one part of an upload, and gives its hash.
+    fn send_part(&self, py: Python<'_>, request: &[u8], cells: PyBuffer<u8>) -> PyResult<String> {
+        wait(py, async {
+            let SendPart { job, tiler, part, packings } = parse(request)?;
+            ensure!(cells.is_c_contiguous(), Invalid, "a part's cells must be contiguous");
+            // SAFETY: the buffer is contiguous, and outlives this future.
+            let cells =
+                unsafe { std::slice::from_raw_parts(cells.buf_ptr().cast(), cells.len_bytes()) };
+            let pack = |(scale, offset)| Packing::new(scale, offset);
+            let packings: Vec<_> = packings.into_iter().map(pack).collect();
+            let region = Region::from(&part.ranges);
+            let tiles = tiler.encode(&region, &region, (&region, cells), &packings)?;
+            self.client.send_part(job, &part, tiles.into()).await
+        })
+    }
+
+    /// Exports a selection to a path on this machine, or has the nodes export to a URL.
+    fn export(&self, py: Python<'_>, request: &[u8], path: PathBuf) -> PyResult<()> {
+        wait(py, async {
+            let Export { array, steps, format, overwrite } = parse(request)?;
+            let chosen = self.client.selection(&array, steps).await?;
+            let to = Destination { path, format, overwrite };
+            self.client.export_to(&array, chosen, &to, |_| {}).await
+        })
+    }
+}
+
+/// Calls `write`, which gives a job's record, until that job does not end in a conflict.
+#[pyfunction]
+fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
+    let attempt = || async {
+        // `write` calls the client in its turn, which may not happen inside a future.
+        let record = tokio::task::block_in_place(|| {
+            Python::attach(|py| write.call0(py)?.extract::<String>(py))
+        })?;
+        parse::<Job>(record.as_bytes()).map_err(exception)
     };
-    let json = serde_json::to_vec(&outcome).expect("plain data always serialises");
-    transfer.outcome = CString::new(json).expect("JSON escapes zeros");
-    transfer.outcome.as_ptr()
+    let job = run(py, retry_conflicts(attempt))?;
+    Ok(serde_json::to_string(&job).expect("plain data always serialises"))
 }
 
-/// Stops a transfer if it is still running. Its memory is then Python's again.
-#[unsafe(no_mangle)]
-pub extern "C" fn halocline_end(transfer: Box<Transfer>) {
-    transfer.task.abort();
-    (transfer.give_back)();
+/// [Runs](run) a call of the client, and raises its error.
+fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = Result<T>> + Send) -> PyResult<T> {
+    run(py, async { Ok(work.await) })?.map_err(exception)
 }
 
-fn parse<T: DeserializeOwned>(request: &CStr) -> Result<T> {
-    serde_json::from_slice(request.to_bytes())
-        .map_err(|cause| error!(Invalid, "the package and its library do not match: {cause}"))
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
+    serde_json::from_slice(json)
+        .map_err(|cause| error!(Invalid, "the package and its extension do not match: {cause}"))
+}
+
+/// Infinity becomes the longest duration.
+fn duration(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX)
 }
