@@ -54,12 +54,15 @@ pub async fn admit(State(api): State<Api>, mut request: Request, next: Next) -> 
 }
 
 async fn identify(api: &Api, hash: Digest, method: &Method, path: &str) -> Result<User> {
+    let has_keys = || hash == Digest::of(api.secrets.rescue_token().as_bytes());
+    let keyholder = || User { name: FIRST_USER.into(), admin: true };
     match (method.as_str(), path) {
         // A node's metrics matter most when it is cut off.
         (_, "/metrics") => api.catalog().recognise(hash).await,
-        ("POST", "/v1/tokens") if hash == Digest::of(api.secrets.rescue_token().as_bytes()) => {
-            Ok(User { name: FIRST_USER.into(), admin: true })
-        }
+        ("POST", "/v1/tokens") if has_keys() => Ok(keyholder()),
+        _ if path.starts_with("/v1/recovery") => has_keys().then(keyholder).ok_or_else(|| {
+            error!(Unauthenticated, "this takes the cluster's keys; use `halocline recover`")
+        }),
         _ => api.catalog().authenticate(hash).await,
     }
 }

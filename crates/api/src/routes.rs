@@ -16,6 +16,7 @@ mod pages;
 mod parts;
 mod pictures;
 mod plans;
+mod recovery;
 mod space;
 mod submit;
 mod uploads;
@@ -63,6 +64,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(nodes::drain, nodes::undo_drain))
         .routes(routes!(nodes::remove_node))
         .routes(routes!(nodes::can_stop))
+        .routes(routes!(recovery::recover))
+        .routes(routes!(recovery::restored))
         .routes(routes!(lists::contacts))
         .routes(routes!(lists::arrays))
         .routes(routes!(arrays::info, arrays::remove))

@@ -3,8 +3,10 @@
 use halocline_core::Result;
 use reqwest::Method;
 
-use super::{Call, Client};
-use crate::model::{Authority, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo};
+use super::{Call, Client, without_scheme};
+use crate::model::{
+    Authority, Recover, Recovery, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo,
+};
 
 impl Client {
     /// Makes a token for a user. It needs an administrator's token.
@@ -25,6 +27,18 @@ impl Client {
     /// Revokes tokens and their URLs, and gives them once no node can accept them.
     pub async fn revoke_tokens(&self, filter: &TokenFilter) -> Result<Vec<TokenInfo>> {
         self.json(tokens(Method::DELETE, filter)).await
+    }
+
+    /// Rebuilds a catalog whose voters at these addresses or URLs are lost. With none, it only says
+    /// what that would do. It needs the token that is derived from the cluster's keys.
+    pub async fn recover(&self, lost: Option<&[String]>) -> Result<Recovery> {
+        let lost = lost.map(|lost| lost.iter().map(|node| without_scheme(node).into()).collect());
+        self.json(Call::post(&["recovery"]).json(&Recover { lost })).await
+    }
+
+    /// Revokes every token and URL after a restore from a backup. It needs the same token.
+    pub async fn end_restore(&self) -> Result<()> {
+        self.bytes(Call::post(&["recovery", "restored"])).await.map(drop)
     }
 
     /// The Zarr URLs that have not expired.

@@ -13,6 +13,7 @@ mod budget;
 mod chart;
 mod coordinator;
 mod crosscheck;
+mod inventory;
 mod keeper;
 mod lag;
 mod memo;

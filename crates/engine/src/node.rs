@@ -93,6 +93,7 @@ impl Engine {
             committed: Committed::default(),
         }));
         tokio::spawn(engine.clone().take_over_jobs());
+        tokio::spawn(engine.clone().give_inventories());
         tokio::spawn(engine.clone().keep_up());
         tokio::spawn(engine.clone().scrub());
         Ok(engine)

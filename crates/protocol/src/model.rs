@@ -12,6 +12,7 @@ mod jobs;
 mod labels;
 mod lists;
 mod pictures;
+mod recovery;
 mod space;
 
 pub use access::{
@@ -31,6 +32,7 @@ pub use jobs::{
 pub use labels::{Coord, Labels};
 pub use lists::{Contacts, Page};
 pub use pictures::{Axis, Fixed, Map, Sample, Scale, Tick};
+pub use recovery::{Recover, Recovery};
 pub use space::{
     ArrayUsage, Policy, Prune, Pruned, PrunedName, Restore, SetOwner, SetPolicy, SetQuota, SetTtl,
     Taken, Usage, UsagePage, UserUsage,

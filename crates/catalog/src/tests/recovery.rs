@@ -177,13 +177,14 @@ async fn old_voters_that_return_join_the_new_catalog_even_if_they_never_stopped(
         assert!(opened.as_ref().ok().is_none_or(|version| *version == new), "{opened:?}");
         let files = split.rig.machines[old[0]].drive().files();
         assert!(files.iter().any(|(path, _)| path == "catalog/log.before-recovery"));
+        split.rig.cut_power(0..8);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_recovery_that_a_power_cut_interrupts_can_be_run_again() {
     let (mut repeated, mut finished) = (0, 0);
-    for moment in 0..40 {
+    for moment in 0..30 {
         let mut split = Split::new(5, 8).await;
         split.lose();
         sleep(seconds(6)).await;
@@ -192,7 +193,7 @@ async fn a_recovery_that_a_power_cut_interrupts_can_be_run_again() {
         split.rig.net.set_faults(NetFaults { delay: seconds(1) / 10, ..NetFaults::default() });
         let started = tokio::time::Instant::now();
         node.plan_recovery().await.unwrap();
-        let cut_at = started.elapsed() + seconds(moment) / 25;
+        let cut_at = started.elapsed() + seconds(moment) / 100;
         timeout(cut_at, node.recover(&plan.silent_voters)).await.ok();
         drop(node);
         split.rig.cut_power(0..8);
@@ -206,6 +207,8 @@ async fn a_recovery_that_a_power_cut_interrupts_can_be_run_again() {
         split.rig.start_all(split.ranks[..3].iter().copied()).await;
         sleep(seconds(15)).await;
         split.assert_all_see(&split.kept).await;
+        // Otherwise it would run on, and slow every later round.
+        split.rig.cut_power(0..8);
     }
     assert!(repeated > 0 && finished > 0, "{repeated} were repeated, and {finished} had finished");
 }

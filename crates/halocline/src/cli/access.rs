@@ -75,8 +75,8 @@ impl TokenCommand {
     }
 }
 
-/// A client that can only make tokens.
-fn rescuer(cluster: &str, secrets: &Path) -> Result<Client> {
+/// A client that shows the cluster's keys. It can only make tokens, and recover the catalog.
+pub fn rescuer(cluster: &str, secrets: &Path) -> Result<Client> {
     let urls: Vec<String> = if cluster.contains("://") {
         cluster.split(',').map(String::from).collect()
     } else {

@@ -14,6 +14,7 @@ mod nodes;
 mod operations;
 mod placing;
 mod plot;
+mod recover;
 mod run;
 mod selection;
 mod space;
@@ -126,6 +127,8 @@ enum Command {
     Jobs(jobs::Command),
     /// Show the nodes, and how many more losses the data can take
     Status(status::Arguments),
+    /// Rebuild the catalog after most of its voters are lost. With no flag, say what that would do
+    Recover(recover::Arguments),
     /// Manage users' tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -194,11 +197,12 @@ fn run(Arguments { cluster, json, command }: Arguments) -> Result<()> {
 
 async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Result<()> {
     let cluster = cluster.filter(|text| !text.is_empty());
-    let client = || {
-        Client::connect(cluster.as_deref().ok_or_else(|| {
+    let named = || {
+        cluster.as_deref().ok_or_else(|| {
             error!(Invalid, "name a cluster with --cluster DIR_OR_URL, or set HALOCLINE_CLUSTER")
-        })?)
+        })
     };
+    let client = || Client::connect(named()?);
     let folder = |dir: Option<PathBuf>| {
         let named = cluster.as_ref().filter(|cluster| !cluster.contains("://")).map(PathBuf::from);
         dir.or(named).ok_or_else(|| error!(Invalid, "name the cluster's folder with --dir"))
@@ -220,6 +224,7 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Space(command) => command.run(&client()?, out).await,
         Command::Jobs(command) => command.run(&client()?, out).await,
         Command::Status(command) => command.run(&client()?, out).await,
+        Command::Recover(command) => command.run(named()?, out).await,
         Command::Token(command) => command.run(cluster.as_deref(), client, out).await,
         Command::Urls(command) => command.run(&client()?, out).await,
         Command::Ca => access::ca(&client()?, out).await,

@@ -18,3 +18,4 @@ mod up;
 pub use down::down;
 pub use halocline_client::{Cluster, Node};
 pub use up::{Up, up};
+pub(crate) use up::{replace_token, secrets_dir};

@@ -56,13 +56,16 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     }
     let dir = dir.canonicalize()?;
     let _lock = folder::lock(&dir)?;
-    let known = Cluster::find(&dir)?.map(|cluster| cluster.nodes).unwrap_or_default();
+    let (known, known_token) = Cluster::find(&dir)?.map(|it| (it.nodes, it.token)).unzip();
+    let known = known.unwrap_or_default();
     let mut remembered = Remembered::read(&dir)?;
     let count = asked.node_count(known.len(), &remembered)?;
     remembered.racks = asked.racks.or(remembered.racks);
     remembered.settings = asked.settings.or(&remembered.settings);
 
-    let token = secrets(&dir, &remembered)?.admin_token().to_owned();
+    // A recovery revokes the first token, and leaves another in the folder.
+    let first_token = secrets(&dir, &remembered)?.admin_token().to_owned();
+    let token = known_token.filter(|_| remembered.founded).unwrap_or(first_token);
     let mut running = ready::running(&dir, &known).await;
     running.resize(count, false);
     let is_wanted = |&index: &usize| {
@@ -112,7 +115,14 @@ impl Up {
     }
 }
 
-fn secrets_dir(dir: &Path) -> PathBuf {
+/// Has a local cluster's clients use another administrator's token from now on.
+pub(crate) fn replace_token(dir: &Path, token: &str) -> Result<()> {
+    let _lock = folder::lock(dir)?;
+    let cluster = Cluster { token: token.into(), ..Cluster::read(dir)? };
+    folder::write_cluster(dir, &cluster)
+}
+
+pub(crate) fn secrets_dir(dir: &Path) -> PathBuf {
     dir.join("secrets")
 }
 

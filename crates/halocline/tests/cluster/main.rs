@@ -22,6 +22,7 @@ mod plan_faults;
 mod plan_reruns;
 mod plans;
 mod racks;
+mod recovery;
 mod scale;
 mod takeover;
 mod upgrades;
