@@ -37,6 +37,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Sharing a disk](disk-sharing.md) | Bulk work pauses for small jobs |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
+| [Recovering the catalog](recovery.md) | A new generation from the newest surviving log, which assumes the worst of what it lacks |
+| [When a URL expires](url-expiry.md) | By the catalog's clock or most voters' dates, and logged before it is reported |
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |
 | [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
 | [Reuse and deletion](reuse-and-deletion.md) | A folder a shard, and hard links |

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
+use halocline_core::ErrorKind;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, Node, process::Process};
@@ -69,7 +70,13 @@ pub(super) async fn wait(
 }
 
 async fn has_members(client: &Client, ids: &[(usize, String)]) -> bool {
-    let Ok(Ok(status)) = timeout(PROBE * 5, client.status()).await else { return false };
+    let status = match timeout(PROBE * 5, client.status()).await {
+        Ok(Ok(status)) => status,
+        // The folder's token may be revoked, or newer than a restored catalog. Each node has said
+        // that it is ready, and that must then do.
+        Ok(Err(error)) => return error.kind == ErrorKind::Unauthenticated,
+        Err(_) => return false,
+    };
     let alive: HashSet<_> = status.nodes.iter().filter(|it| it.alive).map(|it| &it.id).collect();
     status.ready && ids.iter().all(|(_, id)| alive.contains(id))
 }
