@@ -135,3 +135,15 @@ impl FromStr for Field {
         known.ok_or_else(|| error!(Invalid, "there is no field {name}; use simple or ocean"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_was_stored_without_a_field_generates_the_simple_one() {
+        let stored = serde_json::json!({"Generate": {"seed": 7, "time_axis": 0}});
+        let op: Op = serde_json::from_value(stored).unwrap();
+        assert_eq!(op, Op::Generate { seed: 7, time_axis: 0, field: Field::Simple });
+    }
+}

@@ -336,6 +336,21 @@ fn a_benchmark_reads_every_copy_from_disk_unless_it_is_warm() {
 }
 
 #[test]
+fn the_ocean_field_is_checked_and_compresses_as_real_fields_do() {
+    let shell = Shell::with_sea("up --nodes 1 --copies 1");
+    let data = "--field ocean --shape time=400,depth=5,lat=40,lon=80 --chunks time=8";
+    shell.json(&format!("bench {data} --repeats 1 --no-limit --check all --keep ocean"));
+    let ocean = shell.json("info ocean");
+    assert_eq!(ocean["attrs"]["units"], "degC");
+    let share = ocean["stored_bytes"].as_f64().unwrap() / ocean["bytes"].as_f64().unwrap();
+    assert!((0.45..0.6).contains(&share), "{share}");
+
+    let job = shell.json(&format!("generate again {data}"));
+    assert_eq!(shell.json(&format!("resubmit {}", job["id"]))["request"]["field"], "ocean");
+    assert_eq!(shell.json("info sea")["made_by"], json!({"kind": "generate", "seed": 7}));
+}
+
+#[test]
 fn a_benchmark_that_cannot_be_cold_fails_and_says_why() {
     let shell = Shell(TempDir::with_prefix_in("cli-", "/dev/shm").unwrap());
     shell.json("up --nodes 1 --copies 1");

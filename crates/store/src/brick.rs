@@ -242,18 +242,6 @@ impl Brick {
         }
     }
 
-    /// Reads bytes of its files as they are, as if joined end to end, for timing the disk.
-    pub fn read_unchecked(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<()> {
-        for Part { file, stat, .. } in &self.parts {
-            let size = stat.size;
-            let len = buffer.len().min(size.saturating_sub(offset) as usize);
-            let (here, rest) = buffer.split_at_mut(len);
-            file.read_at(here, offset.min(size))?;
-            (buffer, offset) = (rest, offset.saturating_sub(size));
-        }
-        Ok(())
-    }
-
     /// Reads and checks the tile at this position. Gives its region, and its stored form.
     pub fn read_tile(&mut self, position: &[u64], cells: &mut Buffer) -> Result<(Region, &[u8])> {
         self.prefetch();
