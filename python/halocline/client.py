@@ -188,7 +188,11 @@ class Client(AccessCalls, Space):
             overwrite: As for `put`.
         """
         sizes = {} if region is None else self.open(name).sizes
-        options = {"variable": variable, "concat_dim": concat_dim, "chunks": dict(chunks or {})}
+        options: dict[str, Any] = {
+            "variable": variable,
+            "concat_dim": concat_dim,
+            "chunks": dict(chunks or {}),
+        }
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         options |= {"overwrite": bool(overwrite)}

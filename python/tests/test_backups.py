@@ -1,10 +1,11 @@
-"""An export that has been damaged is refused by an import, and other programs still open a sound one."""
+"""An import refuses a damaged export, and other programs still open a sound one."""
 
 import os
 import shutil
 import struct
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import netCDF4
 import numpy as np
@@ -155,8 +156,8 @@ def test_a_flipped_bit_in_a_netcdf_export_is_refused(
 def test_the_checksums_of_other_programs_are_checked_in_partial_chunks_and_in_shards(
     site: Cluster, tmp_path: Path, codec: str, shards: tuple[int] | None
 ) -> None:
-    store, checksum = tmp_path / "a.zarr", {"name": codec, "configuration": {}}
-    values = np.arange(1.0, 21)
+    store, values = tmp_path / "a.zarr", np.arange(1.0, 21)
+    checksum: Any = {"name": codec, "configuration": {}}
     zarr.create_array(store, data=values, chunks=(32,), shards=shards, compressors=[checksum])
     site.run("import", store, fresh())
     flip(store / "c/0", 16)

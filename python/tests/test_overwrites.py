@@ -1,4 +1,4 @@
-"""An import or a put that would drop times which its name has is refused, unless that is asked for."""
+"""An import or a put that would drop times which its name has is refused without `overwrite`."""
 
 from base64 import b64encode
 from collections.abc import Callable, Iterator

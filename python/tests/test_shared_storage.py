@@ -14,8 +14,8 @@ import pytest
 import xarray as xr
 
 import halocline
-from conftest import BRICK_BYTES, Cluster, started
 from careless_bucket import Careless, careless
+from conftest import BRICK_BYTES, Cluster, started
 from storage import BUCKET
 from support import fresh, sea
 
@@ -109,9 +109,11 @@ def bucket(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[halocline
     folder = tmp_path_factory.mktemp("careless")
     with careless() as server:
         (folder / "locations.toml").write_text(server.location)
-        with started(folder / "cluster", "--locations", folder / "locations.toml") as cluster:
-            with halocline.connect(cluster.dir) as client:
-                yield client, server
+        with (
+            started(folder / "cluster", "--locations", folder / "locations.toml") as cluster,
+            halocline.connect(cluster.dir) as client,
+        ):
+            yield client, server
 
 
 def test_nothing_is_replaced_in_a_bucket_that_ignores_conditions(
