@@ -47,4 +47,5 @@ is refused before the export starts, since any fallback brings that moment back.
 
 The rule compares times and not lengths, because a window that has moved by a day is as long as before. It is in the API, which every client goes through.
 The catalog cannot read dates, so it holds the commit to the version that was compared. One other version is allowed: that of an import with the same times,
-so that the last of two identical imports still wins. Cells without times drop all of them, so they are refused too.
+so that the last of two identical imports still wins. A file or DataArray without times drops all of them, so it is refused too.
+Refusing bare NumPy cells as well was tried, and broke an existing use of `put` that means to replace the array.

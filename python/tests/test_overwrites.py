@@ -102,6 +102,11 @@ def test_a_name_without_times_or_that_was_removed_may_be_replaced(client: halocl
     assert client.put(name, TONIGHT).version == 4
 
 
+def test_bare_cells_replace_any_array(client: halocline.Client) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    assert client.put(name, np.arange(2)).shape == (2,)
+
+
 def test_overwrite_does_not_go_with_an_append(client: halocline.Client) -> None:
     client.put(name := fresh(), ARCHIVE)
     with pytest.raises(halocline.Invalid, match="overwrite"):

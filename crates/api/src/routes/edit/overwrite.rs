@@ -13,6 +13,10 @@ use crate::{Api, blocking, present};
 /// Refuses new labels that lack a time of the current version of `name`. Otherwise it gives what
 /// the catalog needs to hold the commit to this answer, unless neither side has any times.
 pub async fn check(api: &Api, name: &str, new: &Labels) -> Result<Option<Replacing>> {
+    // Bare cells, such as a NumPy array's, are no part of a series and replace whatever is there.
+    if *new == Labels::default() {
+        return Ok(None);
+    }
     let new = times(new).cloned();
     let current = match api.catalog().open(name, None).await {
         Ok(current) => current,
