@@ -4,10 +4,7 @@ use halocline_core::{Labels, Result, Step, check_name};
 use reqwest::Method;
 
 use super::{Call, Client, request_id};
-use crate::model::{
-    self, ArrayInfo, ArraySchema, DiskTest, NodeTiming, NodeUsage, Page, Plan, UrlRequest,
-    Verification, ZarrUrl,
-};
+use crate::model::{self, ArrayInfo, ArraySchema, Page, Plan, UrlRequest, Verification, ZarrUrl};
 
 impl Client {
     /// The current version of every array.
@@ -58,26 +55,6 @@ impl Client {
     /// A read-only Zarr URL for a version.
     pub async fn zarr_url(&self, array: &ArrayInfo, request: &UrlRequest) -> Result<ZarrUrl> {
         self.json(about(array, Method::POST, "url").json(request)).await
-    }
-
-    /// What each live node's process has used since it started.
-    pub async fn node_usage(&self) -> Result<Vec<NodeUsage>> {
-        self.json(Call::get(&["hardware", "usage"])).await
-    }
-
-    /// Drops a version from every node's page cache.
-    pub async fn evict(&self, array: &ArrayInfo) -> Result<Vec<NodeTiming>> {
-        self.json(about(array, Method::POST, "evict").long()).await
-    }
-
-    /// Times the nodes as they read from a version's files while writing scratch files.
-    pub async fn test_disks(&self, array: &ArrayInfo, test: &DiskTest) -> Result<Vec<NodeTiming>> {
-        self.json(about(array, Method::POST, "disk-test").json(test).long()).await
-    }
-
-    /// Times every live node as it downloads from others.
-    pub async fn test_network(&self) -> Result<Vec<NodeTiming>> {
-        self.json(Call::post(&["hardware", "network-test"]).long()).await
     }
 
     /// What these steps would make. Nothing runs.

@@ -23,6 +23,7 @@ mod edit;
 mod encode;
 mod export;
 mod files;
+mod hardware;
 mod inspect;
 mod jobs;
 mod nodes;
