@@ -50,6 +50,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Backups and overwrites](backups.md) | Checksums where other readers do not look, a mark that every node must see, and no dropped times |
 | [Reads](reads.md) | Keepers send stored tiles, and the client decodes them |
 | [Dropped dimensions](dropped-dimensions.md) | A hidden axis of one cell |
+| [Dates](dates.md) | One reading, in the cluster; empty periods are filled in after the reduction |
 | [xarray](xarray.md) | An engine, pinned to one version |
 | [Monitoring](monitoring.md) | Bricks are reported only while watched, and keepers sample pictures |
 | [Revoking tokens, and limits](access.md) | Every node holds the tokens under a lease, which a revocation outwaits |

@@ -16,7 +16,7 @@
 | Copy xarray's reading into Rust | It has two, which depend on the range of the dates, and one of them falls back on guessing the order of day and month |
 | Rewrite the coordinate at import | Arrays that are already stored would keep the fault, and `decode_times=False` would no longer give the file's numbers |
 | Send rewritten units, and let xarray decode them in the client | xarray passes float64 to cftime, which holds only 285 years of microseconds |
-| **Send int64 counts since 1970 beside the stored numbers** | Chosen. The client makes `datetime64` or cftime's dates of them, and reads no units |
+| **Send int64 counts since 1970 beside the stored numbers** | Chosen. The client makes `datetime64` or cftime's dates of them, and reads no units. It has to ask for them, so that other programs still get back just the labels that they uploaded |
 
 Exports and URLs have to go through other programs' parsers. They keep the stored numbers and units where those are on a short list of forms
 that all readers agree on, and are otherwise written as whole counts (`cf/portable.rs`). A list of what is safe was chosen over a list of what is

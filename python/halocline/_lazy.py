@@ -30,7 +30,8 @@ Share = tuple[slice, ...]
 
 def data_array(session: Session, array: Json, key: Key, decode_times: bool = True) -> xr.DataArray:
     """A selection of a version, with the chunks that suit Dask in its encoding."""
-    labels = session.call("GET", route("arrays", array["name"], "labels", version=array["version"]))
+    path = route("arrays", array["name"], "labels", version=array["version"], dates="true")
+    labels = session.call("GET", path)
     sizes = dict(zip(array["dims"], array["shape"], strict=True))
     coords = {coord["name"]: decode_coord(coord, sizes, decode_times) for coord in labels["coords"]}
     cells: Any = indexing.LazilyIndexedArray(_Cells(session, array))

@@ -294,7 +294,9 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """The output's coordinates and attributes, around cells that are not its own."""
         from ._labels import outline  # noqa: PLC0415 - xarray is slow to import.
 
-        return outline(self._ask(labels="true")) if self._operation else self._labelled()
+        if not self._operation:
+            return self._labelled()
+        return outline(self._ask(labels="true", dates="true"))
 
     def _ask(self, **query: object) -> Json:
         return dict(self._session.call("POST", route("plan", **query), _graph.request(self._step)))

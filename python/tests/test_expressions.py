@@ -223,13 +223,11 @@ def test_a_plan_gives_numbers(sides: Sides) -> None:
         assert number(stored.sst) == number(local.sst)
 
 
-def test_a_period_with_no_cells_is_left_out(sides: Sides) -> None:
+def test_a_period_with_no_cells_is_missing(sides: Sides) -> None:
     stored, local = sides
-    expected = local.uneven.resample(time="7D")
-    check(
-        stored.uneven.resample(time="7D").max().compute(),
-        expected.max().sel(time=expected.count().notnull().any(["lat", "lon"])),
-    )
+    expected = local.uneven.resample(time="7D").max()
+    assert expected.isnull().all(["lat", "lon"]).any()
+    check(stored.uneven.resample(time="7D").max().compute(), expected)
 
 
 @pytest.mark.parametrize("calendar", ["standard", "noleap", "360_day", "julian"])

@@ -44,20 +44,32 @@ pub async fn info(
     Ok(Json(ArrayInfo { attrs, ..present::array(&version)? }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct WhichLabels {
+    /// The version, or else the current one.
+    pub version: Option<u64>,
+    /// Whether to add the dates that each time coordinate stands for.
+    #[serde(default)]
+    pub dates: bool,
+}
+
 /// A version's coordinates and attributes.
-#[utoipa::path(get, path = "/v1/arrays/{name}/labels", params(("name" = String, Path), Which),
+#[utoipa::path(get, path = "/v1/arrays/{name}/labels", params(("name" = String, Path), WhichLabels),
     responses((status = OK, body = Labels)))]
 pub async fn labels(
     State(api): State<Api>,
     Path(name): Path<String>,
-    Query(which): Query<Which>,
+    Query(which): Query<WhichLabels>,
 ) -> Reply<impl IntoResponse> {
     let version = api.catalog().open(&name, which.version).await?;
     let stored = api.catalog().labels(&version.labels).await?;
     // The values are held as base64, and again in the JSON text.
-    let room = api.engine.reserve(3 * present::label_bytes(&stored) + date_bytes(&stored)).await;
+    let dates = if which.dates { date_bytes(&stored) } else { 0 };
+    let room = api.engine.reserve(3 * present::label_bytes(&stored) + dates).await;
     let json = blocking(move || -> Result<_> {
-        let labels = with_dates(present::labels(&version, &stored)?);
+        let labels = present::labels(&version, &stored)?;
+        let labels = if which.dates { with_dates(labels) } else { labels.into() };
         Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
     });
     Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json.await?)))

@@ -143,7 +143,8 @@ impl Prepared {
         Ok(labels)
     }
 
-    fn answer(&self, with_labels: bool) -> Result<Planned> {
+    fn answer(&self, detail: &Detail) -> Result<Planned> {
+        let shown = if detail.dates { super::arrays::with_dates } else { Into::into };
         let calculation = &self.calculation;
         let source = &self.versions[calculation.grid()].schema;
         let cells = calculation.output.region.minus(&source.region.start());
@@ -153,7 +154,7 @@ impl Prepared {
             schema: (&calculation.output).into(),
             source_box,
             stages: stages.into_iter().map(present::stage).collect(),
-            labels: with_labels.then(|| self.labels()).transpose()?.map(super::arrays::with_dates),
+            labels: detail.labels.then(|| self.labels()).transpose()?.map(shown),
         })
     }
 }
@@ -164,6 +165,9 @@ pub struct Detail {
     /// Whether to give the output's coordinates and attributes.
     #[serde(default)]
     labels: bool,
+    /// Whether those come with the dates that each time coordinate stands for.
+    #[serde(default)]
+    dates: bool,
 }
 
 /// The array that some steps would make, and the stages that would make it. Nothing runs.
@@ -171,16 +175,18 @@ pub struct Detail {
     responses((status = OK, body = Planned)))]
 pub async fn plan(
     State(api): State<Api>,
-    Query(Detail { labels }): Query<Detail>,
+    Query(detail): Query<Detail>,
     Payload(plan, room): Payload<Plan, PLAN_JSON>,
 ) -> Reply<Json<Planned>> {
+    let labels = detail.labels;
+    ensure!(labels || !detail.dates, Invalid, "dates are a part of labels; add labels=true");
     let prepared = prepare(&api, &plan, labels).await?;
     drop(room);
     let stored = prepared.sources.iter().filter_map(|source| source.labels.as_ref());
     let bytes: u64 = stored.map(|(stored, _)| present::label_bytes(stored)).sum();
     // The values are held as they are, and again as base64.
     let _room = if labels { Some(api.engine.reserve(3 * bytes).await) } else { None };
-    Ok(Json(blocking(move || contain(|| prepared.answer(labels))).await?))
+    Ok(Json(blocking(move || contain(|| prepared.answer(&detail))).await?))
 }
 
 #[cfg(test)]
