@@ -7,7 +7,7 @@ from contextlib import suppress
 import numpy as np
 
 from history.log import LONG_SMOOTHING, Json, coords_of
-from history.reference import Array, Overflow, Plan, Refused, Unfit
+from history.reference import Array, Overflow, Plan, Refused, Unfit, dates
 from history.reference.array import require
 from history.reference.dates import PARTS, PERIODS
 from history.reference.elementwise import BINARY, UNARY
@@ -36,7 +36,8 @@ class Draft:
         rng, times = self._rng, self._plan.last.times
         if times is not None and times.dtype.kind == "f" and rng.random() < 0.2:
             first, last = times[0] + rng.randint(0, 3) - 0.5, times[-1] - rng.randint(0, 2)
-            self._attempt(lambda: {"op": "sel", "ranges": {"t": {"start": first, "stop": last}}})
+            ends = {"start": dates.written(first), "stop": dates.written(last)}
+            self._attempt(lambda: {"op": "sel", "ranges": {"t": ends}})
         is_plain = rng.random() < 0.3
         for _ in range(rng.choice([0, 1, 1, 1, 2, 2] if is_plain else [1, 2, 3, 3, 7])):
             self.add("isel", chance=0.3)

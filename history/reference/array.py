@@ -101,6 +101,7 @@ def select(array: Array, step: Json) -> Array:
         if bounds and step["op"] == "sel":
             require(dim in array.coords, "there are no labels")
             labels = numbers(array.coords[dim])
+            start, stop = dates.days(start), dates.days(stop)
             start, stop = int(np.sum(labels < start)), int(np.sum(labels <= stop))
         start, stop, _ = slice(start, stop).indices(length)
         require(start < stop, "the selection is empty")

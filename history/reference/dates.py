@@ -17,6 +17,15 @@ def _dates(times: NDArray[Any]) -> NDArray[Any]:
     return times if times.dtype.kind == "M" else np.datetime64(EPOCH) + (times * 24).astype("m8[h]")
 
 
+def written(day: float) -> str:
+    """A date as `sel` takes it. The digits to the nanosecond make it an instant."""
+    return str(np.datetime64(EPOCH) + np.timedelta64(round(day * 86_400), "s").astype("m8[ns]"))
+
+
+def days(date: str) -> float:
+    return float((np.datetime64(date) - np.datetime64(EPOCH)) / np.timedelta64(1, "D"))
+
+
 def same(a: NDArray[Any], b: NDArray[Any]) -> bool:
     is_mixed = "M" in (a.dtype.kind, b.dtype.kind)
     return np.array_equal(_dates(a), _dates(b)) if is_mixed else np.array_equal(a, b)
@@ -56,4 +65,4 @@ def period(times: NDArray[Any], name: str) -> NDArray[Any]:
 def every_period(times: NDArray[Any], name: str) -> NDArray[Any]:
     """The labels from the earliest date's period to the latest's, with the empty ones."""
     hours = _dates(times).astype("M8[h]")
-    return np.unique(period(np.arange(hours.min(), hours.max() + 1), name))
+    return np.unique(period(np.arange(hours.min(), hours.max() + np.timedelta64(1, "h")), name))
