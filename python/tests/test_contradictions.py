@@ -196,7 +196,7 @@ def test_a_region_is_held_to_every_scalar(site: Site) -> None:
     for other in [sea()[1], day.assign_coords(run="draft")]:
         with pytest.raises(halocline.Invalid, match="its cells lie at"):
             site.client.put(name, other, region="auto")
-    site.client.put(name, sea())
+    site.client.put(name := fresh(), sea())
     with pytest.raises(halocline.Invalid, match='"tide" has other values'):
         site.client.put(name, sea()[1].assign_coords(tide=7.0), region="auto")
 
