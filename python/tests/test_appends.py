@@ -77,7 +77,7 @@ def test_a_scalar_that_changes_comes_to_lie_along_the_dimension(
     client: halocline.Client, step: int | slice
 ) -> None:
     whole = sea(5).assign_coords(depth=5.0, run=("time", ["old", "old", "old", "new", "old"]))
-    client.put("runs", whole[:2].assign_coords(run="old"))
+    client.put("runs", whole[:2].assign_coords(run="old"), overwrite=True)
     check(client.put("runs", whole[2], append_dim="time"), whole[:3].assign_coords(run="old"))
     check(client.put("runs", whole[step], append_dim="time"), whole[:4])
     check(client.put("runs", whole[4], append_dim="time"), whole)
