@@ -62,6 +62,7 @@ It read 3.3% of a cold run's bytes on the first night, and then at most 0.5%, si
 - **A rerun on an edited version reads no tile that it reuses.** A linked brick is the bytes that were synced, and rot in it the day
   before a commit is no different from rot the day after. Its index is still checked. The price is that a new version can start with a rotten
   copy that nobody has yet found. At first this held for all reuse, which [gave up more than it had to](fault-tests.md#the-second-review).
+  It later turned out to be [wrong for kept work](damage.md) too.
 - **An array that starts small is rewritten when it outgrows its bricks.** Cutting every new array for a long future would
   give one of 8 x 50 x 2041 x 4320 bricks a sixty-fourth of the size. Waiting for a fourfold misfit, and then cutting for eight
   times the length, rewrites only young arrays.
