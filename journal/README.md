@@ -65,6 +65,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Libraries and keys](libraries.md) | The code read against its libraries, and plans at the limits |
 | [Counts](scale-counts.md) | What a job costs as chunks multiply, and the naive designs |
 | [Second tries](second-tries.md) | The catalog keeps an earlier job's placement |
+| [Damage and the scrub](damage.md) | Recorded in each file's modification time |
 | [False damage](false-damage.md) | Alarms with nothing behind them |
 | [Use as a newcomer](newcomer.md) | The manual, followed from a fresh clone |
 | [Large runs](large-runs.md) | 24 to 1,000 machines |
