@@ -49,6 +49,7 @@ impl Members {
         let list = peers.into_values().map(|(rack, peer)| Member {
             alive: !silent.contains(&peer.id),
             draining: update.draining.contains(&peer.id),
+            sanction: update.suspects.get(&peer.id).copied(),
             rack,
             peer,
         });

@@ -32,6 +32,8 @@ pub struct Member {
     pub alive: bool,
     /// Whether its data is being moved off.
     pub draining: bool,
+    /// What is done about it, if it has miscalculated.
+    pub sanction: Option<crate::Sanction>,
     /// What it may fail together with.
     pub rack: Option<String>,
 }

@@ -17,8 +17,8 @@ pub enum Sanction {
 /// A node that was outvoted, and that no operator has cleared since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspicion {
-    /// The job in which it was first outvoted.
-    pub job: JobId,
+    /// The job in which it was first outvoted. None if that was over a request that had no job yet.
+    pub job: Option<JobId>,
     /// What is done about it.
     pub sanction: Sanction,
 }

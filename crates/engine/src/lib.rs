@@ -31,6 +31,7 @@ mod upkeep;
 mod upload;
 mod vitals;
 mod wire;
+mod witness;
 
 use std::time::Duration;
 
@@ -45,6 +46,7 @@ pub use tiler::TILES_BYTES;
 pub use upkeep::Verification;
 pub use upload::Part;
 pub use vitals::Vitals;
+pub use witness::Witnesses;
 
 /// How one node runs. None of these changes a result.
 #[derive(Clone, Debug)]

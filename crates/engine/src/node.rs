@@ -9,7 +9,7 @@ use halocline_store::{Account, Store, Totals};
 use parking_lot::Mutex;
 
 use crate::{
-    Outside, Probe, Reservation, Settings,
+    Outside, Probe, Reservation, Settings, Witnesses,
     budget::Memory,
     coordinator::Post,
     keeper::Runs,
@@ -30,6 +30,7 @@ pub struct Node {
     pub(crate) totals: Totals,
     pub(crate) peers: Peers,
     pub(crate) probe: Probe,
+    pub(crate) witnesses: Witnesses,
     pub(crate) memory: Memory,
     pub(crate) alarms: Arc<Alarms>,
     pub(crate) committed: Committed,
@@ -76,6 +77,7 @@ impl Engine {
             peers: peers.clone(),
         };
         let engine = Self(Arc::new(Node {
+            witnesses: Witnesses::new(catalog.clone(), peers.clone()),
             peers,
             probe,
             runs: Runs::new(memory.memo_bytes),
@@ -107,6 +109,11 @@ impl Engine {
     /// Measures the cluster's hardware.
     pub fn probe(&self) -> &Probe {
         &self.probe
+    }
+
+    /// Has other nodes check what this one works out for a request.
+    pub fn witnesses(&self) -> &Witnesses {
+        &self.witnesses
     }
 
     /// Waits for room for a client's upload or read.

@@ -45,6 +45,7 @@ impl Engine {
             Message::GetFace(call) => reply(call, |call| self.serve_face(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.serve_opinion(call)).await,
+            Message::GetDigest(call) => reply(call, |call| self.witnesses.answer(call)).await,
             Message::GetTiles(call) => {
                 // Kept until the reply has left, or a crowd of readers would fill the outboxes.
                 let room = self.memory.replies.reserve(BATCH_BYTES).await;

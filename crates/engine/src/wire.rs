@@ -96,6 +96,9 @@ calls! {
     /// Has a witness compute what the caller is about to give out.
     Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
 
+    /// Has a witness work out what the caller has for a request, and give its own ID and the hash.
+    Control GetDigest { question: Bytes } -> (NodeId, Digest);
+
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
 

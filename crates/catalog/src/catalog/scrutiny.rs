@@ -1,5 +1,7 @@
 //! Reporting nodes that compute different values.
 
+use std::collections::BTreeSet;
+
 use halocline_core::{NodeId, Result};
 
 use super::Catalog;
@@ -19,5 +21,11 @@ impl Catalog {
     pub async fn dispute(&self, dispute: Dispute) -> Result<Job> {
         let silent = self.0.node.members.silent();
         self.write(Change::Dispute { dispute, silent }).await
+    }
+
+    /// Records that these nodes lost a vote over a request that has no job yet.
+    pub async fn name_suspects(&self, outvoted: BTreeSet<NodeId>) -> Result<()> {
+        let silent = self.0.node.members.silent();
+        self.write(Change::NameSuspects { outvoted, silent }).await
     }
 }

@@ -91,6 +91,11 @@ pub(crate) enum Change {
         dispute: Dispute,
         silent: BTreeSet<NodeId>,
     },
+    /// These nodes lost a vote before any job was recorded. `silent` is as in `Dispute`.
+    NameSuspects {
+        outvoted: BTreeSet<NodeId>,
+        silent: BTreeSet<NodeId>,
+    },
     Cancel {
         job: JobId,
         user: User,

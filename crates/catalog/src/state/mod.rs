@@ -132,6 +132,7 @@ impl State {
                 self.dispute(dispute, &silent, wall_ms);
                 return self.job(job).cloned().map(Applied::Job);
             }
+            Change::NameSuspects { outvoted, silent } => self.name_suspects(&outvoted, &silent),
             Change::Cancel { job, user } => {
                 return self.cancel(job, &user, wall_ms).map(Applied::Job);
             }

@@ -44,6 +44,8 @@ pub(crate) struct RosterUpdate {
     pub retired: Vec<NodeId>,
     /// All that are draining now.
     pub draining: BTreeSet<NodeId>,
+    /// All that are under suspicion now.
+    pub suspects: BTreeMap<NodeId, crate::Sanction>,
     /// Whether `registered` is the whole list, as when some retirements have been forgotten.
     pub whole: bool,
 }
@@ -158,7 +160,8 @@ impl State {
     pub fn roster_since(&self, since: u64) -> RosterUpdate {
         let whole = since == 0 || since < self.roster_horizon;
         let (stamp, draining) = (self.roster_stamp, self.draining.clone());
-        let mut update = RosterUpdate { stamp, draining, whole, ..<_>::default() };
+        let suspects = self.scrutiny().suspects;
+        let mut update = RosterUpdate { stamp, draining, suspects, whole, ..<_>::default() };
         if since == self.roster_stamp {
             return update;
         }

@@ -42,7 +42,7 @@ impl State {
         let mut has_named = false;
         for &node in outvoted.difference(&job.scrutiny.outvoted) {
             self.job_mut(id).scrutiny.outvoted.insert(node);
-            has_named |= self.name_suspect(node, id, silent);
+            has_named |= self.name_suspect(node, Some(id), silent);
         }
         let is_spoiled = !is_settled && attempt == job.scrutiny.attempt;
         if is_spoiled {
@@ -64,8 +64,23 @@ impl State {
         self.job_mut(id).scrutiny.suspects = self.scrutiny().suspects;
     }
 
+    /// Acts on a vote that was held outside any job. What its losers computed before is as doubtful
+    /// as after a dispute, so every running job starts again.
+    pub(super) fn name_suspects(&mut self, outvoted: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>) {
+        let mut has_named = false;
+        for &node in outvoted {
+            has_named |= self.name_suspect(node, None, silent);
+        }
+        if has_named {
+            self.suspects.epoch += 1;
+            for job in Vec::from_iter(self.running.keys().copied()) {
+                self.start_again(job);
+            }
+        }
+    }
+
     /// Puts a node under suspicion. False if it was already, or is unknown.
-    fn name_suspect(&mut self, id: NodeId, job: JobId, silent: &BTreeSet<NodeId>) -> bool {
+    fn name_suspect(&mut self, id: NodeId, job: Option<JobId>, silent: &BTreeSet<NodeId>) -> bool {
         if self.suspects.nodes.contains_key(&id) || !self.nodes.contains_key(&id) {
             return false;
         }

@@ -90,3 +90,19 @@ fn a_node_that_cannot_be_spared_is_set_aside_and_keeps_its_data() {
     assert_eq!(state.sanction(5), Some(Sanction::SetAside));
     assert!(state.draining().is_empty());
 }
+
+#[test]
+fn a_node_outvoted_outside_any_job_is_named_once_and_running_jobs_start_again() {
+    let mut state = State::with_nodes(7);
+    let job = state.start(creation("a", "a")).unwrap();
+    let stamp = state.roster_stamp();
+    for _ in 0..2 {
+        let (outvoted, silent) = ([NodeId(7)].into(), BTreeSet::new());
+        state.run(Change::NameSuspects { outvoted, silent }).unwrap();
+    }
+    assert_eq!(state.suspicion(NodeId(7)).unwrap().job, None);
+    assert_eq!(state.roster_since(stamp).suspects, [(NodeId(7), Sanction::SetAside)].into());
+    assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
+    let again = state.job(job.id).unwrap();
+    assert_eq!((again.scrutiny.epoch, again.scrutiny.attempt), (1, 1));
+}

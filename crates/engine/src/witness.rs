@@ -1,0 +1,147 @@
+//! Checking what a node works out before a job exists, such as the job's program.
+//!
+//! Every keeper uses the one program that is recorded, so comparing their bricks cannot show that a
+//! constant in it is wrong. The node therefore puts the same question to a witness, and compares
+//! the hashes of their answers. The engine does not know what the questions mean.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join};
+use halocline_catalog::{Catalog, Member};
+use halocline_core::{Digest, NodeId, Peer, Result, ensure, error};
+use parking_lot::Mutex;
+
+use crate::{
+    crosscheck::vote::{Ballot, Decision, Suspects},
+    node::errand,
+    peers::Peers,
+    wire::GetDigest,
+};
+
+/// The nodes that may be asked one question. Two are enough, and the rest allow for nodes that have
+/// failed without the catalog knowing yet.
+const MOST_ASKED: usize = 5;
+
+type Answerer = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Digest>> + Send + Sync>;
+
+/// Asks other nodes to repeat this node's work, and repeats theirs.
+#[derive(Clone)]
+pub struct Witnesses {
+    catalog: Catalog,
+    peers: Peers,
+    answerer: Arc<OnceLock<Answerer>>,
+    /// The last node to answer is asked first, since its connection is open and its caches are warm.
+    latest: Arc<Mutex<Option<NodeId>>>,
+}
+
+impl Witnesses {
+    pub(crate) fn new(catalog: Catalog, peers: Peers) -> Self {
+        Self { catalog, peers, answerer: Arc::default(), latest: Arc::default() }
+    }
+
+    /// Sets how this node answers other nodes' questions. Only the first call has any effect.
+    pub fn answer_with(
+        &self,
+        answerer: impl Fn(Bytes) -> BoxFuture<'static, Result<Digest>> + Send + Sync + 'static,
+    ) {
+        self.answerer.get_or_init(|| Box::new(answerer));
+    }
+
+    pub(crate) async fn answer(
+        &self,
+        GetDigest { question }: GetDigest,
+    ) -> Result<(NodeId, Digest)> {
+        let me = self.catalog.me();
+        let answerer = self
+            .answerer
+            .get()
+            .ok_or_else(|| error!(Unavailable, "node {} is starting", me.addr))?;
+        Ok((me.id, answerer(question).await?))
+    }
+
+    /// Gives the value that `own` works out, once a majority has found the same hash for `question`.
+    ///
+    /// It is `Unavailable` otherwise, so that a client tries another node. Outvoted nodes are
+    /// reported to the catalog. A witness may take `patience` before another is asked too, and
+    /// `what` names the value in messages.
+    pub async fn confirm<T>(
+        &self,
+        what: &str,
+        question: Bytes,
+        patience: Duration,
+        own: impl Future<Output = Result<(T, Digest)>>,
+    ) -> Result<T> {
+        if self.catalog.copies() == 1 {
+            return Ok(own.await?.0);
+        }
+        let (me, members, call) =
+            (self.catalog.me(), self.members().await?, GetDigest { question });
+        let suspects: Suspects =
+            members.iter().filter_map(|it| Some((it.peer.id, it.sanction?))).collect();
+        let mut unheard = self.choose(&members);
+        // This node's own refusal is the better message, so the witness's must not cut it short.
+        let (first, own) = join(self.hear(&mut unheard, &call, patience), own).await;
+        let (value, hash) = own?;
+
+        let mut ballot = Ballot::default();
+        ballot.cast(me.id, hash);
+        let mut vote = first?;
+        let decision = loop {
+            ballot.cast(vote.0, vote.1);
+            match ballot.decide(&suspects, !unheard.is_empty()) {
+                Decision::Pending => vote = self.hear(&mut unheard, &call, patience).await?,
+                decision => break decision,
+            }
+        };
+        let Decision::Agreed(agreed) = decision else {
+            let message = format!("nodes differ on {what}, and no majority settled it");
+            tracing::error!(voters = ?Vec::from_iter(ballot.voters()), "{message}");
+            return Err(error!(Unavailable, "{message}; check their hardware"));
+        };
+        let outvoted = ballot.dissenters(agreed);
+        if outvoted.iter().any(|node| !suspects.contains_key(node)) {
+            tracing::error!(?outvoted, "nodes differ on {what}");
+            self.catalog.name_suspects(outvoted).await?;
+        }
+        ensure!(agreed == hash, Unavailable, "node {} has miscalculated {what}", me.addr);
+        Ok(value)
+    }
+
+    /// A node that has just started may not have heard of the others yet.
+    async fn members(&self) -> Result<Arc<Vec<Member>>> {
+        let members = self.catalog.members();
+        if self.choose(&members).is_empty() {
+            self.catalog.fresh_members().await
+        } else {
+            Ok(members)
+        }
+    }
+
+    /// The other live nodes, in order of preference. Each node starts after itself, to share the work.
+    fn choose(&self, members: &[Member]) -> Vec<Peer> {
+        let (me, latest) = (self.catalog.me().id, *self.latest.lock());
+        let mut others: Vec<_> = members.iter().filter(|it| it.alive && it.peer.id != me).collect();
+        others
+            .sort_by_key(|it| (it.sanction.is_some(), Some(it.peer.id) != latest, it.peer.id < me));
+        others.into_iter().take(MOST_ASKED).map(|it| it.peer.clone()).collect()
+    }
+
+    /// The first answer from any of `unheard`, which takes that witness off the list.
+    async fn hear(
+        &self,
+        unheard: &mut Vec<Peer>,
+        call: &GetDigest,
+        patience: Duration,
+    ) -> Result<(NodeId, Digest)> {
+        let addr = &self.catalog.me().addr;
+        ensure!(!unheard.is_empty(), Unavailable, "no other node is up to check node {addr}");
+        let (witness, hash) = self.peers.any(unheard.clone(), call, patience, &errand(0)).await?;
+        unheard.retain(|peer| peer.id != witness);
+        *self.latest.lock() = Some(witness);
+        Ok((witness, hash))
+    }
+}
