@@ -181,6 +181,22 @@ def summarise(runs: list[dict[str, Any]], limits: dict[str, float]) -> None:
         print(line)
 
 
+def conclude(runs: list[dict[str, Any]], args: argparse.Namespace) -> None:
+    """Measures the limits, and reports."""
+    report: dict[str, Any] = {"runs": runs}
+    limits = {}
+    if args.limit:
+        # Where builds store different sizes, all are held to the smallest.
+        sizes = [min(run["output_bytes"] for run in runs if run["op"] == op) for op in args.ops]
+        flag = "--output-bytes=" + ",".join(map(str, sizes))
+        report |= Build(args.limit).call("bench", "limit", args.source, flag)
+        limits = {op: it["seconds"] for op, it in zip(args.ops, report["limits"], strict=True)}
+        print(json.dumps(report["hardware"]))
+    summarise(runs, limits)
+    if args.save:
+        args.save.write_text(json.dumps(report))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("builds", nargs="+", type=Path, help="each build's folder")
@@ -197,28 +213,17 @@ def main() -> None:
 
     machines = Machines(args.leader, args.rank, args.machines)
     builds = [Build(folder) for folder in args.builds]
-    report: dict[str, Any] = {"runs": []}
+    runs = []
     for op in args.ops:
         for _ in range(args.repeats):
             for build in builds:
                 if run := once(build, op, machines, args):
-                    report["runs"].append(run)
+                    runs.append(run)
                     print(describe(run), flush=True)
-    if machines.rank != 0:
-        return
-
-    limits = {}
-    if args.limit:
-        # Where builds store different sizes, all are held to the smallest.
-        runs = report["runs"]
-        sizes = [min(run["output_bytes"] for run in runs if run["op"] == op) for op in args.ops]
-        flag = "--output-bytes=" + ",".join(map(str, sizes))
-        report |= Build(args.limit).call("bench", "limit", args.source, flag)
-        limits = {op: it["seconds"] for op, it in zip(args.ops, report["limits"], strict=True)}
-        print(json.dumps(report["hardware"]))
-    summarise(report["runs"], limits)
-    if args.save:
-        args.save.write_text(json.dumps(report))
+    if machines.rank == 0:
+        conclude(runs, args)
+    # No machine leaves early, or it would start its next benchmark during the limit's measurement.
+    machines.meet()
 
 
 if __name__ == "__main__":
