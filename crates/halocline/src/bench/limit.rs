@@ -38,11 +38,11 @@ pub struct Options {
 /// The limit of one job.
 #[derive(Serialize)]
 pub struct Limit {
-    /// The time of the slowest node, in the best try.
+    /// The time of the best try, had the nodes shared the work in proportion to their speeds.
     pub seconds: f64,
     bytes_read: u64,
     bytes_written: u64,
-    /// Each node's time in that try.
+    /// Each node's time for an equal part, in that try.
     node_seconds: Vec<f64>,
 }
 
@@ -89,12 +89,18 @@ impl Limit {
         {
             let nodes = client.test_disks(source, &test).await?;
             let node_seconds: Vec<f64> = nodes.iter().map(|node| node.seconds).collect();
-            let seconds = node_seconds.iter().copied().fold(0.0, f64::max);
+            let seconds = balanced(&node_seconds);
             tries.push(Self { seconds, bytes_read, bytes_written, node_seconds });
         }
         let best = tries.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
         Ok(best.expect("there is always a first try"))
     }
+}
+
+/// The time that some work takes if quick nodes do more of it, given each node's time for an equal
+/// part. The slowest node's time would let one slow disk flatter every job.
+fn balanced(node_seconds: &[f64]) -> f64 {
+    node_seconds.len() as f64 / node_seconds.iter().map(|seconds| seconds.recip()).sum::<f64>()
 }
 
 impl Hardware {
@@ -141,5 +147,16 @@ impl fmt::Display for Hardware {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quick_nodes_make_up_for_a_slow_one() {
+        assert_eq!(balanced(&[2.0, 2.0, 2.0]), 2.0);
+        assert_eq!(balanced(&[1.0, 4.0]), 1.6);
     }
 }
