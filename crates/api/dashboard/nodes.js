@@ -9,6 +9,7 @@ const MOST_ROWS = 100;
 /** The worst first. */
 const CONDITIONS = [
   "silent",
+  "suspect",
   "full",
   "slow",
   "leaving",
@@ -39,6 +40,7 @@ function used(node) {
 /** @param {Member} node */
 function condition(node) {
   if (!node.alive) return "silent";
+  if (node.suspicion) return "suspect";
   if (node.phase !== "serving") return node.phase;
   return fullness(used(node)) === "bad" ? "full" : node.pace < 75 ? "slow" : "serving";
 }

@@ -34,6 +34,7 @@ interface Member {
   voter: boolean;
   leader: boolean;
   phase: string;
+  suspicion: { job: number | null; set_aside: boolean } | null;
   pace: number;
   stored_bytes: number;
   free_bytes: number;

@@ -24,9 +24,10 @@ pub fn miscalculate(machine: &Machine, kinds: Vec<&'static str>, chance: f64, rn
     let rng = Mutex::new(rng);
     machine.on_computed(move |what, bytes| {
         let mut rng = rng.lock();
-        // A total that short has no values, only the words that describe it.
-        let has_values = !matches!(what, "total" | "sum") || bytes.len() != 16;
-        if kinds.contains(&what) && has_values && rng.f64() < chance {
+        // A reduction's total of no groups has only the two words that describe it.
+        let is_empty_total =
+            matches!(what, "total" | "sum") && bytes.len() == 16 && bytes[..8] == [0; 8];
+        if kinds.contains(&what) && !is_empty_total && rng.f64() < chance {
             bytes[0] ^= rng.u8(1..128) << 1;
         }
     });

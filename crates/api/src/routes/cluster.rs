@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
-use halocline_catalog::Spread;
+use halocline_catalog::{Sanction, Spread};
 use halocline_core::ensure;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -13,7 +13,7 @@ use crate::{
     Api,
     extract::Query,
     failure::Reply,
-    model::{Health, Node, Racks, Status},
+    model::{Health, Node, Racks, Status, Suspicion},
     node_url, present,
 };
 
@@ -83,6 +83,10 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         leader: node.leader,
         phase: present::phase(node.phase),
         waits_for_jobs: node.waits_for_jobs.iter().map(|job| job.0).collect(),
+        suspicion: node.suspicion.map(|it| Suspicion {
+            job: it.job.map(|job| job.0),
+            set_aside: it.sanction == Sanction::SetAside,
+        }),
         pace: node.pace,
         stored_bytes: node.stored_bytes,
         free_bytes: node.free_bytes,

@@ -32,7 +32,7 @@ const JOB_COUNTS: [(&str, &str); 6] = [
     ("bytes_sent", "Bytes that jobs moved between this node and others, at its asking"),
     ("hedges", "Requests for a carry or halo that this node put to a second keeper"),
     ("stand_ins", "Shards copied in a keeper's place, in jobs that this node ended"),
-    ("disagreements", "Stages computed again because keepers disagreed, in jobs that it ended"),
+    ("disagreements", "Times that nodes computed different values, in jobs that it ended"),
 ];
 
 /// This node's metrics and, from the catalog's leader, the cluster's.
@@ -87,6 +87,7 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
         ("ready", "Whether it takes jobs", status.ready.into()),
         ("nodes", "Its nodes", status.nodes.len() as u64),
         ("nodes_alive", "Those heard from lately", sum(|node| node.alive.into())),
+        ("nodes_suspect", "Those caught miscalculating", sum(|it| it.suspicion.is_some().into())),
         ("losses_tolerable", "More nodes that it can lose and read every array", losses.into()),
         ("groups_unavailable", "Groups with no whole, live keeper", backlog.groups_unavailable),
         ("repair_bytes", "Copies that are missing, unchecked or silent", backlog.repair_bytes),

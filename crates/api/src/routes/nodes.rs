@@ -23,7 +23,7 @@ pub async fn drain(
     steer(&api, &node, Course::Drain).await
 }
 
-/// Ends a drain, so that the node takes its share again. For the administrator only.
+/// Ends a drain, so that the node takes its share again, and clears any suspicion of it. For the administrator only.
 #[utoipa::path(delete, path = "/v1/nodes/{node}/drain",
     params(("node" = String, Path, description = "Its id, or its HOST:PORT")),
     responses((status = OK, body = NodeId)))]

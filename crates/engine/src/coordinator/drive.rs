@@ -107,14 +107,12 @@ impl Conductor {
         driver.conductor.absent = ordered.filter(|&id| driver.tally.has_been_absent(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
         driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
-        let (outvoted, what) = match &result {
-            // A wrong total can turn the majority of a shard's keepers against a sound one.
-            Err(Halt::Tied(what)) => (BTreeSet::new(), Some(what.clone())),
-            _ => (driver.tally.outvoted(), None),
-        };
+        let outvoted = driver.tally.outvoted();
         drop(driver);
-        if what.is_some() || !outvoted.is_empty() {
-            let what = what.unwrap_or_else(|| "keepers made different bricks".into());
+        if let Err(Halt::Tied(what)) = &result {
+            self.dispute(spec.policy.tie(run, outvoted, what.clone())).await?;
+        } else if !outvoted.is_empty() {
+            let what = "keepers made different bricks".into();
             self.dispute(spec.policy.dispute(run, outvoted, what)).await?;
         }
         result.map_err(|halt| match halt {

@@ -22,13 +22,13 @@ use std::{
 };
 
 use futures::future::try_join;
-use halocline_catalog::{Catalog, Sanction};
+use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, NodeId, Peer, Result, ensure, error};
 use halocline_platform::Host;
 use halocline_store::Account;
 use parking_lot::Mutex;
 pub use policy::{Coverage, Policy};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vote::{Ballot, Decision};
 
 use crate::{
@@ -42,8 +42,8 @@ const PROVEN_AFTER: u32 = 2;
 const SAMPLE_ONE_IN: u64 = 32;
 /// How often a node that is waiting for witnesses looks whether the catalog has missed them.
 const RECHECK: Duration = Duration::from_millis(100);
-/// How many times witnesses are called that the catalog thinks alive and that do not answer.
-const CALLS: usize = 40;
+/// For this long, witnesses that fail to answer are called again, unless the catalog misses them.
+const CALL_AGAIN_FOR: Duration = Duration::from_secs(4);
 
 /// Why a node computes something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +69,9 @@ pub enum Cost {
 pub struct Claim {
     pub subject: Subject,
     pub cost: Cost,
+    /// Whether it may be made from totals that only the balance checks. Two nodes can then differ
+    /// because one was given a wrong total, so losing the vote does not show a node to be wrong.
+    pub rests_on_balance: bool,
     /// In order of preference. This node is skipped if it is among them.
     pub witnesses: Vec<Peer>,
     /// How long one witness may take before another is asked too.
@@ -191,7 +194,12 @@ impl CrossCheck {
         }
         if !has_won || !outvoted.is_empty() {
             let what = format!("{} and another node differ on {}", me.addr, claim.subject);
-            self.report(outvoted, what).await;
+            let dispute = if claim.rests_on_balance && self.policy.coverage != Coverage::Thorough {
+                self.policy.tie(self.run, outvoted, what)
+            } else {
+                self.policy.dispute(self.run, outvoted, what)
+            };
+            self.report(dispute).await;
         }
         if has_won { Ok(()) } else { self.admit() }
     }
@@ -202,7 +210,8 @@ impl CrossCheck {
     /// failure to reach them is not enough, since it may be the one that is cut off.
     async fn hear_witness(&self, claim: &mut Claim) -> Result<Option<(NodeId, Digest)>> {
         let call = GetOpinion { run: self.run, subject: claim.subject.clone() };
-        for _ in 0..CALLS {
+        let started = Instant::now();
+        loop {
             let witnesses = claim.witnesses.clone();
             let all_missed = async {
                 while witnesses.iter().any(|peer| self.catalog.hears(peer.id)) {
@@ -214,9 +223,13 @@ impl CrossCheck {
                 () = all_missed => return Ok(None),
                 reply = self.peers.any(witnesses.clone(), &call, claim.patience, &self.account) => reply,
             };
-            let Ok(opinion) = reply else {
-                sleep(RECHECK).await;
-                continue;
+            let opinion = match reply {
+                Ok(opinion) => opinion,
+                Err(cause) if started.elapsed() > CALL_AGAIN_FOR => return Err(cause),
+                Err(_) => {
+                    sleep(RECHECK).await;
+                    continue;
+                }
             };
             self.account.merge(&opinion.counts);
             claim.witnesses.retain(|peer| peer.id != opinion.witness);
@@ -225,14 +238,12 @@ impl CrossCheck {
                 return Ok(Some((opinion.witness, hash)));
             }
         }
-        Err(error!(Unavailable, "no witness is answering {}", self.catalog.me().addr))
     }
 
     /// Tells the catalog, which names the outvoted nodes and may start the job again.
-    async fn report(&self, outvoted: BTreeSet<NodeId>, what: String) {
-        tracing::error!(job = %self.run.stage.job, ?outvoted, "{what}");
-        let (catalog, dispute) =
-            (self.catalog.clone(), self.policy.dispute(self.run, outvoted, what));
+    async fn report(&self, dispute: Dispute) {
+        tracing::error!(job = %self.run.stage.job, outvoted = ?dispute.outvoted, "{}", dispute.what);
+        let catalog = self.catalog.clone();
         // The report must outlive the run, which another keeper's answer may bring to its end.
         let reporting = tokio::spawn(async move {
             let is_unheard = |error: halocline_core::Error| error.kind == ErrorKind::Unavailable;

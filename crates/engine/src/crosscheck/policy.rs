@@ -60,6 +60,15 @@ impl Policy {
         let is_settled = !outvoted.is_empty() && outvoted.iter().all(was_all_checked);
         Dispute { job: run.stage.job, attempt: run.attempt, outvoted, is_settled, what }
     }
+
+    /// The report of a disagreement that makes the job start again, whoever was outvoted.
+    pub fn tie(&self, run: RunId, mut outvoted: BTreeSet<NodeId>, what: String) -> Dispute {
+        // A wrong total that nobody checked can turn two nodes against a sound third.
+        if self.coverage != Coverage::Thorough {
+            outvoted.clear();
+        }
+        Dispute { is_settled: false, ..self.dispute(run, outvoted, what) }
+    }
 }
 
 /// Whether the stage uses passes over bricks or files that only one node makes.

@@ -47,32 +47,38 @@ impl<T: Copy + Eq> Ballot<T> {
         self.0.iter().filter(|(_, vote)| **vote != value).map(|(&node, _)| node).collect()
     }
 
-    /// Two equal votes win, if they are a majority. `expects_more` says whether another may come.
+    /// Decides the vote, if that is possible. `expects_more` says whether another vote may come.
     ///
-    /// Suspects may share a fault, so they cannot outvote a sound node by themselves. One vote is
-    /// enough only when every other voter is down or set aside, which already makes two faults.
+    /// Two sound nodes win, if they are a majority of the sound ones. A suspect may share its fault
+    /// with a node that has not been caught yet, so its vote never helps to outvote a sound node.
     pub fn decide(&self, suspects: &Suspects, expects_more: bool) -> Decision<T> {
-        let is_sound = |node: &NodeId| !suspects.contains_key(node);
-        let may_hear_sound_node = expects_more || self.0.keys().any(is_sound);
-        for &value in self.0.values() {
-            let backers =
-                || self.0.iter().filter(|(_, vote)| **vote == value).map(|(node, _)| node);
-            let is_majority = backers().count() >= 2 && 2 * backers().count() > self.0.len();
-            if is_majority && (backers().any(is_sound) || !may_hear_sound_node) {
-                return Decision::Agreed(value);
-            }
+        let votes = |wanted: &dyn Fn(Option<&Sanction>) -> bool| -> Vec<T> {
+            let cast = self.0.iter().filter(|(node, _)| wanted(suspects.get(node)));
+            cast.map(|(_, &value)| value).collect()
+        };
+        let sound = votes(&|sanction| sanction.is_none());
+        if let Some(value) = majority(&sound) {
+            return Decision::Agreed(value);
         }
         if expects_more {
             return Decision::Pending;
         }
-        let is_set_aside = |node: &NodeId| suspects.get(node) == Some(&Sanction::SetAside);
-        let counted: Vec<_> = self.0.iter().filter(|(node, _)| !is_set_aside(node)).collect();
-        match counted[..] {
-            [(node, &value)] if is_sound(node) && self.0.len() <= 2 => Decision::Agreed(value),
-            _ if self.0.len() <= 1 => Decision::Pending,
+        let (all, counted) = (votes(&|_| true), votes(&|it| it != Some(&Sanction::SetAside)));
+        match (&sound[..], majority(&all)) {
+            ([], Some(value)) => Decision::Agreed(value),
+            (&[own], Some(value)) if own == value => Decision::Agreed(value),
+            // Every other voter is down or set aside, which already makes two faults.
+            (&[own], None) if counted.len() == 1 && all.len() <= 2 => Decision::Agreed(own),
+            _ if all.len() <= 1 => Decision::Pending,
             _ => Decision::Tied,
         }
     }
+}
+
+/// The value that has at least two votes, and more than half of them.
+fn majority<T: Copy + Eq>(votes: &[T]) -> Option<T> {
+    let count = |value: &T| votes.iter().filter(|vote| *vote == value).count();
+    votes.iter().copied().find(|value| count(value) >= 2 && 2 * count(value) > votes.len())
 }
 
 #[cfg(test)]
@@ -111,7 +117,11 @@ mod tests {
     }
 
     #[test]
-    fn suspects_cannot_outvote_a_sound_node_by_themselves() {
+    fn a_suspect_never_helps_to_outvote_a_sound_node() {
+        let one = [Sanction::SetAside];
+        assert_eq!(decide("aa", &one, true), Pending);
+        assert_eq!(decide("aab", &one, false), Tied);
+        assert_eq!(decide("aabb", &one, false), Agreed('b'));
         let both = [Sanction::SetAside; 2];
         assert_eq!(decide("aa", &both, true), Pending);
         assert_eq!(decide("aa", &both, false), Agreed('a'));

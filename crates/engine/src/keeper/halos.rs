@@ -227,6 +227,7 @@ impl Run {
         let claim = Claim {
             subject: Subject::Rim { node, brick, bands, span },
             cost: Cost::Pass,
+            rests_on_balance: self.depths[node] > 0,
             witnesses: self.keepers(brick),
             patience: self.patience(node, PATIENCE),
         };

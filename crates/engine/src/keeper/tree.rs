@@ -190,7 +190,14 @@ impl Run {
         if cost == Cost::Slight {
             witnesses.extend(self.nodes_besides(&witnesses, SPARE_WITNESSES));
         }
-        Ok(Claim { subject: Subject::Face { tree, term }, cost, witnesses, patience })
+        let is_scan = matches!(self.formula.nodes[tree.node].action, Action::Scan(_));
+        let adds_totals = match term {
+            Term::Brick(brick) => self.column(tree.node, brick)?.seed().is_some(),
+            _ => true,
+        };
+        let rests_on_balance = (is_scan && adds_totals) || self.depths[tree.node] > 0;
+        let subject = Subject::Face { tree, term };
+        Ok(Claim { subject, cost, rests_on_balance, witnesses, patience })
     }
 
     /// Evaluates a term for a brick or for another block, unless this node is barred from that.

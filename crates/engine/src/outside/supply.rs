@@ -189,6 +189,7 @@ impl Supply {
         let claim = Claim {
             subject: Subject::Imported(grain.clone()),
             cost: Cost::Pass,
+            rests_on_balance: false,
             witnesses: self.witnesses.clone(),
             patience: WITNESS_PATIENCE,
         };

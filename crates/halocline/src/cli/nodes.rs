@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::Shown;
 use crate::{
     client::Client,
-    model::{Node, Phase, Status},
+    model::{Node, Phase, Status, Suspicion},
     node,
     output::{Output, Unit, join, size},
 };
@@ -44,7 +44,7 @@ pub enum Command {
         /// Return only once it keeps nothing
         #[arg(long)]
         wait: bool,
-        /// Stop draining it, and let it take its share again
+        /// Stop draining it, let it take its share again, and trust it if it had miscalculated
         #[arg(long, conflicts_with = "wait")]
         undo: bool,
     },
@@ -133,6 +133,20 @@ pub fn held_up(Node { url, waits_for_jobs: jobs, .. }: &Node) -> Option<String> 
         let jobs = join(jobs, ", ");
         format!("The drain of {url} waits for {noun} {jobs}, which `halocline cancel` would end.")
     })
+}
+
+/// Says what has been done about a node that miscalculated, and what its operator should do.
+pub fn suspected(Node { url, suspicion, .. }: &Node) -> Option<String> {
+    let Suspicion { job, set_aside } = (*suspicion)?;
+    let when = job.map_or("a plan".into(), |job| format!("in job {job}"));
+    let fate = match set_aside {
+        true => "and is set aside",
+        false => "and all its work is now checked, since two other nodes are set aside already",
+    };
+    Some(format!(
+        "Node {url} miscalculated {when}, {fate}. Replace it, or test its hardware and then \
+         run `halocline node drain {url} --undo`."
+    ))
 }
 
 /// Shows the bytes that are `left` until there are none, and gives the status then.

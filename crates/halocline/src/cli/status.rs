@@ -6,7 +6,7 @@ use anyhow::Result;
 use halocline_core::{Error, ErrorKind, error};
 use tokio::time::{sleep, timeout};
 
-use super::nodes::{POLL, held_up, watch};
+use super::nodes::{POLL, held_up, suspected, watch};
 use crate::{
     client::Client,
     model::{Node, Phase, Racks, Status},
@@ -65,6 +65,7 @@ fn nodes(status: &Status) -> String {
     let row = |node: &Node| {
         let state = match node.phase {
             _ if !node.alive => "silent",
+            Phase::Joining | Phase::Serving if node.suspicion.is_some() => "suspect",
             Phase::Joining => "joining",
             Phase::Serving => "alive",
             Phase::Draining => "draining",
@@ -122,10 +123,10 @@ fn summary(status: &Status) -> String {
         format!("\nThe oldest check of a stored file was at most {age} ago.")
     });
     let racks = status.racks.map(|it| racks(status, it)).unwrap_or_default();
-    let drains: String =
-        status.nodes.iter().filter_map(held_up).map(|it| format!("\n{it}")).collect();
+    let notes = status.nodes.iter().flat_map(|node| [suspected(node), held_up(node)]).flatten();
+    let notes: String = notes.map(|it| format!("\n{it}")).collect();
     format!(
-        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{drains}",
+        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{notes}",
         counted(status.nodes.len(), "node")
     )
 }

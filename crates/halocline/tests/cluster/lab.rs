@@ -1,6 +1,7 @@
 //! A cluster that lives as long as one test.
 
 use std::{
+    ffi::OsString,
     fs,
     path::{Path, PathBuf},
     sync::LazyLock,
@@ -38,7 +39,7 @@ pub struct Lab {
 /// A cluster's folder, before or after it has started. Dropping it stops the nodes.
 pub struct Folder {
     dir: TempDir,
-    env: Vec<(&'static str, &'static str)>,
+    env: Vec<(&'static str, OsString)>,
     _turn: SemaphorePermit<'static>,
 }
 
@@ -55,7 +56,7 @@ impl Folder {
 
     /// Sets a variable for every node.
     pub fn env(mut self, name: &'static str, value: &'static str) -> Self {
-        self.env.push((name, value));
+        self.env.push((name, value.into()));
         self
     }
 
@@ -97,6 +98,13 @@ impl Lab {
     pub async fn up(&mut self, flags: &str) {
         self.cluster = self.folder.up(flags).await;
         self.client = Client::of(&self.cluster).unwrap();
+    }
+
+    /// As [`Lab::up`], with a variable that only those nodes get.
+    pub async fn up_with(&mut self, name: &'static str, value: impl Into<OsString>) {
+        self.folder.env.push((name, value.into()));
+        self.up("").await;
+        self.folder.env.pop();
     }
 
     /// What a command line prints if it succeeds, or else its complaint.

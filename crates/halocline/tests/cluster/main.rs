@@ -18,6 +18,7 @@ mod lab;
 mod labels;
 mod lists;
 mod losses;
+mod miscalculation;
 mod plan_faults;
 mod plan_reruns;
 mod plans;

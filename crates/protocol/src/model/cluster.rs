@@ -96,6 +96,8 @@ pub struct Node {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<u64>,
+    /// Whether it has been caught miscalculating, and no operator has cleared it since.
+    pub suspicion: Option<Suspicion>,
     /// The data that it keeps, or is copying. A brick counts once for each version that has it.
     pub stored_bytes: u64,
     /// Its speed in recent large jobs, in percent of the median node's. New arrays favour fast nodes.
@@ -107,6 +109,16 @@ pub struct Node {
     /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
     /// the leader has heard from it.
     pub oldest_check_seconds: Option<u64>,
+}
+
+/// What is known of a node that two others outvoted. Ending its drain clears it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Suspicion {
+    /// The job in which it was first outvoted, unless that was over a plan and so before any job.
+    pub job: Option<u64>,
+    /// Whether it computes nothing for other nodes, and is drained if it can be spared. Otherwise
+    /// two nodes are set aside already, and all that it computes is checked.
+    pub set_aside: bool,
 }
 
 /// Where a node is in its life.

@@ -6,6 +6,7 @@ mod disks;
 mod imports;
 mod links;
 mod messages;
+mod miscalculation;
 mod moves;
 mod repairs;
 mod retries;

@@ -30,39 +30,41 @@ impl Outline {
 impl Tally {
     /// The nodes whose copy of some shard lost a vote.
     pub fn outvoted(&self) -> BTreeSet<NodeId> {
-        let shards = self.shards.values();
-        shards.filter_map(|shard| Some(shard.ballot.dissenters(shard.agreed?))).flatten().collect()
+        let losers = self.shards.values().filter_map(|shard| match shard.decision {
+            Decision::Agreed(outline) => Some(shard.ballot.dissenters(outline)),
+            Decision::Pending | Decision::Tied => None,
+        });
+        losers.flatten().collect()
+    }
+
+    /// Fails if some shard's keepers differ, with no majority.
+    pub(super) fn check_ties(&self) -> Result<(), Halt> {
+        let Some(tied) = self.shards.values().find(|it| it.decision == Decision::Tied) else {
+            return Ok(());
+        };
+        let voters = Vec::from_iter(tied.ballot.voters().map(|id| &*self.nodes[&id].peer.addr));
+        Err(Halt::Tied(format!("nodes {} made different bricks", voters.join(" and "))))
     }
 
     /// Notes which of the nodes that are down the catalog has missed too. Their votes are given up.
-    pub(super) fn note_missed(&mut self, members: &[Member]) -> Result<(), Halt> {
+    pub(super) fn note_missed(&mut self, members: &[Member]) {
         for (id, node) in &mut self.nodes {
             let is_heard = |member: &Member| member.peer.id == *id && member.alive;
             node.is_missed = node.is_down && !members.iter().any(is_heard);
         }
-        self.open.clone().into_iter().try_for_each(|index| self.count_votes(index))
+        self.open.clone().into_iter().for_each(|index| self.count_votes(index));
     }
 
     /// Decides a shard if that is possible yet, and counts its receipts.
-    pub(super) fn count_votes(&mut self, index: u32) -> Result<(), Halt> {
+    pub(super) fn count_votes(&mut self, index: u32) {
         let shard = &self.shards[&index];
         let decision = match &shard.first_duty {
             // An upload's client gave the hashes of its bricks.
             Duty::Gather(page) => Decision::Agreed(Outline { page: page.hash(), balance: 0 }),
             _ => shard.ballot.decide(&self.suspects, self.expects_vote(index)),
         };
-        self.shard(index).agreed = match decision {
-            Decision::Agreed(outline) => Some(outline),
-            Decision::Pending => None,
-            Decision::Tied => {
-                let voters = self.shards[&index].ballot.voters();
-                let voters = Vec::from_iter(voters.map(|id| &*self.nodes[&id].peer.addr));
-                let voters = voters.join(" and ");
-                return Err(Halt::Tied(format!("nodes {voters} made different bricks")));
-            }
-        };
+        self.shard(index).decision = decision;
         self.recount(index);
-        Ok(())
     }
 
     /// Whether a node is still computing the shard. The coordinator's own failure to reach one does

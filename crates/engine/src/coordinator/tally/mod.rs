@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use self::ballot::Outline;
 use crate::{
-    crosscheck::vote::{Ballot, Suspects},
+    crosscheck::vote::{Ballot, Decision, Suspects},
     wire::{Duty, DutyState, Report, Sealed, Ticket},
 };
 
@@ -46,9 +46,9 @@ struct Shard {
     keepers: Vec<Peer>,
     first_duty: Duty,
     attempts: BTreeMap<NodeId, Attempt>,
-    /// What each node that computed it found, and the result of that vote if there is one.
+    /// What each node that computed it found, and the result of that vote.
     ballot: Ballot<Outline>,
-    agreed: Option<Outline>,
+    decision: Decision<Outline>,
     /// How long the quickest keeper took.
     quickest: Option<Duration>,
 }
@@ -107,7 +107,7 @@ impl Tally {
                 first_duty: duty.clone(),
                 attempts: BTreeMap::new(),
                 ballot: Ballot::default(),
-                agreed: None,
+                decision: Decision::Pending,
                 quickest: None,
             };
             tally.shards.insert(index, shard);
@@ -227,7 +227,7 @@ impl Tally {
                 _ => {}
             }
             attempt.state = state;
-            self.count_votes(index)?;
+            self.count_votes(index);
         }
         refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
     }
@@ -264,9 +264,9 @@ impl Tally {
 
     /// The live nodes that have the shard as its keepers agreed it to be.
     fn holders(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
-        let agreed = self.shards[&index].agreed;
+        let decision = self.shards[&index].decision;
         let sealed = self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)));
-        sealed.filter(move |(_, sealed)| Some(Outline::of(sealed)) == agreed)
+        sealed.filter(move |(_, sealed)| decision == Decision::Agreed(Outline::of(sealed)))
     }
 
     /// The holders that count towards a commit.
@@ -275,7 +275,9 @@ impl Tally {
     }
 
     fn recount(&mut self, index: u32) {
-        if self.receipts(index).count() < self.copies {
+        // The other shards of a run with a tie go on, since their votes may show who is wrong.
+        let is_tied = self.shards[&index].decision == Decision::Tied;
+        if !is_tied && self.receipts(index).count() < self.copies {
             self.open.insert(index)
         } else {
             self.open.remove(&index)
@@ -287,6 +289,7 @@ impl Tally {
         if !self.open.is_empty() {
             return Ok(None);
         }
+        self.check_ties()?;
         let finish = |(&index, shard): (&u32, &Shard)| {
             let mut holders: Vec<_> = self.receipts(index).collect();
             // A keeper that caught up keeps its place, so that no new group is needed.

@@ -21,7 +21,7 @@ const STAND_INS: usize = 8;
 impl Tally {
     /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
-        self.note_missed(members)?;
+        self.note_missed(members);
         let changed = self.staff(self.open.clone(), members, now);
         let is_first_try = |(_, attempt): (_, &Attempt)| {
             attempt.state == DutyState::Working && attempt.failure.is_none()

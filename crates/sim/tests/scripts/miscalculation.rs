@@ -1,0 +1,139 @@
+//! One node that computes wrongly: always, or just once.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use fastrand::Rng;
+use halocline_catalog::{JobState, Sanction};
+use halocline_sim::{Cluster, Setup, miscalculate, suspects};
+use serde_json::{Value, json};
+
+use crate::{SECOND, chain, committed, cumsum, derive, noise, play};
+
+fn sum() -> Value {
+    json!([{"op": "sum", "dims": ["time"]}])
+}
+
+fn last_days() -> Value {
+    json!([{"op": "cumsum", "dim": "time"}, {"op": "isel", "ranges": {"time": {"start": 60, "stop": 64}}}])
+}
+
+/// Changes the `nth` value of a kind that any node computes. Gives that node, once there is one.
+fn spoil_once(cluster: &Cluster, kind: &'static str, nth: u32) -> impl Fn() -> Option<usize> {
+    let (seen, culprit) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicU32::new(u32::MAX)));
+    for (node, machine) in (0..).zip(&cluster.machines) {
+        let (seen, culprit) = (seen.clone(), culprit.clone());
+        machine.on_computed(move |what, bytes| {
+            if what == kind && seen.fetch_add(1, Relaxed) == nth {
+                bytes[5] ^= 1;
+                culprit.store(node, Relaxed);
+            }
+        });
+    }
+    move || Some(culprit.load(Relaxed)).filter(|&node| node != u32::MAX).map(|node| node as usize)
+}
+
+fn keeps_bricks(cluster: &Cluster, node: usize) -> bool {
+    cluster.machines[node].drive().files().iter().any(|(path, _)| path.starts_with("shards/"))
+}
+
+/// With bricks this large, [`noise`] has so few that every pass is checked.
+fn few_bricks(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed);
+    setup.settings.brick_bytes = Some(512);
+    setup
+}
+
+#[test]
+fn a_node_that_is_always_wrong_gives_out_nothing_and_is_named() {
+    let cases = [("total", sum()), ("total", last_days()), ("sum", cumsum()), ("halo", chain())];
+    for (kind, steps) in cases {
+        let mut named = 0;
+        for node in 0..7 {
+            let mut setup = Setup::new(node as u64);
+            setup.settings.brick_bytes = Some(128);
+            let cluster = Cluster::new(setup);
+            play(&cluster, async |client, source| {
+                miscalculate(&cluster.machines[node], vec![kind], 1.0, Rng::with_seed(0));
+                derive(client, &source, &steps).await;
+                let suspects = suspects(client).await;
+                assert!(suspects.keys().all(|&suspect| suspect == node), "{suspects:?}");
+                named += suspects.len();
+                // Whatever it kept is of no use to a rerun.
+                cluster.machines[node].on_computed(|_, _| {});
+                derive(client, &source, &steps).await;
+            });
+        }
+        assert!(named > 0, "no node that was wrong in a {kind} was ever asked for one");
+    }
+}
+
+#[test]
+fn one_flipped_bit_is_outvoted_and_settled_where_it_happened() {
+    let cases = [
+        ("cells", cumsum()),
+        ("total", sum()),
+        ("results", sum()),
+        ("total", last_days()),
+        ("halo", json!([{"op": "smooth", "dims": ["time", "y"]}])),
+    ];
+    for (kind, steps) in cases {
+        for nth in 0..2 {
+            let cluster = Cluster::new(few_bricks(nth.into()));
+            play(&cluster, async |client, source| {
+                let culprit = spoil_once(&cluster, kind, nth);
+                let (_, job) = derive(client, &source, &steps).await;
+                let culprit = culprit().expect("the bit was flipped");
+                assert_eq!(suspects(client).await, BTreeMap::from([(culprit, Sanction::SetAside)]));
+                assert_eq!((job.stats.counts["disagreements"], job.scrutiny.attempt), (1, 0));
+            });
+        }
+    }
+}
+
+#[test]
+fn one_flipped_bit_that_cannot_be_traced_starts_the_job_again_and_blames_nobody() {
+    for (kind, steps) in [("total", cumsum()), ("sum", cumsum()), ("halo", chain())] {
+        let cluster = Cluster::new(few_bricks(0));
+        play(&cluster, async |client, source| {
+            let culprit = spoil_once(&cluster, kind, 0);
+            let (_, job) = derive(client, &source, &steps).await;
+            assert!(culprit().is_some());
+            assert_eq!((job.scrutiny.own_restarts, suspects(client).await.len()), (1, 0), "{kind}");
+        });
+    }
+}
+
+#[test]
+fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
+    let cluster = Cluster::new(few_bricks(0));
+    play(&cluster, async |client, source| {
+        let culprit = spoil_once(&cluster, "total", 0);
+        client.always_reuse();
+        // The job waits a second for this keeper, so it is cancelled before it draws its balance.
+        let sleeper = (0..7).find(|&node| keeps_bricks(&cluster, node)).unwrap();
+        cluster.pause(sleeper, true);
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.until(|| culprit().is_some()).await;
+        assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
+        cluster.pause(sleeper, false);
+        cluster.sleep(SECOND).await;
+        let (_, job) = derive(client, &source, &last_days()).await;
+        assert_eq!(job.stats.counts["disagreements"], 1);
+    });
+}
+
+#[test]
+fn a_reader_that_decodes_wrongly_is_outvoted() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        miscalculate(&cluster.machines[3], vec!["import"], 1.0, Rng::with_seed(0));
+        committed(client, client.import("c", noise(5), &[4, 8]).await).await;
+        assert_eq!(suspects(client).await, BTreeMap::from([(3, Sanction::SetAside)]));
+    });
+}
