@@ -8,6 +8,7 @@
 //! - A list of [`Step`]s is what a user asks for. The planner turns it into a [`Program`] of [`Stage`]s.
 
 mod canvas;
+mod counters;
 mod dtype;
 mod error;
 mod formula;
@@ -32,6 +33,7 @@ mod step;
 mod tree;
 
 pub use canvas::Canvas;
+pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result};
 pub use formula::{Action, Formula, Node, Stored};
