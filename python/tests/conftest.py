@@ -75,12 +75,3 @@ def client(cluster: Cluster) -> Iterator[halocline.Client]:
     """The administrator's client of the shared cluster."""
     with halocline.connect(cluster.dir) as connected:
         yield connected
-
-
-@pytest.fixture(scope="session")
-def sample_data() -> Path:
-    """The folder of third-party sample files. Tests that need it are skipped without it."""
-    folder = Path(__file__).resolve().parents[3] / "shared" / "data"
-    if not folder.is_dir():
-        pytest.skip(f"no sample files in {folder}")
-    return folder

@@ -1,9 +1,7 @@
-"""A real S3-compatible server on loopback. Its binary is `MINIO_BIN`, or `minio` on the PATH."""
+"""A real S3-compatible server on loopback."""
 
-import os
 import secrets
 import select
-import shutil
 import socket
 import socketserver
 import struct
@@ -53,10 +51,8 @@ class Storage:
 
 
 @contextmanager
-def serving(folder: Path) -> Iterator[Storage]:
+def serving(binary: str, folder: Path) -> Iterator[Storage]:
     """A server that keeps its data in `folder`, and is stopped afterwards."""
-    binary = os.environ.get("MINIO_BIN") or shutil.which("minio")
-    assert binary, "no minio binary; run scripts/test, or set MINIO_BIN"
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = f"127.0.0.1:{free.getsockname()[1]}"
     storage = Storage(address, secrets.token_hex(8), secrets.token_hex(20))

@@ -164,7 +164,10 @@ def real(folder: Path) -> Sea:
     return sea
 
 
-@pytest.fixture(scope="module", params=["generated", "real"])
+@pytest.fixture(
+    scope="module",
+    params=["generated", pytest.param("real", marks=pytest.mark.needs("sample_data"))],
+)
 def seas(request: pytest.FixtureRequest, client: halocline.Client) -> tuple[Sea, Sea]:
     """The same inputs twice. A generated chunk fills a brick, so every axis has several."""
     if request.param == "real":

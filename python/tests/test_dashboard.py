@@ -1,4 +1,4 @@
-"""The dashboard, in a real browser: `CHROMIUM_BIN`, or else `chromium` on the PATH."""
+"""The dashboard, in a real browser."""
 
 import itertools
 import os
@@ -26,11 +26,9 @@ expect.set_options(timeout=60_000)
 
 
 @pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    binary = os.environ.get("CHROMIUM_BIN") or shutil.which("chromium")
-    assert binary, "no chromium; install it, or set CHROMIUM_BIN"
+def browser(chromium: str) -> Iterator[Browser]:
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=binary)
+        yield playwright.chromium.launch(executable_path=chromium)
 
 
 @pytest.fixture

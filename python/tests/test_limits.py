@@ -1,7 +1,6 @@
 """The stated limits, and names that would be dangerous if they were taken for anything but text."""
 
 import re
-import resource
 import socket
 from contextlib import ExitStack
 from http.client import HTTPConnection
@@ -85,11 +84,8 @@ def test_chunks_are_not_counted(client: halocline.Client) -> None:
     assert array.cumsum("time").submit(fresh()).result().read()[-1].tolist() == [1000] * 1000
 
 
+@pytest.mark.usefixtures("many_open_files")
 def test_5000_readers_of_one_url_may_all_connect_before_any_asks(client: halocline.Client) -> None:
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    if 0 < most < 6000:
-        pytest.skip(f"only {most} files may be open")
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     array = client.put(fresh(), [1])
     url = urlsplit(array.zarr_url())
     with ExitStack() as stack:

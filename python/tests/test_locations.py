@@ -49,11 +49,11 @@ class Site:
 
 
 @pytest.fixture(scope="module")
-def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
+def site(minio: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
     folder = tmp_path_factory.mktemp("site")
     for name in ["in", "out"]:
         (folder / name).mkdir()
-    with serving(tmp_path_factory.mktemp("minio")) as storage:
+    with serving(minio, tmp_path_factory.mktemp("minio")) as storage:
         (folder / "locations.toml").write_text(
             f'[[location]]\nurl = "file://{folder}/in"\n'
             f'[[location]]\nurl = "file://{folder}/out/"\nwrite = true\n'

@@ -3,7 +3,6 @@
 mod locate;
 mod netcdf;
 mod panics;
-mod samples;
 mod write;
 mod zarr;
 

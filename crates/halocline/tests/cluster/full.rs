@@ -1,5 +1,8 @@
-//! Disks that fill up. This needs the right to mount, and checks nothing without it. The test of the
+//! Disks that fill up. These tests need the right to mount, so they are built only with the feature
+//! `mount-tests`, and `scripts/test` runs them in a mount namespace of their own. The test of the
 //! same name in `crates/sim/tests/scripts/disks.rs` always runs, and asserts the same promises.
+
+#![cfg(feature = "mount-tests")]
 
 use std::{fs, path::PathBuf, process::Command, time::Duration};
 
@@ -16,11 +19,13 @@ use crate::{
 struct SmallDisk(PathBuf);
 
 impl SmallDisk {
-    fn mount(path: PathBuf) -> Option<Self> {
+    fn mount(path: PathBuf) -> Self {
         fs::create_dir(&path).unwrap();
         let mut mount = Command::new("mount");
         let output = mount.args(["-t", "tmpfs", "-o", "size=48m", "tmpfs"]).arg(&path).output();
-        output.is_ok_and(|output| output.status.success()).then(|| Self(path))
+        let output = output.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Self(path)
     }
 }
 
@@ -31,14 +36,11 @@ impl Drop for SmallDisk {
 }
 
 /// The disks come second, so that they are unmounted before their folder is removed.
-async fn start() -> Option<(Lab, Vec<SmallDisk>)> {
+async fn start() -> (Lab, Vec<SmallDisk>) {
     let folder = Folder::new().await;
     let disks = (0..5).map(|node| SmallDisk::mount(folder.path().join(format!("node{node}"))));
-    let Some(disks) = disks.collect::<Option<Vec<_>>>() else {
-        eprintln!("not run: this user cannot mount a tmpfs");
-        return None;
-    };
-    Some((folder.start("--nodes 5 --brick-bytes 256KiB --no-compress").await, disks))
+    let disks = disks.collect();
+    (folder.start("--nodes 5 --brick-bytes 256KiB --no-compress").await, disks)
 }
 
 fn sea(seed: u64) -> Array {
@@ -47,7 +49,7 @@ fn sea(seed: u64) -> Array {
 
 #[tokio::test]
 async fn a_job_that_was_admitted_and_fills_the_disks_fails_and_can_be_resumed() {
-    let Some((lab, disks)) = start().await else { return };
+    let (lab, disks) = start().await;
     let sea = lab.put("sea", sea(0)).await;
     // The other two have room for the job's estimate, and cannot hold three copies.
     let ballast = Vec::from_iter(disks[..3].iter().map(|disk| disk.0.join("ballast")));
@@ -71,7 +73,7 @@ async fn a_job_that_was_admitted_and_fills_the_disks_fails_and_can_be_resumed() 
 
 #[tokio::test]
 async fn a_full_cluster_refuses_writes_and_can_still_be_emptied() {
-    let Some((lab, _disks)) = start().await else { return };
+    let (lab, _disks) = start().await;
     let mut arrays = Vec::new();
     let refusal = loop {
         let count = arrays.len();
