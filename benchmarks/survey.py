@@ -101,7 +101,8 @@ def scanned(values: Cells, op: str, axis: int, arguments: dict[str, Any]) -> Cel
     last = np.maximum.accumulate(np.where(gaps, -1, steps), -1)
     if op == "cumsum":
         hidden = {"skip": last < 0, "keep": gaps, "zero": False, "propagate": gaps.cumsum(-1) > 0}
-        line = np.where(hidden[arguments.get("missing", "skip")], np.nan, np.nancumsum(line, -1))
+        is_hidden = np.asarray(hidden[arguments.get("missing", "skip")])
+        line = np.where(is_hidden, np.nan, np.nancumsum(line, -1))
     elif op.endswith("fill"):
         is_near = steps - last <= arguments.get("limit", math.inf)
         line = np.where(is_near, np.take_along_axis(line, last.clip(0), -1), np.nan)
@@ -116,7 +117,7 @@ def smoothed(values: Cells, axes: list[int], passes: int) -> Cells:
     for _ in range(passes):
         framed = np.pad(values, 1, constant_values=np.nan)
         taps = [framed, *(np.roll(framed, by, axis) for axis in axes for by in (-1, 1))]
-        mean = np.nansum(taps, 0) / np.isfinite(taps).sum(0).clip(1)
+        mean = np.nansum(taps, 0) / np.isfinite(np.stack(taps)).sum(0).clip(1)
         values = np.where(np.isnan(values), np.nan, mean[(slice(1, -1),) * values.ndim])
     return values
 

@@ -104,7 +104,7 @@ def _cell_by_cell(step: Json, cells: Cells, operands: dict[str, Operand]) -> Any
 def _spread(array: Array, frame: Array) -> Cells:
     lengths = dict(zip(frame.dims, frame.cells.shape, strict=True))
     require(array.cells.shape == tuple(lengths[dim] for dim in array.dims), "the lengths differ")
-    cells = array.cells.transpose(np.argsort([frame.axis(dim) for dim in array.dims]))
+    cells = array.cells.transpose(np.argsort([frame.axis(dim) for dim in array.dims]).tolist())
     cells = cells.reshape([lengths[dim] if dim in array.dims else 1 for dim in frame.dims])
     return np.broadcast_to(cells, frame.cells.shape)
 

@@ -63,7 +63,7 @@ def _stencil(array: Array, step: Json) -> Cells:
     for dim, edge in sorted(edges, key=lambda pair: list(EDGES).index(pair[1])):
         padded = _padded(padded, dim, (sides[dim] // 2, sides[dim] // 2), edge)
     weights = np.reshape(step["weights"], step["shape"])
-    weights = weights.transpose(np.argsort([array.axis(dim) for dim in step["dims"]]))
+    weights = weights.transpose(np.argsort([array.axis(dim) for dim in step["dims"]]).tolist())
     weights = weights.reshape([sides.get(dim, 1) for dim in array.dims])
     rule = step.get("missing") or ("rescale" if step.get("skipna") else "propagate")
     require(rule != "propagate" or not step.get("skipna"), "skipna and missing disagree")

@@ -9,6 +9,7 @@ import xarray as xr
 from xarray.backends import BackendEntrypoint
 
 from ._dates import as_numbers
+from ._types import Variable
 from .client import connect
 from .errors import Invalid
 from .plan import Plan
@@ -61,7 +62,7 @@ class Backend(BackendEntrypoint):
                 stored = array.assign_coords(numbers).to_dataset()
                 array = xr.decode_cf(stored, use_cftime=use_cftime, **times)[array.name]  # type: ignore[arg-type]
 
-            def pinned(it: xr.Variable) -> xr.Variable:
+            def pinned(it: Variable) -> Variable:
                 return _Pinned(it.dims, it._data, it.attrs, it.encoding | source)
 
             # Variables that are given as coordinates would lose their class.
@@ -79,7 +80,7 @@ class Backend(BackendEntrypoint):
         return merged.drop_vars(list(dropped), errors="ignore")
 
 
-class _Pinned(xr.Variable):
+class _Pinned(Variable):
     """Puts the version in Dask's keys.
 
     xarray makes them from the arguments of `open_dataset` alone. Two versions that were opened by

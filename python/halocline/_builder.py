@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
     from .plan import Plan
 
-Operand: TypeAlias = "Plan | xr.DataArray | xr.Variable | np.generic | float"
+Operand: TypeAlias = "Plan | xr.DataArray | xr.Variable[Any, Any, Any] | np.generic | float"
 
 
 class Builder(Familiar, ABC):

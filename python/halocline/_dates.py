@@ -11,12 +11,13 @@ from numpy.typing import NDArray
 from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
 
 from ._session import Json
+from ._types import Variable
 
 #: Uploaded dates keep the units of the file that they came from only if those are this simple.
 PLAIN_UNITS = re.compile(r"[a-z]+ since -?\d{4,}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d+)?)?)?")
 
 
-def dated(coord: Json, shape: list[int]) -> xr.Variable:
+def dated(coord: Json, shape: list[int]) -> Variable:
     """A coordinate's `dates`: `datetime64` with NaT for a missing one, or cftime's with None."""
     dates, attrs = coord["dates"], dict(coord["attrs"])
     counts = np.frombuffer(base64.b64decode(dates["data"]), "<i8").astype("int64")
@@ -35,7 +36,7 @@ def dated(coord: Json, shape: list[int]) -> xr.Variable:
     return xr.Variable(coord["dims"], values.reshape(shape), attrs, encoding)
 
 
-def as_numbers(variable: xr.Variable, name: str) -> xr.Variable:
+def as_numbers(variable: Variable, name: str) -> Variable:
     """Dates and durations as numbers, in units that have only one reading."""
     variable = variable.to_base_variable()
     # Only these say what the numbers mean. The rest of an encoding is about some file.

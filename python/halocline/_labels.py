@@ -13,6 +13,7 @@ from xarray.coders import CFTimedeltaCoder
 from ._dates import as_numbers, dated
 from ._marks import Marks, masked_coord, unpacked
 from ._session import Json
+from ._types import Variable
 from ._upload import Source
 from .errors import Invalid
 
@@ -62,7 +63,7 @@ def outline(planned: Json) -> xr.DataArray:
     return xr.DataArray(zeros, coords, planned["dims"], attrs=labels["attrs"])
 
 
-def _packing(variable: xr.Variable) -> str | None:
+def _packing(variable: Variable) -> str | None:
     """The scale and offset that unpacked a variable, with which nodes can store it as integers."""
     encoding = variable.encoding
     with suppress(KeyError, TypeError, ValueError):
@@ -72,7 +73,7 @@ def _packing(variable: xr.Variable) -> str | None:
     return None
 
 
-def _encode_coord(name: str, variable: xr.Variable) -> Json:
+def _encode_coord(name: str, variable: Variable) -> Json:
     variable = as_numbers(variable, name)
     coord = {"name": name, "dims": list(map(str, variable.dims)), "attrs": plain(variable.attrs)}
     values = variable.values
@@ -106,7 +107,7 @@ def plain(value: object) -> Any:
             return value if isinstance(value, int | float | None) else str(value)
 
 
-def decode_coord(coord: Json, sizes: Mapping[str, int], decode_times: bool = True) -> xr.Variable:
+def decode_coord(coord: Json, sizes: Mapping[str, int], decode_times: bool = True) -> Variable:
     """A coordinate, with the dates that the cluster reads in it. Other times stay numbers."""
     shape = [sizes[dim] for dim in coord["dims"]]
     if decode_times and "dates" in coord:

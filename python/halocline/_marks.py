@@ -13,10 +13,11 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from ._storage import FACTORS, FILLS, FLOAT_FILL, PACKING, Storage, numbers_of
+from ._types import Variable
 from .errors import Invalid
 
 
-def unpacked(variable: xr.Variable) -> xr.Variable:
+def unpacked(variable: Variable) -> Variable:
     """A variable with the fills and packing in its attributes applied, lazily."""
     stored = Storage(variable)
     attrs = {name: value for name, value in variable.attrs.items() if name != "_Unsigned"}
@@ -45,7 +46,7 @@ def unpacked(variable: xr.Variable) -> xr.Variable:
 class Marks:
     """Masks what `unpacked` leaves, a part at a time, and counts the cells outside the range."""
 
-    def __init__(self, variable: xr.Variable, valid_range: bool = True) -> None:
+    def __init__(self, variable: Variable, valid_range: bool = True) -> None:
         """Takes the variable as it was given, before `unpacked`."""
         self._stored = stored = Storage(variable)
         self._fills = [] if stored.is_raw else stored.fills()
@@ -108,7 +109,7 @@ class Marks:
             )
 
 
-def masked_coord(name: str, variable: xr.Variable, marks: Marks, valid_range: bool) -> xr.Variable:
+def masked_coord(name: str, variable: Variable, marks: Marks, valid_range: bool) -> Variable:
     """A coordinate, decoded in memory. What its range masks is counted in its array's `marks`."""
     # CF allows a dimension's own coordinate no missing values, so its range is never applied.
     own = Marks(variable, valid_range and variable.dims != (name,))

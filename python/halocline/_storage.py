@@ -9,9 +9,9 @@ from contextlib import suppress
 from typing import Any
 
 import numpy as np
-import xarray as xr
 from numpy.typing import NDArray
 
+from ._types import Variable
 from .errors import Invalid
 
 FILLS = ("_FillValue", "missing_value")
@@ -45,7 +45,7 @@ def numbers_of(value: object) -> NDArray[Any]:
 class Storage:
     """How a variable's numbers are stored, or were before xarray decoded them."""
 
-    def __init__(self, variable: xr.Variable) -> None:
+    def __init__(self, variable: Variable) -> None:
         attrs, encoding = variable.attrs, variable.encoding
         self._attrs = attrs
         declared = variable.dtype

@@ -171,12 +171,13 @@ def test_measuring_hardware_is_for_the_administrator(http: Http, client: halocli
     array = f"/v1/arrays/{client.put(fresh(), np.ones(1000)).name}"
     test = {"read_bytes": 0, "write_bytes": 1 << 20}
     stranger = Http(http.url, client.create_token("cy"))
-    for call in [
+    calls: list[tuple[Any, ...]] = [
         ("GET", "/v1/hardware/usage"),
         ("POST", "/v1/hardware/network-test"),
         ("POST", f"{array}/evict"),
         ("POST", f"{array}/disk-test", test),
-    ]:
+    ]
+    for call in calls:
         assert stranger(*call)[0] == 403
         assert http.ok(*call)
     written = sum(node["bytes"] for node in http.ok("POST", f"{array}/disk-test", test))

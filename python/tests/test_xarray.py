@@ -37,7 +37,7 @@ def test_the_engine_opens_arrays_selections_and_names(
         (f"{cluster.dir}/{name}@1", {"chunks": {}}),
         (name, {"cluster": cluster.file["url"], "token": cluster.file["token"], "chunks": "auto"}),
     ]:
-        opened = xr.open_dataarray(given, engine=ENGINE, **options)  # type: ignore[arg-type]
+        opened = xr.open_dataarray(given, engine=ENGINE, **options)
         assert cluster.file["token"] not in f"{opened!r}{opened.encoding}{opened._repr_html_()}"
         xr.testing.assert_identical(opened, data.rename(name))
 
@@ -117,7 +117,7 @@ def maps(count: int, computed: Counter[int]) -> xr.DataArray:
 
     def one(block_id: tuple[int, ...]) -> NDArray[Any]:
         computed[block_id[0]] += 1
-        return np.arange(7200.0).reshape(1, 60, 120) + 7200 * block_id[0]
+        return np.asarray(np.arange(7200.0).reshape(1, 60, 120) + 7200 * block_id[0])
 
     cells = dask.array.map_blocks(one, chunks=((1,) * count, 60, 120), meta=np.empty((0, 0, 0)))
     return xr.DataArray(cells, dims=("time", "lat", "lon"))

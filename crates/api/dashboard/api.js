@@ -37,7 +37,12 @@ export function signOut() {
  */
 async function send(method, path, query, token, signal) {
   const headers = { Authorization: `Bearer ${token}` };
-  const asking = fetch(`/v1/${path}${search(query)}`, { method, headers, signal, cache: "no-store" });
+  const asking = fetch(`/v1/${path}${search(query)}`, {
+    method,
+    headers,
+    signal,
+    cache: "no-store",
+  });
   const response = await asking.catch(() => {
     throw new Error("this node does not answer; any other node serves the same dashboard");
   });
