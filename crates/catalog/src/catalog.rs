@@ -26,9 +26,9 @@ use crate::{
     Outcome, Racks, ShareKey, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict, Version,
     cache::Cache,
     codec::decode,
-    link::pace::retry_pause,
     link::{
         PATIENCE,
+        pace::retry_pause,
         wire::{Errand, Query},
     },
     node::Node,

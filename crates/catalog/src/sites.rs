@@ -4,6 +4,9 @@ use halocline_core::{Digest, Layout, Op, Peer, Placement, Program, StageId};
 
 use crate::Racks;
 
+/// The number by which a hash knows [`Op::Generate`].
+const GENERATE_VARIANT: u32 = 2;
+
 /// Where new cells may go.
 #[derive(Clone, Debug)]
 pub struct Sites {
@@ -20,7 +23,17 @@ pub struct Sites {
 /// What two tries at making the same new cells share. `base` is the version that an edit changes.
 pub fn recipe(program: &Program, base: Option<StageId>) -> Digest {
     let stage = program.stages.first();
-    // An import's plan changes with any one file.
-    let op = stage.map(|stage| &stage.op).filter(|op| !matches!(op, Op::Import { .. }));
-    Digest::of_value(&(op, stage.map(|stage| &stage.output), &program.output, base))
+    let output = stage.map(|stage| &stage.output);
+    match stage.map(|stage| &stage.op) {
+        // An import's plan changes with any one file, so it is left out.
+        None | Some(Op::Import { .. }) => {
+            Digest::of_value(&(None::<Op>, output, &program.output, base))
+        }
+        // These keys are stored, so they must stay as they were before `Generate` had a `field`.
+        Some(Op::Generate { seed, time_axis, field }) if field.is_default() => {
+            let op = Some((GENERATE_VARIANT, seed, time_axis));
+            Digest::of_value(&(op, output, &program.output, base))
+        }
+        op => Digest::of_value(&(op, output, &program.output, base)),
+    }
 }

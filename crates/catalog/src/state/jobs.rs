@@ -1,7 +1,6 @@
 //! A job's life: submitted, handed from one coordinator to another, and ended.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{
     Action, Digest, Error, JobId, Node, NodeId, Op, Result, Stage, check_name, ensure, is_unnamed,

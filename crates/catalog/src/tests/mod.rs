@@ -6,6 +6,7 @@ mod chaos;
 mod crowds;
 pub(crate) mod fixtures;
 mod founding;
+mod golden;
 mod losses;
 mod parting;
 mod recovery;

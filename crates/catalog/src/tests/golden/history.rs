@@ -1,0 +1,229 @@
+//! A short history of a cluster, in which every kind of change happens and every kind of record is
+//! left in the state.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use halocline_core::{Digest, JobId, NodeId, Peer, Placement, Result, error};
+
+use crate::{
+    Act, Badge, Course, Disks, Dispute, GroupId, Input, NodeTime, Outcome, Pruning, Receipt,
+    Replacing, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl, Version,
+    state::{AccessChange, Applied, Change, Command, Retention, State, Step},
+    tests::fixtures::{commit, creation, derivation, upload, user},
+};
+
+pub const PIECE: Bytes = Bytes::from_static(b"coordinates");
+pub const SHARE: ShareKey = ShareKey { expires_ms: 1 << 30, id: 1 };
+
+/// The commands so far, and the state that they have led to.
+#[derive(Default)]
+pub struct History {
+    pub log: Vec<Command>,
+    pub state: State,
+}
+
+pub fn peer(id: u64) -> Peer {
+    Peer { id: NodeId(id), addr: format!("n{id}:1") }
+}
+
+pub fn token(name: &str) -> Digest {
+    Digest::of(name.as_bytes())
+}
+
+fn placement() -> Placement {
+    [(0, [1, 2, 3].map(peer)), (1, [2, 3, 4].map(peer))].into_iter().collect()
+}
+
+impl History {
+    pub fn new() -> Self {
+        let mut history = Self::default();
+        history.add_nodes_and_users();
+        let version = history.run_jobs();
+        history.share(&version);
+        history.act_on_names();
+        history.move_data(&version);
+        history.dispute_and_restore(&version);
+        history
+    }
+
+    fn try_run(&mut self, change: impl Into<Change>) -> Result<Applied> {
+        let clock_ms = 1000 * self.log.len() as u64;
+        let command = Command { wall_ms: (1 << 40) + clock_ms, clock_ms, change: change.into() };
+        self.log.push(command.clone());
+        self.state.apply(command)
+    }
+
+    fn run(&mut self, change: impl Into<Change>) -> Applied {
+        self.try_run(change).unwrap()
+    }
+
+    fn register(&mut self, id: u64) {
+        let badge = Badge { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
+        self.run(Change::Register { peer: peer(id), attempt: id, copies: 3, badge });
+    }
+
+    fn add_nodes_and_users(&mut self) {
+        (1..=7).for_each(|id| self.register(id));
+        let (first, by) = (token("admin"), token("admin"));
+        for name in ["ann", "bob", "cat"] {
+            let hash = token(name);
+            self.run(Change::Access(AccessChange::AddToken { hash, user: user(name), by }));
+        }
+        let hashes = [token("cat")].into();
+        self.run(Change::Access(AccessChange::RevokeTokens { hashes, first, by }));
+    }
+
+    fn submit(&mut self, submission: Submission) -> JobId {
+        let disks = Some(Disks { total_bytes: 1 << 40, free_bytes: 1 << 39 });
+        let submission = Box::new(submission);
+        match self.run(Change::Submit { submission, node: NodeId(1), incarnation: 1, disks }) {
+            Applied::Job(job) => job.id,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn finish(&mut self, job: JobId, outcome: Outcome) {
+        let ranked = vec![NodeTime { addr: "n1:1".into(), bricks: 2, ..NodeTime::default() }];
+        let stats = Stats {
+            counts: [("bytes_sent".into(), 9)].into(),
+            seconds: [("total".into(), 0.5)].into(),
+            timing: Timing { stages_us: vec![500_000], nodes: 4, ranked },
+        };
+        let fence = self.state.job(job).unwrap().fence;
+        self.run(Change::Finish { job, fence, outcome, stats });
+    }
+
+    /// The second shard is on node 5 in place of node 4, which makes a temporary set.
+    fn commit(&mut self, job: JobId) {
+        let receipt = |id| Receipt { node: NodeId(id), incarnation: id };
+        let mut outcome = commit([[1, 2, 3], [2, 3, 5]].map(|ids| ids.map(receipt).to_vec()));
+        if let Outcome::Commit { paces, .. } = &mut outcome {
+            paces.push((NodeId(2), 50));
+        }
+        self.finish(job, outcome);
+    }
+
+    fn run_jobs(&mut self) -> Version {
+        self.run(Change::PutLabels { piece: PIECE });
+        self.run(Change::PutLabels { piece: Bytes::from_static(b"unused") });
+        let mut first = upload("first", "sst");
+        first.input = Input::Fresh(placement());
+        first.labels.pieces = vec![Digest::of(&PIECE)];
+        let job = self.submit(first);
+        self.run(Change::Assign { job, fence: 1, node: NodeId(2) });
+        self.commit(job);
+
+        let base = Box::new(self.state.open("sst", None).unwrap().clone());
+        let input = Input::Edit { base, placement: placement() };
+        let job = self.submit(Submission { input, ..upload("edit", "sst") });
+        self.commit(job);
+        let edited = self.state.open("sst", None).unwrap().clone();
+
+        let nightly = derivation("nightly", &edited, "mean");
+        let job = self.submit(Submission { ttl: Some(Ttl::Ms(1 << 30)), ..nightly });
+        self.commit(job);
+        let mean = self.state.open("mean", None).unwrap().clone();
+        let job = self.submit(derivation("variant", &mean, "mean"));
+        self.commit(job);
+
+        let failing = creation("failing", "ice");
+        let unfinished = vec![failing.program.output.region.clone()];
+        let job = self.submit(Submission { input: Input::Fresh(placement()), ..failing });
+        self.finish(job, Outcome::Fail { error: error!(Full, "the disks are full"), unfinished });
+        let job = self.submit(derivation("cancelled", &edited, "other"));
+        self.run(Change::Cancel { job, user: user("ann") });
+        let error = error!(Invalid, "there is no such dimension");
+        let refusal = Change::Refuse { user: "ann".into(), request_id: "refused".into(), error };
+        self.try_run(refusal).unwrap_err();
+        self.submit(derivation("running", &edited, "other"));
+        edited
+    }
+
+    fn share(&mut self, version: &Version) {
+        let revoked = ShareKey { id: 2, ..SHARE };
+        for key in [SHARE, revoked] {
+            self.run(Change::Access(AccessChange::Share(Share {
+                key,
+                user: "ann".into(),
+                token: token("ann"),
+                name: version.name.clone(),
+                version: version.number,
+                cells: version.cells,
+                end_date_ms: Some(1 << 41),
+            })));
+        }
+        self.run(Change::Access(AccessChange::RevokeShares(vec![revoked])));
+        self.run(Change::Access(AccessChange::Expire { date_ms: 1 << 40 }));
+    }
+
+    fn act_on_names(&mut self) {
+        let prune = |scope| Act::Prune(Pruning { scope, keep: 2 });
+        let acts = [
+            Act::Remove { name: "mean".into(), purge: false },
+            Act::Restore { name: "mean".into(), number: Some(1), ttl: Some(Ttl::Never) },
+            Act::SetTtl { name: "mean".into(), ttl: Ttl::Ms(1 << 30) },
+            prune(Scope::Name("mean".into())),
+            prune(Scope::User("ann".into())),
+            prune(Scope::All),
+            Act::HandOver { name: "mean".into(), to: "bob".into() },
+            Act::SetQuota { user: "bob".into(), quota: Some(Some(1 << 30)) },
+            Act::SetPolicy { default_ttl: None, max_ttl: None, default_quota: Some(None) },
+            Act::Remove { name: "mean".into(), purge: false },
+            Act::Restore { name: "mean".into(), number: None, ttl: Some(Ttl::Ms(1 << 30)) },
+        ];
+        for (number, act) in acts.into_iter().enumerate() {
+            self.run(Change::Act { request_id: number.to_string(), user: user("admin"), act });
+        }
+        self.run(Change::Tidy(Retention { version_ms: 1 << 30, work_ms: 1 << 30 }));
+    }
+
+    fn steer(&mut self, id: u64, course: Course) {
+        let (stamp, silent) = (self.state.roster_stamp(), BTreeSet::from([NodeId(9)]));
+        self.run(Change::Steer { node: NodeId(id), course, stamp, silent });
+    }
+
+    /// Leaves replicas that are settled, filling, arriving and former.
+    fn move_data(&mut self, version: &Version) {
+        let [one, three, four, six, eight] = [1, 3, 4, 6, 8].map(NodeId);
+        let group = GroupId(1);
+        self.register(8);
+        self.register(9);
+        self.run(Change::Regroup(vec![
+            Step::Split { group, epoch: 0 },
+            Step::Move { group, epoch: 0, from: one, to: four },
+            Step::Abandon { group, epoch: 1 },
+            Step::Move { group, epoch: 1, from: one, to: six },
+            Step::Review(group),
+            Step::Refill { group, to: eight },
+            Step::Grown(eight),
+        ]));
+        self.run(Change::Filled { node: six, groups: vec![(group, 2)] });
+        self.run(Change::Regroup(vec![Step::Move { group, epoch: 3, from: three, to: eight }]));
+        self.run(Change::Damaged { node: three, shard: version.cells.shard(1) });
+        self.steer(1, Course::Drain);
+        self.steer(7, Course::Remove);
+        self.run(Change::Dismiss { node: NodeId(7) });
+        self.run(Change::Retire { node: four, incarnation: 4 });
+    }
+
+    fn dispute_and_restore(&mut self, version: &Version) {
+        let replacing = Some(Replacing { version: Some(2), times: Digest::of(b"times") });
+        self.submit(Submission { replacing, ..upload("replacing", "sst") });
+        let job = self.submit(derivation("disputed", version, "other"));
+        let (outvoted, what) = ([NodeId(2)].into(), "a halo differed".into());
+        let dispute = Dispute { job, attempt: 0, outvoted, is_settled: false, what };
+        self.run(Change::Dispute { dispute, silent: [NodeId(9)].into() });
+        let outvoted = [NodeId(3), NodeId(5)].into();
+        self.run(Change::NameSuspects { outvoted, silent: BTreeSet::new() });
+        let shards = vec![version.cells.shard(1)];
+        self.run(Change::Inventory { node: NodeId(6), incarnation: 6, shards, is_last: true });
+    }
+
+    /// Goes on to a restore from a backup, which revokes every token and share.
+    pub fn restored() -> Self {
+        let mut history = Self::new();
+        history.run(Change::Restored { attempt: 1, first: token("admin") });
+        history
+    }
+}

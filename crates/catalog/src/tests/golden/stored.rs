@@ -1,0 +1,97 @@
+//! What a voter stores: the commands in its log, and the state in its snapshot.
+
+use halocline_core::NodeId;
+use rmpv::Value;
+
+use super::{
+    Sample, assert_every_variant, assert_frozen,
+    history::{History, token},
+    load, tree, variant,
+};
+use crate::{
+    codec::{decode, encode},
+    state::{Change, Command, State},
+};
+
+/// The records of each release, as its own code wrote them. The last is of the current code.
+const RELEASES: [&str; 2] = ["stored-0.1.0.txt", "stored-0.2.0.txt"];
+
+#[test]
+fn the_stored_records_have_not_changed() {
+    let History { log, mut state } = History::restored();
+    let sample = |command: &Command| Sample::new(&variant(&command.change), command);
+    let mut samples: Vec<_> = log.iter().map(sample).collect();
+    samples.push(Sample::new("state", &state));
+    samples.push(Sample::new("state before the restore", &History::new().state));
+    state.recover(1, &[1, 2, 3].map(NodeId).into(), token("admin"), 1 << 41);
+    samples.push(Sample::new("state after a recovery", &state));
+    let advice = "Keep stored names with #[serde(rename)]. If you have added a field with \
+                  #[serde(default)], add a file to RELEASES, or delete the last if it is unreleased.";
+    assert_frozen(RELEASES[RELEASES.len() - 1], &samples, advice);
+}
+
+#[test]
+fn the_history_has_every_kind_of_change() {
+    let changes: Vec<_> = History::restored().log.into_iter().map(|it| it.change).collect();
+    assert_every_variant(&changes);
+    let (mut acts, mut steps, mut accesses) = (Vec::new(), Vec::new(), Vec::new());
+    for change in changes {
+        match change {
+            Change::Act { act, .. } => acts.push(act),
+            Change::Regroup(all) => steps.extend(all),
+            Change::Access(access) => accesses.push(access),
+            _ => {}
+        }
+    }
+    assert_every_variant(&acts);
+    assert_every_variant(&steps);
+    assert_every_variant(&accesses);
+}
+
+/// A field that has a default could be renamed without any error, and its value would be lost.
+#[test]
+fn every_field_that_a_release_stored_is_read() {
+    for file in RELEASES {
+        for Sample { name, bytes } in load(file) {
+            let written_again = if name.starts_with("state") {
+                encode(&decode::<State>(&bytes).unwrap())
+            } else {
+                encode(&decode::<Command>(&bytes).unwrap())
+            };
+            assert_holds(&tree(&written_again), &tree(&bytes), &format!("{file}: {name}"));
+        }
+    }
+}
+
+#[test]
+fn each_releases_log_replays_to_its_snapshot() {
+    for file in RELEASES {
+        let (samples, mut replayed) = (load(file), State::default());
+        let snapshot = samples.iter().position(|sample| sample.name == "state").unwrap();
+        for command in &samples[..snapshot] {
+            // A command that is refused is in the log too.
+            replayed.apply(decode(&command.bytes).unwrap()).ok();
+        }
+        let replayed = tree(&encode(&replayed));
+        let opened = tree(&encode(&decode::<State>(&samples[snapshot].bytes).unwrap()));
+        assert_holds(&replayed, &opened, file);
+        assert_holds(&opened, &replayed, file);
+    }
+}
+
+/// Fails unless `new` is the same as `old`, apart from further entries in its maps.
+fn assert_holds(new: &Value, old: &Value, path: &str) {
+    match (new, old) {
+        (Value::Map(new), Value::Map(old)) => {
+            for (key, old) in old {
+                let path = format!("{path} / {key}");
+                let found = new.iter().find(|(other, _)| other == key);
+                assert_holds(&found.unwrap_or_else(|| panic!("{path} is lost")).1, old, &path);
+            }
+        }
+        (Value::Array(new), Value::Array(old)) if new.len() == old.len() => {
+            new.iter().zip(old).for_each(|(new, old)| assert_holds(new, old, path));
+        }
+        _ => assert_eq!(new, old, "{path}"),
+    }
+}
