@@ -1,0 +1,198 @@
+//! Preparing a pass: which times each operator must make, working back from the goal.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use halocline_core::{Action, Formula, Layout, Region, Tiling};
+
+use crate::{
+    Halo, Pass, ScanStart, Table, TileSource,
+    maker::TileMaker,
+    scan::{Lanes, scanner},
+    schedule::{Extent, Work},
+    stencil::Windows,
+};
+
+/// What a pass is for. It concerns the pass's last operator.
+#[derive(Clone, Debug)]
+pub enum Goal {
+    /// The operator is a scan, and only its total is wanted.
+    Total,
+    /// The pass delivers some of the operator's tiles.
+    Tiles {
+        /// Each tile that touches one of these boxes is delivered once.
+        boxes: Vec<Region>,
+        /// Delivered tiles are cropped to this.
+        bounds: Region,
+        /// An axis along which they must come in order.
+        ascending: Option<usize>,
+    },
+}
+
+impl Goal {
+    /// Exactly these cells, in any order.
+    pub fn cells(cells: &Region) -> Self {
+        Self::Tiles { boxes: vec![cells.clone()], bounds: cells.clone(), ascending: None }
+    }
+}
+
+/// What an operator needs besides the tiles of other operators.
+pub enum Input {
+    /// A read takes a stored brick.
+    Stored(Box<dyn TileSource>),
+    /// A gather takes its table.
+    Table(Table),
+    /// A map takes nothing.
+    Nothing,
+    /// A scan takes what came before the brick.
+    Scan(ScanStart),
+    /// A stencil takes the cells of other bricks that its windows reach.
+    Halos(Vec<Halo>),
+    /// A reduction takes its results, which other passes have made, in boxes.
+    Results(Vec<(Region, Bytes)>),
+}
+
+/// What the goal needs of one operator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// The cells that it must make. They are whole slabs.
+    pub cells: Region,
+    /// The times that the windows around those cells reach, if it is a stencil. Otherwise these are
+    /// the times of the cells themselves.
+    pub window_times: Range<u64>,
+}
+
+/// Collects the operators of a pass, from the last to the first.
+pub struct Builder {
+    formula: Arc<Formula>,
+    layout: Arc<Layout>,
+    goal: Goal,
+    last: usize,
+    /// For each operator, the times that the goal and the operators so far read of it.
+    times: BTreeMap<usize, Range<u64>>,
+    extents: BTreeMap<usize, Extent>,
+    makers: BTreeMap<usize, TileMaker>,
+}
+
+impl Builder {
+    /// Starts a pass that ends at the operator `last`, whose part of the brick is `cells`.
+    pub fn new(
+        formula: Arc<Formula>,
+        layout: Arc<Layout>,
+        last: usize,
+        cells: &Region,
+        goal: Goal,
+    ) -> Self {
+        let time = layout.time_axis;
+        let times = match &goal {
+            Goal::Total => cells.0[time].end - 1..cells.0[time].end,
+            Goal::Tiles { boxes, .. } => hull(boxes.iter(), time),
+        };
+        Self {
+            formula,
+            layout,
+            goal,
+            last,
+            times: BTreeMap::from([(last, times)]),
+            extents: BTreeMap::new(),
+            makers: BTreeMap::new(),
+        }
+    }
+
+    /// What is needed of an operator whose part of the brick is `cells`. Every operator that reads
+    /// it must have been added.
+    pub fn demand(&self, operator: usize, cells: &Region) -> Demand {
+        let (this, time) = (&self.formula.nodes[operator], self.layout.time_axis);
+        let cells = whole_slabs(&self.layout.tiling(cells), time, self.times[&operator].clone());
+        let window_times = match &this.action {
+            Action::Stencil(stencil) => {
+                hull(stencil.window(&this.domain, &cells).parts.iter().map(|(part, _)| part), time)
+            }
+            _ => cells.0[time].clone(),
+        };
+        Demand { cells, window_times }
+    }
+
+    /// Adds an operator whose part of the brick is `cells`. For a scan that is all that it reads.
+    pub fn add(&mut self, operator: usize, cells: &Region, input: Input) {
+        let is_in_order = self.makers.keys().all(|&added| operator < added);
+        assert!(is_in_order, "operators are added from the last to the first");
+        let (this, time) = (&self.formula.nodes[operator], self.layout.time_axis);
+        let mut reads = self.demand(operator, cells).window_times;
+        let mut extent =
+            Extent { tiling: self.layout.tiling(cells), skipped: 0, is_totalled: false };
+        let maker = match (&this.action, input) {
+            (Action::Read(_), Input::Stored(source)) => TileMaker::Read(source),
+            (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
+            (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
+            (Action::Scan(scan), Input::Scan(start)) => {
+                let is_goal = operator == self.last && matches!(self.goal, Goal::Total);
+                extent.is_totalled = is_goal || start.wants_total;
+                extent.skipped = start.resume.tiles;
+                let may_resume = scan.axis == time && !scan.reverse;
+                assert!(
+                    may_resume || extent.skipped == 0,
+                    "only a forward scan along time resumes"
+                );
+                if extent.is_totalled || scan.axis == time {
+                    let first = extent.tiling.positions().0[time].start + extent.skipped;
+                    reads = extent.tiling.span(time, first).start..cells.0[time].end;
+                }
+                let scanner = scanner(&self.formula, &self.layout, operator);
+                TileMaker::Scan(Lanes::new(operator, *scan, scanner, &extent.tiling, start))
+            }
+            (Action::Stencil(stencil), Input::Halos(halos)) => {
+                let input = self.formula.input_of(operator).dtype;
+                TileMaker::Stencil(Box::new(Windows::new(stencil.clone(), input, halos)))
+            }
+            (Action::Reduce(_), Input::Results(boxes)) => TileMaker::Results(boxes),
+            _ => panic!("operator {operator} was given another kind of operator's input"),
+        };
+        for &input in &this.inputs {
+            let times = self.times.entry(input).or_insert(reads.clone());
+            *times = times.start.min(reads.start)..times.end.max(reads.end);
+        }
+        self.extents.insert(operator, extent);
+        self.makers.insert(operator, maker);
+    }
+
+    /// The tiles of all its operators. The cost of [`build`](Self::build) grows with this.
+    pub fn tiles(&self) -> u64 {
+        self.extents.values().map(|extent| extent.tiling.positions().cells()).sum()
+    }
+
+    /// Orders the work.
+    pub fn build(self) -> Pass {
+        let Self { formula, layout, goal, last, extents, makers, .. } = self;
+        let is_whole = formula.in_pass(&[last]).iter().eq(makers.keys());
+        assert!(is_whole, "a pass has its last operator and all that this reads, and no other");
+        let (boxes, bounds, ascending) = match goal {
+            Goal::Total => (Vec::new(), Region::default(), None),
+            Goal::Tiles { boxes, bounds, ascending } => (boxes, bounds, ascending),
+        };
+        let work = Work {
+            formula: &formula,
+            time_axis: layout.time_axis,
+            extents: &extents,
+            last,
+            boxes: &boxes,
+            ascending,
+        };
+        let schedule = work.schedule();
+        Pass::new(formula, makers, extents, schedule, bounds)
+    }
+}
+
+/// The shortest range on an axis that holds all of some boxes.
+fn hull<'a>(boxes: impl Iterator<Item = &'a Region>, axis: usize) -> Range<u64> {
+    let spans = boxes.map(|cells| cells.0[axis].clone());
+    spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).expect("there is a box")
+}
+
+/// The cells of the slabs that some times touch.
+fn whole_slabs(tiling: &Tiling, time: usize, times: Range<u64>) -> Region {
+    let cells = tiling.region.intersect(&tiling.region.with(time, times));
+    let slabs = tiling.touching(&cells.expect("some of each operator is read")).0[time].clone();
+    let span = tiling.span(time, slabs.start).start..tiling.span(time, slabs.end - 1).end;
+    tiling.region.with(time, span)
+}

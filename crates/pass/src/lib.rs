@@ -1,0 +1,30 @@
+//! One pass of a formula over one brick, with no I/O and no runtime.
+//!
+//! A pass sends tiles through the formula's operators while they are in a core's cache. Everything
+//! that it needs from other bricks (carries, halos, tables and the results of reductions) is given
+//! to it before it starts. It knows nothing of nodes, keys or reuse.
+//!
+//! 1. A [`Builder`] takes a [`Goal`], and then an [`Input`] for each operator, last operator first.
+//!    Before each, it says which cells of that operator the goal needs, so the caller fetches no more.
+//! 2. [`Builder::build`] chooses the order of tiles that holds the least memory.
+//! 3. [`Pass::advance`] does about one tile's work. It reads stored tiles through a [`TileSource`],
+//!    and gives finished ones to a closure. The caller can stop between any two calls.
+//! 4. [`Pass::take_finished_scans`] gives each scan's total and checkpoints as soon as they exist.
+//!
+//! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.
+
+mod builder;
+mod maker;
+mod pass;
+mod scan;
+mod schedule;
+mod stencil;
+mod table;
+mod tile;
+
+pub use builder::{Builder, Demand, Goal, Input};
+pub use pass::{Memory, Pass};
+pub use scan::{Checkpoint, FinishedScan, ScanStart, scanner};
+pub use stencil::Halo;
+pub use table::{Table, TablePart, cut};
+pub use tile::{Buffer, Tile, TileSource};

@@ -1,0 +1,67 @@
+//! How each kind of operator makes one tile.
+
+use bytes::Bytes;
+use halocline_core::{Function, Map, Node, Region, Result, copy_cells, error};
+
+use crate::{FinishedScan, Table, Tile, TileSource, scan::Lanes, stencil::Windows};
+
+/// The state of one operator during a pass.
+pub enum TileMaker {
+    Read(Box<dyn TileSource>),
+    Gather(Table),
+    Map(Map),
+    Scan(Lanes),
+    Stencil(Box<Windows>),
+    /// A reduction's results, in boxes.
+    Results(Vec<(Region, Bytes)>),
+}
+
+impl TileMaker {
+    /// Fills `output`, whose region is set. Only a scan may be given no output, and it returns its
+    /// total if this was its last tile.
+    pub fn make(
+        &mut self,
+        operator: &Node,
+        position: &[u64],
+        inputs: &[&Tile],
+        output: Option<&mut Tile>,
+    ) -> Result<Option<FinishedScan>> {
+        if let Self::Scan(lanes) = self {
+            return lanes.feed(operator, position, inputs, output);
+        }
+        let output = output.expect("only a scan makes tiles that nothing reads");
+        match self {
+            Self::Read(source) => {
+                source.read(position, &output.region, &mut output.cells)?;
+                output.packings = source.packings();
+            }
+            Self::Gather(table) => table.fill(&output.region, &mut output.cells)?,
+            Self::Map(map) => apply(map, operator, inputs, output)?,
+            Self::Stencil(windows) => windows.make(operator, inputs, output)?,
+            Self::Results(boxes) => {
+                let size = operator.dtype.size();
+                for (region, cells) in boxes {
+                    copy_cells((region, cells), (&output.region, &mut output.cells), size);
+                }
+            }
+            Self::Scan(_) => unreachable!("a scan was fed above"),
+        }
+        Ok(None)
+    }
+}
+
+fn apply(map: &Map, operator: &Node, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
+    let cells: Vec<&[u8]> = inputs.iter().map(|input| &input.cells[..]).collect();
+    halocline_kernels::map(map, &cells, &mut output.cells).map_err(|place| {
+        let (cell, dtype) = (operator.index_of(&output.region.point(place as u64)), operator.dtype);
+        error!(
+            Invalid,
+            "cell {cell:?} is missing or does not fit {dtype}; use fillna or clip first"
+        )
+    })?;
+    // These only choose among their inputs' values, so the result may fit the same packings.
+    if matches!(map.function, Function::Where | Function::FillNa) {
+        output.packings.extend(inputs.iter().flat_map(|input| &input.packings));
+    }
+    Ok(())
+}

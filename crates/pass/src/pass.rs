@@ -1,0 +1,158 @@
+//! Running a pass: its schedule's steps in order, with each tile kept until its last reader has run.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use halocline_core::{Action, DType, Formula, Region, Result};
+
+use crate::{
+    FinishedScan, Tile,
+    maker::TileMaker,
+    schedule::{Extent, Schedule, Step, StepKind},
+};
+
+/// The steps that count as one tile's work: enough to read it, compute it and deliver it.
+const STEPS_A_TILE: usize = 3;
+
+/// A pass that is ready to run, or under way.
+pub struct Pass {
+    formula: Arc<Formula>,
+    /// By operator.
+    makers: BTreeMap<usize, TileMaker>,
+    extents: BTreeMap<usize, Extent>,
+    schedule: Schedule,
+    /// Delivered tiles are cropped to this.
+    bounds: Region,
+    next_step: usize,
+    /// The tiles that later steps will read, by the step that made them.
+    tiles: BTreeMap<usize, Tile>,
+    spare: Vec<Tile>,
+    finished: Vec<FinishedScan>,
+}
+
+/// About the most bytes that a pass holds at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    /// For its tiles, and the state of its scans.
+    pub tiles: u64,
+    /// For the decoded tiles of its tables.
+    pub tables: u64,
+}
+
+impl Pass {
+    pub(crate) fn new(
+        formula: Arc<Formula>,
+        mut makers: BTreeMap<usize, TileMaker>,
+        extents: BTreeMap<usize, Extent>,
+        schedule: Schedule,
+        bounds: Region,
+    ) -> Self {
+        for (&operator, maker) in &mut makers {
+            if let TileMaker::Read(source) = maker {
+                let is_read =
+                    |step: &&Step| step.operator == operator && step.kind == StepKind::Make;
+                let reads = schedule.steps.iter().filter(is_read);
+                source.read_ahead(&mut reads.map(|step| step.position.clone()));
+            }
+        }
+        Self {
+            formula,
+            makers,
+            extents,
+            schedule,
+            bounds,
+            next_step: 0,
+            tiles: BTreeMap::new(),
+            spare: Vec::new(),
+            finished: Vec::new(),
+        }
+    }
+
+    /// The memory that it will need.
+    pub fn memory(&self) -> Memory {
+        let tables = self.makers.values().filter_map(|maker| match maker {
+            TileMaker::Gather(table) => Some(table.memory_bytes()),
+            _ => None,
+        });
+        Memory { tiles: self.schedule.bytes, tables: tables.sum() }
+    }
+
+    /// The scans whose last lane has ended since this was last called, in the order that they ended.
+    pub fn take_finished_scans(&mut self) -> Vec<FinishedScan> {
+        mem::take(&mut self.finished)
+    }
+
+    /// Does about one tile's work, and says whether any is left. It calls `deliver` at most once,
+    /// with a tile and its position. The pass does not read that tile again.
+    pub fn advance(&mut self, mut deliver: impl FnMut(&[u64], &mut Tile)) -> Result<bool> {
+        for _ in 0..STEPS_A_TILE {
+            let Some(step) = self.schedule.steps.get_mut(self.next_step) else { break };
+            let step = Step {
+                position: mem::take(&mut step.position),
+                inputs: mem::take(&mut step.inputs),
+                ..*step
+            };
+            match step.kind {
+                StepKind::Make => self.make(&step)?,
+                StepKind::Deliver => self.deliver(&step, &mut deliver),
+            }
+            for input in step.inputs {
+                self.schedule.steps[input].uses -= 1;
+                if self.schedule.steps[input].uses == 0 {
+                    self.spare.extend(self.tiles.remove(&input));
+                }
+            }
+            self.next_step += 1;
+            if step.uses == 0 {
+                break;
+            }
+        }
+        let has_more = self.next_step < self.schedule.steps.len();
+        assert!(has_more || self.tiles.is_empty(), "every tile that was kept has been read");
+        Ok(has_more)
+    }
+
+    fn deliver(&mut self, step: &Step, deliver: &mut impl FnMut(&[u64], &mut Tile)) {
+        let made_by = step.inputs[0];
+        assert_eq!(self.schedule.steps[made_by].uses, 1, "a delivered tile has no other reader");
+        let dtype = self.formula.nodes[step.operator].dtype;
+        let tile = self.tiles.get_mut(&made_by).expect("a tile is made before it is delivered");
+        let mut cropped = tile.crop(&self.bounds, dtype, &mut self.spare);
+        deliver(&step.position, cropped.as_mut().unwrap_or(tile));
+        self.spare.extend(cropped);
+    }
+
+    fn make(&mut self, step: &Step) -> Result<()> {
+        let Self { formula, makers, extents, schedule, tiles, spare, .. } = self;
+        let operator = &formula.nodes[step.operator];
+        let region = extents[&step.operator].tiling.tile(&step.position);
+        let bounds = match operator.action {
+            Action::Stencil(_) => &operator.domain,
+            _ => &region,
+        };
+        let dtype_of =
+            |made_by: usize| -> DType { formula.nodes[schedule.steps[made_by].operator].dtype };
+        let crop = |&made_by: &usize| tiles[&made_by].crop(bounds, dtype_of(made_by), spare);
+        let cropped: Vec<_> = step.inputs.iter().map(crop).collect();
+        let inputs = step.inputs.iter().zip(&cropped);
+        let inputs: Vec<_> = inputs.map(|(it, copy)| copy.as_ref().unwrap_or(&tiles[it])).collect();
+
+        // A scan also goes through tiles that nothing reads, for its state and its total.
+        let mut output = None;
+        if step.uses > 0 {
+            output.insert(spare.pop().unwrap_or_default()).reset(region, operator.dtype);
+        }
+        let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
+        self.finished.extend(maker.make(operator, &step.position, &inputs, output.as_mut())?);
+
+        if let Some(mut output) = output {
+            // Kernels write NaNs in one form. Cells that are stored without meeting one may have others.
+            let is_root = step.operator + 1 == formula.nodes.len();
+            if is_root && matches!(operator.action, Action::Read(_) | Action::Gather(_)) {
+                halocline_kernels::canonicalise(operator.dtype, &mut output.cells);
+            }
+            tiles.insert(self.next_step, output);
+        }
+        spare.extend(cropped.into_iter().flatten());
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Gathering cells from a *table*: an array on another grid, or constants from the plan.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use halocline_core::{BrickId, DType, Gather, Layout, Region, Result, Tiling, copy_cells};
+
+use crate::{Buffer, TileSource};
+
+/// The decoded tiles that a pass keeps of each table. Many of its own tiles take the same cells.
+const CACHE_BYTES: u64 = 16 << 20;
+/// A smaller tile counts as this much in the cache, which bounds the number of tiles to search.
+const LEAST_TILE_BYTES: usize = 16 << 10;
+
+/// All that one brick takes of a table.
+pub struct Table {
+    gather: Gather,
+    dtype: DType,
+    cells: Cells,
+}
+
+enum Cells {
+    Constant(Region, Buffer),
+    Stored { layout: Layout, parts: BTreeMap<BrickId, TablePart>, cache: Cache },
+}
+
+/// The part of one of a table's bricks that is needed.
+pub struct TablePart {
+    /// Its cells, and how they are cut.
+    pub tiling: Tiling,
+    /// Where its tiles are read from.
+    pub tiles: Box<dyn TileSource>,
+}
+
+/// Decoded tiles, with the most recently used first.
+#[derive(Default)]
+struct Cache(VecDeque<(Region, Buffer)>);
+
+impl Table {
+    /// A table whose `cells`, which fill `region`, are all in memory.
+    pub fn constant(gather: Gather, dtype: DType, region: Region, cells: Buffer) -> Self {
+        Self { gather, dtype, cells: Cells::Constant(region, cells) }
+    }
+
+    /// A stored table, with a part for each of its bricks that the pass takes cells from.
+    pub fn stored(
+        gather: Gather,
+        dtype: DType,
+        layout: Layout,
+        parts: BTreeMap<BrickId, TablePart>,
+    ) -> Self {
+        Self { gather, dtype, cells: Cells::Stored { layout, parts, cache: Cache::default() } }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let Cells::Stored { parts, .. } = &self.cells else { return 0 };
+        let cells: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
+        CACHE_BYTES.min(cells * self.dtype.size() as u64)
+    }
+
+    /// Writes the cells that one tile of the pass takes.
+    pub(crate) fn fill(&mut self, tile: &Region, into: &mut [u8]) -> Result<()> {
+        let Self { gather, dtype, cells } = self;
+        let mut spread = |region: &Region, cells: &[u8]| {
+            halocline_kernels::gather(&gather.indices, dtype.size(), (region, cells), (tile, into));
+        };
+        let (layout, parts, cache) = match cells {
+            Cells::Constant(region, cells) => {
+                spread(region, cells);
+                return Ok(());
+            }
+            Cells::Stored { layout, parts, cache } => (layout, parts, cache),
+        };
+        let (taken, lookups) = (gather.project(tile), gather.lookups(tile));
+        for brick in layout.bricks(&taken) {
+            let part = parts.get_mut(&brick).expect("the table has each brick that is taken from");
+            let cells = part.tiling.region.intersect(&taken).expect("the brick touches the cells");
+            for position in part.tiling.touching(&cells).points() {
+                let region = part.tiling.tile(&position);
+                let is_hit = |(axis, places): &(usize, Vec<u64>)| {
+                    places.iter().any(|place| region.0[*axis].contains(place))
+                };
+                if lookups.iter().all(is_hit) {
+                    spread(&region, cache.get(&mut *part.tiles, &position, &region)?);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Cache {
+    /// The cells of the tile at this position, read from `source` unless they are here.
+    fn get(
+        &mut self,
+        source: &mut dyn TileSource,
+        position: &[u64],
+        region: &Region,
+    ) -> Result<&[u8]> {
+        let tiles = &mut self.0;
+        let known = tiles.iter().position(|(cached, _)| cached == region);
+        if let Some(tile) = known.and_then(|at| tiles.remove(at)) {
+            tiles.push_front(tile);
+        } else {
+            let held: usize = tiles.iter().map(|(_, it)| it.len().max(LEAST_TILE_BYTES)).sum();
+            let oldest = if held as u64 >= CACHE_BYTES { tiles.pop_back() } else { None };
+            let mut cells = oldest.map(|(_, cells)| cells).unwrap_or_default();
+            source.read(position, region, &mut cells)?;
+            tiles.push_front((region.clone(), cells));
+        }
+        Ok(&tiles[0].1)
+    }
+}
+
+/// A copy of `part` of the `cells` that fill `region`. The region may have no axes.
+pub fn cut(region: &Region, cells: &[u8], part: &Region, dtype: DType) -> Buffer {
+    let mut copy = Buffer::new(part.cells() as usize * dtype.size());
+    match part.rank() {
+        0 => copy.copy_from_slice(cells),
+        _ => copy_cells((region, cells), (part, &mut copy), dtype.size()),
+    }
+    copy
+}

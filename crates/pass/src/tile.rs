@@ -1,0 +1,59 @@
+//! Tiles in memory, and where stored ones come from.
+
+use halocline_core::{DType, Packing, Region, Result, copy_cells};
+
+/// Bytes that are aligned for vectors and for direct I/O.
+pub type Buffer = halocline_kernels::Aligned<4096>;
+
+/// A box of cells in memory.
+#[derive(Default)]
+pub struct Tile {
+    /// Where the cells are on the grid.
+    pub region: Region,
+    /// The cells, in C order.
+    pub cells: Buffer,
+    /// Packings that the cells may fit. The encoder tries these first.
+    pub packings: Vec<Packing>,
+}
+
+/// The stored tiles of one brick.
+pub trait TileSource: Send {
+    /// Reads `part`, which lies in the tile at `position`, and sets the length of `cells` to fit it.
+    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Result<()>;
+
+    /// Announces the order in which tiles will be read, so that a disk can keep ahead of the pass.
+    fn read_ahead(&mut self, _positions: &mut dyn Iterator<Item = Vec<u64>>) {}
+
+    /// The packings in which the tile that was last read is stored.
+    fn packings(&self) -> Vec<Packing> {
+        Vec::new()
+    }
+}
+
+impl Tile {
+    /// Reuses this tile's memory for another region. Its cells are then arbitrary.
+    pub(crate) fn reset(&mut self, region: Region, dtype: DType) {
+        self.cells.reset(region.cells() as usize * dtype.size());
+        self.packings.clear();
+        self.region = region;
+    }
+
+    /// A copy of the cells within `bounds`, made in one of the `spare` tiles. None if all of this
+    /// tile is within them, so that it can be used as it is.
+    pub(crate) fn crop(
+        &self,
+        bounds: &Region,
+        dtype: DType,
+        spare: &mut Vec<Self>,
+    ) -> Option<Self> {
+        let part = self.region.intersect(bounds).expect("only tiles that are needed are made");
+        if part == self.region {
+            return None;
+        }
+        let mut copy = spare.pop().unwrap_or_default();
+        copy.reset(part, dtype);
+        copy_cells((&self.region, &self.cells), (&copy.region, &mut copy.cells), dtype.size());
+        copy.packings.extend(&self.packings);
+        Some(copy)
+    }
+}
