@@ -103,7 +103,7 @@ impl Witnesses {
             return Err(error!(Unavailable, "{message}; check their hardware"));
         };
         let outvoted = ballot.dissenters(agreed);
-        if outvoted.iter().any(|node| !suspects.contains_key(node)) {
+        if !outvoted.is_empty() {
             tracing::error!(?outvoted, "nodes differ on {what}");
             self.catalog.name_suspects(outvoted).await?;
         }
