@@ -5,11 +5,13 @@
 //!   download.
 //! - [`tls`] has the settings with which a client recognises a node of its cluster.
 
+mod json;
 pub mod model;
 mod pieces;
 mod tiler;
 pub mod tls;
 
+pub use json::check_unique_keys;
 pub use pieces::unpack_pieces;
 pub use tiler::{Tiler, normalise};
 

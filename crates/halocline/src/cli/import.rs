@@ -1,12 +1,13 @@
 //! `import`.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use halocline_core::{Digest, ErrorKind, Region, check_name};
 use halocline_formats::{LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
@@ -100,13 +101,18 @@ impl Arguments {
         out: Output,
     ) -> Result<Imported> {
         let placing = Placing::from(self.placing);
+        let mut chunks = BTreeMap::new();
+        for Length { dim, cells } in self.chunks {
+            ensure!(!chunks.contains_key(&dim), "the chunk length of {dim:?} is given twice");
+            chunks.insert(dim, cells);
+        }
         let request = NewImport {
             request_id: String::new(),
             output: self.name,
             sources,
             variable: self.variable,
             concat_dim: self.concat_dim,
-            chunks: self.chunks.into_iter().map(|length| (length.dim, length.cells)).collect(),
+            chunks,
             append_dim: placing.append_dim.clone(),
             region: placing.region.clone(),
             no_valid_range: self.no_valid_range,

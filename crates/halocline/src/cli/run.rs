@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use halocline_core::Step;
+use halocline_protocol::check_unique_keys;
 
 use super::{jobs::Running, selection::Selection, space::Life, values::Named};
 use crate::{
@@ -50,8 +51,8 @@ impl Saved {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         let path = self.plan.display();
         let json = std::fs::read(&self.plan).with_context(|| format!("cannot read {path}"))?;
-        let plan =
-            serde_json::from_slice(&json).with_context(|| format!("{path} is not a plan"))?;
+        let plan = check_unique_keys(&json).and_then(|()| serde_json::from_slice(&json));
+        let plan = plan.with_context(|| format!("{path} is not a plan"))?;
         self.target.run(plan, client, out).await
     }
 }
