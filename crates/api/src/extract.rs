@@ -4,9 +4,11 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Request},
     http::request::Parts,
 };
+use bytes::Bytes;
 use halocline_catalog::User;
-use halocline_core::{ensure, error, limits};
+use halocline_core::{Result, ensure, error, limits};
 use halocline_engine::Reservation;
+use halocline_protocol::check_unique_keys;
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -63,12 +65,36 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
     type Rejection = Failure;
 
     async fn from_request(request: Request, api: &Api) -> Reply<Self> {
-        let (bytes, room) = body::receive(&api.engine, request.into_body(), LIMIT).await?;
-        let parse = move || {
-            let json = if bytes.is_empty() { b"{}" } else { bytes.as_slice() };
-            axum::Json::<T>::from_bytes(json)
-        };
-        let parsed = if room.is_some() { blocking(parse).await } else { parse() };
-        Ok(Self(parsed.map_err(|cause| error!(Invalid, "{}", cause.body_text()))?.0, room))
+        let Verbatim { value, room, .. } = Verbatim::<T, LIMIT>::from_request(request, api).await?;
+        Ok(Self(value, room))
     }
+}
+
+/// A [`Payload`] that keeps its bytes, so that a witness can parse them too.
+pub struct Verbatim<T, const LIMIT: u64> {
+    pub value: T,
+    pub json: Bytes,
+    pub room: Option<Reservation>,
+}
+
+impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
+    for Verbatim<T, LIMIT>
+{
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, api: &Api) -> Reply<Self> {
+        let (bytes, room) = body::receive(&api.engine, request.into_body(), LIMIT).await?;
+        let json = if bytes.is_empty() { Bytes::from_static(b"{}") } else { bytes.into() };
+        let text = json.clone();
+        let value =
+            if room.is_some() { blocking(move || parse(&text)).await } else { parse(&text) };
+        Ok(Self { value: value?, json, room })
+    }
+}
+
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
+    let value =
+        axum::Json::from_bytes(json).map_err(|cause| error!(Invalid, "{}", cause.body_text()))?;
+    check_unique_keys(json).map_err(|cause| error!(Invalid, "in the request's body, {cause}"))?;
+    Ok(value.0)
 }

@@ -21,6 +21,7 @@ mod space;
 mod submit;
 mod uploads;
 mod usage;
+pub mod witness;
 pub mod zarr;
 
 use axum::{

@@ -36,7 +36,9 @@ pub async fn serve(
     let (views, requests) = Default::default();
     let rates = Arc::new(Rates::new(request_rate));
     let sessions = Arc::new(Sessions::new(&secrets.new_token()));
-    let router = routes::router(Api { engine, gateway, secrets, sessions, rates, views, requests });
+    let api = Api { engine, gateway, secrets, sessions, rates, views, requests };
+    routes::witness::serve(api.clone());
+    let router = routes::router(api);
     let slots = Arc::new(Semaphore::new(CONNECTIONS));
     loop {
         let arrival = async { (slots.clone().acquire_owned().await, clients.accept().await) };

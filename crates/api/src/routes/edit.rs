@@ -5,10 +5,12 @@ mod overwrite;
 use std::collections::BTreeMap;
 
 use halocline_catalog::Version;
-use halocline_core::{ErrorKind, Labels, Result, ensure, error, limits};
+use halocline_core::{Digest, ErrorKind, Labels, Region, Result, Schema, ensure, error, limits};
 use halocline_engine::{Edit, Work};
 use halocline_formats::Labelled;
+use serde::{Deserialize, Serialize};
 
+use super::witness::{Pin, Task};
 use crate::{
     Api, blocking,
     model::{Origin, Where},
@@ -75,48 +77,84 @@ pub async fn aim(
         "overwrite replaces a whole array; leave it out of an append or a region write"
     );
     let base = base(api, name).await?;
-    let stored = api.catalog().labels(&base.labels).await?;
-    blocking(move || {
-        let own = present::labels(&base, &stored)?;
-        // A job's output shares its source's stored labels, and is another variable.
-        let is_output = matches!(present::origin(&base.description)?, Origin::Derive { .. });
-        let recorded = stored
-            .attrs
-            .get(Labels::SOURCE_VARIABLE)
-            .and_then(|it| it.as_str())
-            .filter(|_| !is_output);
-        // Cells that bear the array's own name are taken to be its variable.
-        let sent_name = variable.as_deref();
-        let known = if sent_name == Some(&base.name) { sent_name } else { recorded };
-        let has = Labelled { schema: &base.schema, labels: &own, variable: known };
-        let new = Labelled { schema: &sent, labels: &sent_labels, variable: sent_name };
-        let refuse = |what, cause| error!(Invalid, "cannot {what} {:?}: {cause}", base.name);
-        if !assume_same {
-            let what = if append_dim.is_some() { "append to" } else { "write to" };
-            has.check_meaning(new, append_dim.as_deref()).map_err(|cause| refuse(what, cause))?;
-        }
-        let (schema, labels, written) = match (&append_dim, region) {
-            (Some(dim), _) => {
-                let (schema, mut labels, written) =
-                    has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
-                let extended = labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
-                extended.for_each(|coord| halocline_core::drop_ranges(&mut coord.attrs));
-                record_variable(&mut labels, sent_name.filter(|_| assume_same).or(recorded));
-                (schema, Some(labels), written)
+    let indices = match region {
+        Some(Where::Indices(given)) => given,
+        _ => BTreeMap::new(),
+    };
+    let addition = Addition { sent, sent_labels, append_dim, indices, variable, assume_same };
+    let task = Task::Edit { base: Pin::of(&base), addition: Box::new(addition.clone()) };
+    let Fitted { schema, labels, written } =
+        task.confirm(api, addition.fit(api, base.clone())).await?;
+    let ranges = (&written.minus(&schema.region.start())).into();
+    let origin = Origin::Edit { version: base.number, ranges };
+    Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))
+}
+
+/// New cells for an array that exists. The other fields are as in [`Aim`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Addition {
+    sent: Schema,
+    sent_labels: Labels,
+    append_dim: Option<String>,
+    /// The sides of a region that were given. The rest are found by their coordinates.
+    indices: BTreeMap<String, [u64; 2]>,
+    variable: Option<String>,
+    assume_same: bool,
+}
+
+/// The array after an [`Addition`]. The fields are as in [`Edit`].
+#[derive(Serialize)]
+pub struct Fitted {
+    schema: Schema,
+    labels: Option<Labels>,
+    written: Region,
+}
+
+impl Addition {
+    /// Finds where the cells go in `base`, and gives the hash of that too.
+    pub async fn fit(self, api: &Api, base: Version) -> Result<(Fitted, Digest)> {
+        let Self { sent, sent_labels, append_dim, indices, variable, assume_same } = self;
+        let stored = api.catalog().labels(&base.labels).await?;
+        blocking(move || {
+            let own = present::labels(&base, &stored)?;
+            // A job's output shares its source's stored labels, and is another variable.
+            let is_output = matches!(present::origin(&base.description)?, Origin::Derive { .. });
+            let recorded = stored
+                .attrs
+                .get(Labels::SOURCE_VARIABLE)
+                .and_then(|it| it.as_str())
+                .filter(|_| !is_output);
+            // Cells that bear the array's own name are taken to be its variable.
+            let sent_name = variable.as_deref();
+            let known = if sent_name == Some(&base.name) { sent_name } else { recorded };
+            let has = Labelled { schema: &base.schema, labels: &own, variable: known };
+            let new = Labelled { schema: &sent, labels: &sent_labels, variable: sent_name };
+            let refuse = |what, cause| error!(Invalid, "cannot {what} {:?}: {cause}", base.name);
+            if !assume_same {
+                let what = if append_dim.is_some() { "append to" } else { "write to" };
+                has.check_meaning(new, append_dim.as_deref())
+                    .map_err(|cause| refuse(what, cause))?;
             }
-            (None, region) => {
-                let given = match region {
-                    Some(Where::Indices(given)) => given,
-                    _ => BTreeMap::new(),
-                };
-                let given = given.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
-                let written = has.region(new, &given.collect());
-                (base.schema.clone(), None, written.map_err(|cause| refuse("write to", cause))?)
-            }
-        };
-        let ranges = (&written.minus(&schema.region.start())).into();
-        let origin = Origin::Edit { version: base.number, ranges };
-        Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))
-    })
-    .await
+            let (schema, labels, written) = match &append_dim {
+                Some(dim) => {
+                    let (schema, mut labels, written) =
+                        has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
+                    let extended =
+                        labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
+                    extended.for_each(|coord| halocline_core::drop_ranges(&mut coord.attrs));
+                    record_variable(&mut labels, sent_name.filter(|_| assume_same).or(recorded));
+                    (schema, Some(labels), written)
+                }
+                None => {
+                    let given = indices.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
+                    let written = has.region(new, &given.collect());
+                    (base.schema.clone(), None, written.map_err(|cause| refuse("write to", cause))?)
+                }
+            };
+            let fitted = Fitted { schema, labels, written };
+            let hash = Digest::of_value(&fitted);
+            Ok((fitted, hash))
+        })
+        .await
+    }
 }

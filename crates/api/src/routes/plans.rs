@@ -1,16 +1,21 @@
 //! Opening a plan's sources, and planning it.
 
 use axum::{Json, extract::State};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use halocline_catalog::Version;
-use halocline_core::{Labels, Region, Result, Step, drop_ranges, ensure, error, limits};
+use halocline_core::{
+    Digest, ErrorKind, Labels, Region, Result, Step, drop_ranges, ensure, error, limits,
+};
 use halocline_planner::{Calculation, Source};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
+use super::witness::{Pin, Task, hash_as_json};
 use crate::{
     Api, blocking,
-    extract::{Payload, Query},
+    body::SMALL_BYTES,
+    extract::{Query, Verbatim},
     failure::Reply,
     model::{Plan, Planned},
     present,
@@ -45,32 +50,69 @@ fn asked(plan: &Plan) -> Result<Vec<(&str, Option<u64>)>> {
     halocline_planner::check_size(&plan.steps, asked.len()).map(|()| asked)
 }
 
-/// Plans on versions that this node has seen before if it can, which saves two round trips.
-/// One of them may have gone, which submitting the job finds out.
-pub async fn prepare_quickly(api: &Api, plan: &Plan) -> Result<Prepared> {
+/// Plans a job, and has a witness confirm it. `plan` was parsed from `json`.
+///
+/// It uses versions that this node has seen before if it can, which saves two round trips. One of
+/// them may have gone, which submitting the job finds out.
+pub async fn prepare(api: &Api, plan: &Plan, json: Bytes) -> Result<Prepared> {
+    let confirmed = async |opened: Vec<Version>| {
+        let pins = opened.iter().map(Pin::of).collect();
+        let task = Task::Plan { json: json.clone(), pins, detail: None };
+        task.confirm(api, prepare_on(api, plan, opened, false)).await
+    };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
-    let recalled: Option<Vec<_>> = asked(plan)?.iter().map(recall).collect();
-    // A plan that fails is made afresh, since the real cause may be that a version has gone.
-    if let Some(versions) = recalled
-        && let Ok(prepared) = prepare_on(api, plan, versions, false).await
-    {
-        return Ok(prepared);
+    if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
+        match confirmed(recalled).await {
+            // A plan that is refused is made afresh, since the real cause may be that a version has gone.
+            Err(cause) if cause.kind != ErrorKind::Unavailable => {}
+            outcome => return outcome,
+        }
     }
-    prepare(api, plan, false).await
+    confirmed(open(api, plan).await?).await
 }
 
-async fn prepare(api: &Api, plan: &Plan, with_labels: bool) -> Result<Prepared> {
+/// A version for each that is [`asked`] for.
+async fn open(api: &Api, plan: &Plan) -> Result<Vec<Version>> {
     let opening = asked(plan)?.into_iter().map(|(name, number)| api.catalog().open(name, number));
-    prepare_on(api, plan, try_join_all(opening).await?, with_labels).await
+    try_join_all(opening).await
 }
 
-/// `opened` has a version for each that is [`asked`] for.
+/// Does a [`Task::Plan`] as a witness.
+pub async fn repeat(
+    api: &Api,
+    json: Bytes,
+    pins: &[Pin],
+    detail: Option<Detail>,
+) -> Result<Digest> {
+    /// The fields that a [`Plan`], a submission and a job's description all have.
+    #[derive(Deserialize)]
+    struct Shared {
+        source: String,
+        version: Option<u64>,
+        steps: Vec<Step>,
+    }
+    let is_small = json.len() as u64 <= SMALL_BYTES;
+    let parse = move || serde_json::from_slice(&json);
+    let Shared { source, version, steps } = if is_small { parse() } else { blocking(parse).await }
+        .map_err(|cause| error!(Invalid, "{cause}"))?;
+    let plan = Plan { source, version, steps };
+    let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
+    let with_labels = detail.is_some_and(|detail| detail.labels);
+    let (prepared, hash) = prepare_on(api, &plan, opened, with_labels).await?;
+    match detail {
+        None => Ok(hash),
+        Some(detail) => Ok(answer(prepared, detail).await?.1),
+    }
+}
+
+/// `opened` has a version for each that is [`asked`] for. The hash covers all that a job takes
+/// from the result.
 async fn prepare_on(
     api: &Api,
     plan: &Plan,
     opened: Vec<Version>,
     with_labels: bool,
-) -> Result<Prepared> {
+) -> Result<(Prepared, Digest)> {
     let (asked, mut steps) = (asked(plan)?, plan.steps.clone());
     for step in &mut steps {
         if let Step::Open { source, version } = step {
@@ -89,7 +131,9 @@ async fn prepare_on(
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
     let plan = move || {
         let calculation = contain(|| halocline_planner::plan(&sources, &steps, copies))?;
-        Ok(Prepared { versions, steps, calculation, sources })
+        let Calculation { formulas, output, labels, .. } = &calculation;
+        let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
+        Ok((Prepared { versions, steps, calculation, sources }, hash))
     };
     if is_quick { plan() } else { blocking(plan).await }
 }
@@ -159,7 +203,17 @@ impl Prepared {
     }
 }
 
-#[derive(Deserialize, IntoParams)]
+/// The answer to `POST /v1/plan`, and its hash.
+async fn answer(prepared: Prepared, detail: Detail) -> Result<(Planned, Digest)> {
+    blocking(move || {
+        let planned = contain(|| prepared.answer(&detail))?;
+        let hash = hash_as_json(&planned);
+        Ok((planned, hash))
+    })
+    .await
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct Detail {
     /// Whether to give the output's coordinates and attributes.
@@ -176,17 +230,26 @@ pub struct Detail {
 pub async fn plan(
     State(api): State<Api>,
     Query(detail): Query<Detail>,
-    Payload(plan, room): Payload<Plan, PLAN_JSON>,
+    Verbatim { value: plan, json, room }: Verbatim<Plan, PLAN_JSON>,
 ) -> Reply<Json<Planned>> {
     let labels = detail.labels;
     ensure!(labels || !detail.dates, Invalid, "dates are a part of labels; add labels=true");
-    let prepared = prepare(&api, &plan, labels).await?;
-    drop(room);
-    let stored = prepared.sources.iter().filter_map(|source| source.labels.as_ref());
-    let bytes: u64 = stored.map(|(stored, _)| present::label_bytes(stored)).sum();
-    // The values are held as they are, and again as base64.
-    let _room = if labels { Some(api.engine.reserve(3 * bytes).await) } else { None };
-    Ok(Json(blocking(move || contain(|| prepared.answer(&detail))).await?))
+    let opened = open(&api, &plan).await?;
+    // A client may put these labels into its next plan, or into an upload.
+    let task =
+        Task::Plan { json, pins: opened.iter().map(Pin::of).collect(), detail: Some(detail) };
+    let own = async {
+        let (prepared, _) = prepare_on(&api, &plan, opened, labels).await?;
+        drop(room);
+        let stored = prepared.sources.iter().filter_map(|source| source.labels.as_ref());
+        let bytes: u64 = stored.map(|(stored, _)| present::label_bytes(stored)).sum();
+        // The values are held as they are, and again as base64.
+        let room = if labels { Some(api.engine.reserve(3 * bytes).await) } else { None };
+        let (planned, hash) = answer(prepared, detail).await?;
+        Ok(((planned, room), hash))
+    };
+    let (planned, _room) = task.confirm(&api, own).await?;
+    Ok(Json(planned))
 }
 
 #[cfg(test)]

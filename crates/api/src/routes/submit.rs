@@ -1,22 +1,24 @@
 //! Starting jobs.
 
 use axum::{Extension, Json, extract::State};
+use bytes::Bytes;
 use halocline_catalog::{self as catalog, Ttl, User};
 use halocline_core::{
-    DType, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error, limits,
-    unnamed,
+    DType, Digest, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error,
+    limits, unnamed,
 };
 use halocline_engine::{Request, Work};
 use halocline_planner::Calculation;
 
 use super::{
     jobs::Wait,
-    plans::{PLAN_JSON, Prepared, prepare_quickly},
+    plans::{PLAN_JSON, Prepared, prepare},
     space::ttl_if_given,
+    witness::Task,
 };
 use crate::{
     Api, blocking,
-    extract::{Path, Payload, Query},
+    extract::{Path, Payload, Query, Verbatim},
     failure::Reply,
     history,
     model::{Generate, Job, Origin, Plan, Resubmit, Submit},
@@ -78,9 +80,9 @@ pub fn new_schema(
     Schema::new(dims, dtype, shape, chunks)
 }
 
-/// With `is_named` false, the result must be small.
-async fn derived(api: &Api, plan: Plan, is_named: bool) -> Result<(Origin, Work)> {
-    let prepared = prepare_quickly(api, &plan).await?;
+/// `plan` was parsed from `json`. With `is_named` false, the result must be small.
+async fn derived(api: &Api, plan: Plan, json: Bytes, is_named: bool) -> Result<(Origin, Work)> {
+    let prepared = prepare(api, &plan, json).await?;
     if !is_named {
         prepared.check_small()?;
     }
@@ -91,11 +93,21 @@ async fn derived(api: &Api, plan: Plan, is_named: bool) -> Result<(Origin, Work)
     Ok((origin, Work::Derive { sources: versions, program, labels }))
 }
 
-async fn generated(schema: Schema, field: Field, seed: u64) -> (Origin, Work) {
+async fn generated(api: &Api, schema: Schema, field: Field, seed: u64) -> Result<(Origin, Work)> {
     let op = Op::Generate { seed, time_axis: schema.time_axis(), field };
-    let (labels, schema): (Labels, _) =
-        blocking(move || (synthetic::labels(&schema, field), schema)).await;
-    (Origin::Generate { seed, field }, Work::Create { op, schema, labels })
+    let own = async { Ok(synthetic_labels(schema.clone(), field).await) };
+    let labels = Task::Generate { schema: schema.clone(), field }.confirm(api, own).await?;
+    Ok((Origin::Generate { seed, field }, Work::Create { op, schema, labels }))
+}
+
+/// The labels of a generated array, and their hash.
+pub async fn synthetic_labels(schema: Schema, field: Field) -> (Labels, Digest) {
+    blocking(move || {
+        let labels = synthetic::labels(&schema, field);
+        let hash = Digest::of_value(&labels);
+        (labels, hash)
+    })
+    .await
 }
 
 /// Starts a job that computes an array from others.
@@ -105,11 +117,11 @@ pub async fn submit(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Query(wait): Query<Wait>,
-    Payload(submit, room): Payload<Submit, PLAN_JSON>,
+    Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
     let Submit { request_id, source, version, steps, output, reuse, ttl } = submit;
     let ttl = ttl_if_given(ttl)?;
-    let prepared = derived(&api, Plan { source, version, steps }, output.is_some()).await;
+    let prepared = derived(&api, Plan { source, version, steps }, json, output.is_some()).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let job = Order { user, request_id, output, reuse, ttl }.place(&api, prepared).await?;
     drop(room);
@@ -129,9 +141,8 @@ pub async fn generate(
     let ttl = ttl_if_given(ttl)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
-    let prepared = generated(new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
-    let job =
-        Order { user, request_id, output, reuse: false, ttl }.place(&api, Ok(prepared)).await?;
+    let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
+    let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 
@@ -150,9 +161,12 @@ pub async fn resubmit(
     let first = first.submission;
     let prepared = match present::origin(&first.description)? {
         Origin::Derive { source, version, steps } => {
-            derived(&api, Plan { source, version: Some(version), steps }, true).await
+            let plan = Plan { source, version: Some(version), steps };
+            derived(&api, plan, first.description.into(), true).await
         }
-        Origin::Generate { seed, field } => Ok(generated(first.program.output, field, seed).await),
+        Origin::Generate { seed, field } => {
+            generated(&api, first.program.output, field, seed).await
+        }
         Origin::Import { .. } => Err(error!(
             Invalid,
             "job {id} is an import; start it again, and it will reuse what it finished"

@@ -2,9 +2,10 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, User};
-use halocline_core::{BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits};
+use halocline_core::{Attrs, BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits};
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
@@ -13,10 +14,11 @@ use super::{
     jobs::Wait,
     space::ttl_if_given,
     submit::{Order, new_schema},
+    witness::{Task, hash_as_json},
 };
 use crate::{
     Api, blocking, body,
-    extract::{LARGE_JSON, Path, Payload, Query},
+    extract::{LARGE_JSON, Path, Payload, Query, Verbatim},
     failure::Reply,
     model::{FinishUpload, Job, NewUpload, Origin, Part, PartReceipt, Upload},
     node_url, present,
@@ -28,7 +30,7 @@ use crate::{
 pub async fn create_upload(
     State(api): State<Api>,
     Extension(user): Extension<User>,
-    Payload(upload, _room): Payload<NewUpload, LARGE_JSON>,
+    Verbatim { value: upload, json, room: _room }: Verbatim<NewUpload, LARGE_JSON>,
 ) -> Reply<Json<Upload>> {
     let NewUpload {
         request_id,
@@ -47,7 +49,13 @@ pub async fn create_upload(
     } = upload;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
-    let labels = blocking(|| labels.try_into()).await?;
+    let (texts, hash, labels) = blocking(move || -> Result<_> {
+        let attrs = labels.coords.iter().map(|coord| &coord.attrs).chain([&labels.attrs]);
+        let hash = hash_as_json(&Vec::from_iter(attrs));
+        Ok((attribute_texts(&json)?, hash, labels.try_into()?))
+    })
+    .await?;
+    let labels = Task::Attributes(texts).confirm(&api, async { Ok((labels, hash)) }).await?;
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
     let aim = edit::Aim { append_dim, region, variable, assume_same, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
@@ -64,6 +72,33 @@ pub async fn create_upload(
     let parts = blocking(|| parts.collect()).await;
     let tiler = api.engine.tiler(&job);
     Ok(Json(Upload { job: present::job(job, Progress::default())?, parts, tiler }))
+}
+
+/// The attributes of each coordinate of a [`NewUpload`] and then its own, as the client wrote them.
+/// They hold its only numbers that are rounded when parsed.
+fn attribute_texts(json: &[u8]) -> Result<Vec<String>> {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Described {
+        attrs: Option<Box<RawValue>>,
+        coords: Vec<Described>,
+    }
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Body {
+        labels: Described,
+    }
+    let Body { labels } =
+        serde_json::from_slice(json).map_err(|cause| error!(Invalid, "{cause}"))?;
+    let text = |it: &Described| it.attrs.as_deref().map_or("{}", RawValue::get).to_owned();
+    Ok(labels.coords.iter().chain([&labels]).map(text).collect())
+}
+
+/// Does a [`Task::Attributes`] as a witness.
+pub fn repeat(texts: &[String]) -> Result<Digest> {
+    let parse =
+        |text: &String| serde_json::from_str(text).map_err(|cause| error!(Invalid, "{cause}"));
+    Ok(hash_as_json(&texts.iter().map(parse).collect::<Result<Vec<Attrs>>>()?))
 }
 
 #[derive(Deserialize, IntoParams)]

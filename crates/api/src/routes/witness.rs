@@ -1,0 +1,125 @@
+//! Having another node repeat the arithmetic that one node does for a request.
+//!
+//! Parsing a number, casting a constant, and finding a spacing or a nearest label all happen before
+//! there is a job, and every keeper then relies on the result. So a witness does the same [`Task`],
+//! and the engine compares the hashes of the two results.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use halocline_core::{Digest, ErrorKind, Field, Result, Schema, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::{
+    edit::Addition,
+    plans::{self, Detail},
+    submit, uploads,
+};
+use crate::Api;
+
+/// Another release may plan the same steps differently and still be right, so it is no witness.
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// How long a witness may take before another is asked too, and how much longer for each KiB.
+const PATIENCE: Duration = Duration::from_millis(50);
+const PATIENCE_PER_KIB: Duration = Duration::from_micros(100);
+/// The tasks that a node does for others at once. They cannot wait for its memory budget, which may
+/// be held by requests that are themselves waiting for a witness.
+const TASKS_AT_ONCE: usize = 16;
+
+/// One version of an array, so that a commit meanwhile cannot make two nodes differ.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pin {
+    pub name: String,
+    pub number: u64,
+}
+
+/// Work whose result depends on nothing but these fields and the versions that they pin.
+#[derive(Serialize, Deserialize)]
+pub enum Task {
+    /// Plans the steps in this JSON. With `detail`, the result is the answer to `POST /v1/plan`.
+    Plan { json: Bytes, pins: Vec<Pin>, detail: Option<Detail> },
+    /// Makes the labels of a generated array.
+    Generate { schema: Schema, field: Field },
+    /// Parses an upload's attributes from their JSON.
+    Attributes(Vec<String>),
+    /// Fits new cells' labels to those of an array.
+    Edit { base: Pin, addition: Box<Addition> },
+}
+
+impl Task {
+    /// Gives the value that `own` works out, once another node has found the hash that comes with it.
+    pub async fn confirm<T>(
+        self,
+        api: &Api,
+        own: impl Future<Output = Result<(T, Digest)>>,
+    ) -> Result<T> {
+        let what = match self {
+            Self::Plan { .. } => "a plan",
+            Self::Generate { .. } | Self::Attributes(_) | Self::Edit { .. } => "an array's labels",
+        };
+        let question = postcard::to_extend(&self, postcard::to_stdvec(RELEASE)?)?;
+        drop(self);
+        let patience = PATIENCE + PATIENCE_PER_KIB * (question.len() >> 10) as u32;
+        api.engine.witnesses().confirm(what, question.into(), patience, own).await
+    }
+
+    async fn repeat(self, api: &Api) -> Result<Digest> {
+        match self {
+            Self::Plan { json, pins, detail } => plans::repeat(api, json, &pins, detail).await,
+            Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
+            Self::Attributes(texts) => uploads::repeat(&texts),
+            Self::Edit { base, addition } => Ok(addition.fit(api, base.open(api).await?).await?.1),
+        }
+    }
+}
+
+impl Pin {
+    pub fn of(version: &halocline_catalog::Version) -> Self {
+        Self { name: version.name.clone(), number: version.number }
+    }
+
+    pub async fn open(&self, api: &Api) -> Result<halocline_catalog::Version> {
+        match api.catalog().recall(&self.name, self.number) {
+            Some(version) => Ok(version),
+            None => api.catalog().open(&self.name, Some(self.number)).await,
+        }
+    }
+}
+
+/// The hash of a value that only JSON can hold.
+pub fn hash_as_json(value: &impl Serialize) -> Digest {
+    Digest::of(&serde_json::to_vec(value).expect("plain data always serialises"))
+}
+
+/// Makes this node a witness for the others.
+pub fn serve(api: Api) {
+    let (witnesses, turns) =
+        (api.engine.witnesses().clone(), Arc::new(Semaphore::new(TASKS_AT_ONCE)));
+    witnesses.answer_with(move |question| {
+        let (api, turns) = (api.clone(), turns.clone());
+        async move {
+            let _turn = turns.acquire().await;
+            answer(&api, &question).await
+        }
+        .boxed()
+    });
+}
+
+async fn answer(api: &Api, question: &[u8]) -> Result<Digest> {
+    let (release, task): (&str, _) = postcard::take_from_bytes(question)?;
+    let addr = &api.catalog().me().addr;
+    ensure!(
+        release == RELEASE,
+        Unavailable,
+        "node {addr} runs {RELEASE}, and cannot check {release}"
+    );
+    match postcard::from_bytes::<Task>(task)?.repeat(api).await {
+        // To refuse what the other node accepted is a result too, and counts as a vote.
+        Err(refusal) if refusal.kind == ErrorKind::Invalid => {
+            Ok(Digest::of(refusal.message.as_bytes()))
+        }
+        outcome => outcome,
+    }
+}
