@@ -21,6 +21,7 @@ mod losses;
 mod miscalculation;
 mod plan_faults;
 mod plan_reruns;
+mod plan_witness;
 mod plans;
 mod racks;
 mod recovery;

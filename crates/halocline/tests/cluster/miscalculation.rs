@@ -18,7 +18,7 @@ __attribute__((constructor)) static void round_up(void) { fesetround(FE_UPWARD);
 
 impl Lab {
     /// Restarts a node so that it rounds wrongly.
-    async fn spoil(&mut self, node: usize) {
+    pub async fn spoil(&mut self, node: usize) {
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (source, library) = (dir.path().join("round.c"), dir.path().join("round.so"));
         fs::write(&source, ROUND_UP).unwrap();
@@ -36,7 +36,7 @@ impl Lab {
         self.settle().await;
     }
 
-    async fn suspects(&self) -> Vec<(usize, Suspicion)> {
+    pub async fn suspects(&self) -> Vec<(usize, Suspicion)> {
         let nodes = self.status().await.nodes.into_iter();
         let mut found: Vec<_> =
             nodes.filter_map(|node| Some((self.node_at(&node.url), node.suspicion?))).collect();
@@ -44,7 +44,7 @@ impl Lab {
         found
     }
 
-    async fn clear(&self, node: usize) {
+    pub async fn clear(&self, node: usize) {
         let url = &self.cluster.nodes[node].url;
         self.command(&format!("node drain {url} --undo")).await.unwrap();
     }
