@@ -48,6 +48,10 @@ class Corrupt(HaloclineError):
     """Stored bytes failed their checksum."""
 
 
+class Internal(HaloclineError):
+    """Halocline has a bug. Nothing is wrong with the request. Please report it."""
+
+
 BY_KIND: dict[str, type[HaloclineError]] = {
     "invalid": Invalid,
     "not_found": NotFound,
@@ -58,6 +62,7 @@ BY_KIND: dict[str, type[HaloclineError]] = {
     "unavailable": Unavailable,
     "full": Full,
     "corrupt": Corrupt,
+    "internal": Internal,
 }
 
 

@@ -267,7 +267,7 @@ fn refusal(node: &Url, status: StatusCode, body: &[u8]) -> Error {
     serde_json::from_slice(body).unwrap_or_else(|_| {
         let kind =
             if status.is_server_error() { ErrorKind::Unavailable } else { ErrorKind::Invalid };
-        Error { kind, message: format!("{node} answered {status}; is it a Halocline node?") }
+        Error::new(kind, format!("{node} answered {status}; is it a Halocline node?"))
     })
 }
 

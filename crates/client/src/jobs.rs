@@ -100,9 +100,10 @@ impl Client {
         while job.state == JobState::Running {
             show(&job);
             let id = job.id;
-            job = self.job(id, every).await.map_err(|Error { kind, message }| Error {
-                kind,
-                message: format!("{message}. Job {id} may still commit; see `halocline job {id}`"),
+            job = self.job(id, every).await.map_err(|cause| {
+                cause.reworded(|it| {
+                    format!("{it}. Job {id} may still commit; see `halocline job {id}`")
+                })
             })?;
         }
         Ok(job)
@@ -118,10 +119,9 @@ pub fn committed(job: &Job) -> Result<&ArrayInfo> {
     let id = job.id;
     match (&job.result, &job.error, job.state) {
         (Some(array), _, JobState::Committed) => Ok(array),
-        (_, Some(failure), JobState::Failed) => Err(Error {
-            kind: failure.kind,
-            message: format!("job {id} failed: {}", failure.message),
-        }),
+        (_, Some(failure), JobState::Failed) => {
+            Err(Error::new(failure.kind, format!("job {id} failed: {}", failure.message)))
+        }
         (_, _, JobState::Cancelled) => Err(error!(Conflict, "job {id} was cancelled")),
         _ => Err(error!(Unavailable, "job {id} has not committed yet")),
     }

@@ -12,11 +12,12 @@ use std::{
 use bytes::Bytes;
 use futures::TryStreamExt;
 use halocline_core::{Digest, Result, error};
-use halocline_formats::files::{Blob, Entry, Files, Stamp, changed};
+use halocline_formats::files::{Blob, Entry, Files, Stamp, changed, outage};
 use object_store::{
     ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3, AmazonS3Builder, AwsCredential},
+    client::HttpError,
     path::Path as Key,
 };
 use parking_lot::Mutex;
@@ -94,6 +95,7 @@ impl Bucket {
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
                 denied("the storage refuses the operator's keys")
             }
+            cause if is_outage(&cause) => outage(self.explain(&cause.to_string())),
             cause => io::Error::other(self.explain(&cause.to_string())),
         })
     }
@@ -105,6 +107,16 @@ impl Bucket {
             message.split('<').next().unwrap_or_default().to_owned() + code.unwrap_or_default();
         self.secrets.iter().fold(told, |told, secret| told.replace(secret, "..."))
     }
+}
+
+/// Whether the server did not answer, or answered that it is failing or overloaded.
+fn is_outage(cause: &Error) -> bool {
+    let first: &(dyn std::error::Error + 'static) = cause;
+    let mut chain = std::iter::successors(Some(first), |cause| cause.source());
+    // The library keeps the type that holds a response's status private.
+    let text = cause.to_string();
+    chain.any(|cause| cause.is::<HttpError>())
+        || ["status code: 5", "status code: 429"].iter().any(|status| text.contains(status))
 }
 
 fn stamp(object: &ObjectMeta) -> Stamp {

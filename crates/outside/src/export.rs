@@ -16,9 +16,12 @@ use std::{
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
 use halocline_catalog::Version;
-use halocline_core::{Error, ErrorKind, Labels, Region, Result, Schema, StageId, ensure, error};
+use halocline_core::{Error, Labels, Region, Result, Schema, StageId, ensure};
 use halocline_engine::{Chore, Engine};
-use halocline_formats::{Checksum, ZarrStore, files::Files};
+use halocline_formats::{
+    Checksum, ZarrStore,
+    files::{Files, fault},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -214,11 +217,7 @@ pub(crate) fn taken(url: &Path) -> String {
 
 pub(crate) fn failed(url: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| {
-        let kind = match cause.kind() {
-            io::ErrorKind::PermissionDenied => ErrorKind::Denied,
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
-            _ => ErrorKind::Invalid,
-        };
-        Error { kind, ..error!(Invalid, "cannot write {}: {cause}", url.display()) }
+        let error = fault(&cause).reworded(|it| format!("cannot write {}: {it}", url.display()));
+        error.caused_by(cause)
     }
 }

@@ -42,11 +42,11 @@ use halocline_core::ErrorKind;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The body of every failure. It has the same JSON form as [`halocline_core::Error`].
+/// The body of every failure. It can be read as a [`halocline_core::Error`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     /// `invalid`, `not_found`, `gone`, `unauthenticated`, `denied`, `conflict`, `unavailable`,
-    /// `full` or `corrupt`.
+    /// `full`, `corrupt` or `internal`.
     #[schema(value_type = String)]
     pub kind: ErrorKind,
     /// The cause and, where there is one, the remedy.

@@ -24,7 +24,7 @@ pub fn run<T: Send>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Se
     let mut work = Box::pin(AssertUnwindSafe(work).catch_unwind());
     loop {
         if let Ok(ended) = py.detach(|| runtime.block_on(timeout(SIGNAL_INTERVAL, &mut work))) {
-            let panicked = || error!(Corrupt, "the Rust client has panicked; please report it");
+            let panicked = || error!(Internal, "the Rust client has panicked; please report it");
             return ended.unwrap_or_else(|_| Err(exception(panicked())));
         }
         if let Err(interrupt) = py.check_signals() {
@@ -36,7 +36,7 @@ pub fn run<T: Send>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Se
 }
 
 /// The exception in `halocline.errors` for an error of this kind.
-pub fn exception(Error { kind, message }: Error) -> PyErr {
+pub fn exception(Error { kind, message, .. }: Error) -> PyErr {
     let kind = serde_json::to_value(kind).expect("plain data always serialises");
     Python::attach(|py| {
         let class = py.import("halocline.errors")?.getattr("BY_KIND")?.get_item(kind.as_str())?;

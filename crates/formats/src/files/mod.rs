@@ -88,16 +88,37 @@ pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(Pat
     Ok(found)
 }
 
-/// A failure to read, as its cause alone. The storage's client has tried again already.
-pub(crate) fn fault(cause: &io::Error) -> Error {
+/// The error for storage that is failing or out of reach, through no fault of the request.
+pub fn outage(explanation: String) -> io::Error {
+    io::Error::new(io::ErrorKind::HostUnreachable, explanation)
+}
+
+/// A failure to read or write a user's files, with the kind that says whose fault it is.
+///
+/// It is [final](Error::into_final), because the storage's own client has already tried again.
+pub fn fault(cause: &io::Error) -> Error {
+    use io::ErrorKind::*;
+    /// Linux's and macOS's number for a failed device or network file system.
+    const EIO: i32 = 5;
     let kind = match cause.kind() {
-        io::ErrorKind::PermissionDenied => ErrorKind::Denied,
+        PermissionDenied => ErrorKind::Denied,
+        StorageFull | QuotaExceeded => ErrorKind::Full,
+        HostUnreachable
+        | NetworkUnreachable
+        | NetworkDown
+        | TimedOut
+        | NotConnected
+        | ConnectionRefused
+        | ConnectionReset
+        | ConnectionAborted
+        | StaleNetworkFileHandle => ErrorKind::Unavailable,
+        _ if cause.raw_os_error() == Some(EIO) => ErrorKind::Unavailable,
         _ => ErrorKind::Invalid,
     };
-    Error { kind, message: cause.to_string() }
+    Error::new(kind, cause.to_string()).into_final()
 }
 
 /// Puts a file's name to an error.
 pub(crate) fn about_file(path: &Path) -> impl Fn(Error) -> Error {
-    move |cause| Error { message: format!("cannot read {}: {cause}", path.display()), ..cause }
+    move |cause| cause.reworded(|it| format!("cannot read {}: {it}", path.display()))
 }

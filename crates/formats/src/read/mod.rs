@@ -183,7 +183,7 @@ impl Opened {
 fn about(variable: &Variable) -> impl Fn(Error) -> Error {
     move |cause| match variable.path.as_str() {
         "" => cause,
-        path => Error { message: format!("variable {path:?}: {cause}"), ..cause },
+        path => cause.reworded(|it| format!("variable {path:?}: {it}")),
     }
 }
 

@@ -168,13 +168,25 @@ pub fn main() -> ExitCode {
     });
     let json = arguments.json;
     let Err(failure) = run(arguments) else { return ExitCode::SUCCESS };
-    let message = format!("{failure:#}");
+    let message = explain(&failure);
     if json && !failure.is::<Shown>() {
         let kind = failure.downcast_ref::<halocline_core::Error>().map(|error| error.kind);
         show_error(kind.unwrap_or(ErrorKind::Invalid), &message);
     }
     complain(format_args!("error: {message}"));
     ExitCode::from(if failure.is::<Interrupted>() { 130 } else { 1 })
+}
+
+/// A failure and its causes, down to the first [`halocline_core::Error`], whose message is complete.
+fn explain(failure: &anyhow::Error) -> String {
+    let mut parts = Vec::new();
+    for cause in failure.chain() {
+        parts.push(cause.to_string());
+        if cause.is::<halocline_core::Error>() {
+            break;
+        }
+    }
+    parts.join(": ")
 }
 
 fn show_error(kind: ErrorKind, message: &str) {
