@@ -33,6 +33,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [CPU a byte](cpu.md) | Where one core's time goes |
 | [Packed integers](packed.md) | A form of tile, with packings as hints |
 | [Sources larger than memory](cold-reads.md) | Read around the page cache |
+| [The benchmark's yardstick](yardstick.md) | Cold runs, against the limit of the disks |
 | [Small jobs](small-jobs.md) | Millisecond turns, and few round trips |
 | [Sharing a disk](disk-sharing.md) | Bulk work pauses for small jobs |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |

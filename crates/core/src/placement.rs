@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
+use crate::{Peer, ReplicaSet};
 
 /// The keepers of some shards, best first. Each node is spelled out once, to keep orders small.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,11 @@ impl Placement {
     /// The shards, in order.
     pub fn shards(&self) -> impl Iterator<Item = u32> {
         self.shards.keys().copied()
+    }
+
+    /// The nodes that store a shard, in a cluster that keeps this many copies.
+    pub fn replica_set(&self, shard: u32, copies: u32) -> ReplicaSet {
+        ReplicaSet::new(self.keepers(shard), copies)
     }
 
     /// A shard's keepers.

@@ -1,4 +1,4 @@
-//! A map of a stage's bricks by phase. Keepers report their part only while somebody watches.
+//! A map of a stage's bricks by phase. Replicas report their part only while somebody watches.
 
 use halocline_catalog::{Job, JobState};
 use halocline_core::{BrickId, Layout, Region};
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A larger stage is sampled, so that watching it costs no more.
 const MOST_BRICKS: u64 = 4096;
 
-/// How far a brick has come. Of its keepers' unfinished phases, the map shows the last listed.
+/// How far a brick has come. Of its replicas' unfinished phases, the map shows the last listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     /// Not begun, or waiting for its turn.
@@ -26,7 +26,7 @@ pub enum Phase {
     Summarising,
     /// Being computed and written.
     Computing,
-    /// A keeper could not make it.
+    /// A replica could not make it.
     Failed,
 }
 
@@ -64,7 +64,7 @@ impl Shown {
 }
 
 impl Chart {
-    /// From what each keeper says of the shown bricks.
+    /// From what each replica says of the shown bricks.
     pub(crate) fn of_reports(
         shown: Shown,
         copies: u32,

@@ -1,79 +1,51 @@
 //! Job execution, reads and repair: all that a node does with cells.
 //!
-//! A job goes one way. The [`coordinator`] records it in the catalog and sends each node one order
-//! a stage. Each [`keeper`] makes its own copy of its own bricks, pulling the carries or halos that
-//! they need from other keepers, and answers with receipts. The coordinator compares the receipts,
-//! and commits with one write. [`upkeep`] then keeps every copy there until the catalog lets it go.
+//! An [`Engine`] only wires five parts together. Each owns its state, and imports only from the rows
+//! below its own.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `ingest` | Takes in uploads, records imports, and shares out exports |
+//! | `coordinator` | Records a job, assigns its shards, compares the receipts, and commits |
+//! | `worker` | Makes this node's copy of each brick, from its source and other nodes' carries and halos |
+//! | `replicator`, `reader` | Copies, repairs, scrubs and deletes bricks; reads them for clients and peers |
+//! | `crosscheck`, `outside` | Has a witness repeat what one node computes; reads the files of an import |
+//! | `local` | What all parts share: the catalog, the store, calls to peers, and memory |
+//! | `wire`, `timeouts` | Every message between nodes; every timeout |
 //!
 //! All that a node asks of another is a pure function of immutable bricks. Any request may
-//! therefore be repeated, or put to another keeper, and a timeout can cost only time.
+//! therefore be repeated, or put to another replica, and a timeout can cost only time.
 
-mod arrival;
-mod budget;
 mod chart;
 mod coordinator;
 mod crosscheck;
-mod inventory;
-mod keeper;
-mod lag;
-mod memo;
-mod node;
+mod engine;
+mod ingest;
+mod local;
 mod outside;
-mod peers;
-mod pieces;
 mod probe;
-mod read;
-mod sample;
+mod reader;
+mod replicator;
 mod serve;
-mod tiler;
-mod transfer;
-mod upkeep;
-mod upload;
+mod timeouts;
 mod vitals;
 mod wire;
 mod witness;
+mod worker;
 
-use std::time::Duration;
-
-pub use budget::Reservation;
 pub use chart::{Chart, Phase};
-pub use coordinator::{Edit, Inspection, Progress, Request, Work};
+pub use coordinator::{Coordinator, Edit, Request, Work};
+pub use engine::Engine;
 pub use halocline_protocol::unpack_pieces;
-pub use node::Engine;
-pub use outside::{Chore, Intake, Outside, Reading};
-pub use probe::{NodeUsage, Probe, Timing};
-pub use tiler::TILES_BYTES;
-pub use upkeep::Verification;
-pub use upload::Part;
+pub use ingest::{Ingest, Part};
+pub use local::{Reservation, Settings, TILES_BYTES};
+pub use outside::{Intake, Outside, Reading};
+pub use probe::Probe;
+pub use reader::Reader;
+pub use replicator::{Replicator, Verification};
 pub use vitals::Vitals;
+pub use wire::{Chore, Inspection, NodeUsage, Progress, Timing};
 pub use witness::Witnesses;
-
-/// How one node runs. None of these changes a result.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// The memory for cells, carries and halos.
-    pub memory_bytes: u64,
-    /// The size of a new array's bricks. By default it follows from the array and the cluster.
-    pub brick_bytes: Option<u64>,
-    /// Whether tiles are compressed.
-    pub compress: bool,
-    /// How long the scrub takes to read everything once.
-    pub scrub_interval: Duration,
-    /// How many nodes a coordinator speaks to itself. They pass its orders on to any others.
-    pub lines: usize,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            memory_bytes: 512 << 20,
-            brick_bytes: None,
-            compress: true,
-            scrub_interval: Duration::from_secs(7 * 24 * 3600),
-            lines: 32,
-        }
-    }
-}
 
 /// Whether some bytes are a call from another engine. It is for fuzzing.
 #[doc(hidden)]

@@ -1,25 +1,19 @@
 //! Answering other nodes.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{NodeId, Result, ensure};
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
-    Engine, Probe,
-    transfer::BATCH_BYTES,
-    wire::{Call, Message},
+    Engine, Probe, timeouts,
+    wire::{BATCH_BYTES, Call, Message},
 };
-
-/// How long a reply that cannot leave may keep others waiting. Its reader has probably stalled.
-const SENDING_TIME: Duration = Duration::from_millis(500);
 
 impl Handler for Engine {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
         if channel == Channel::Catalog {
-            return self.catalog.handle(channel, request);
+            return self.local.catalog.handle(channel, request);
         }
         let engine = self.clone();
         async move { engine.answer(request).await.unwrap_or_else(|error| encode(&Err::<(), _>(error))) }.boxed()
@@ -30,42 +24,47 @@ impl Engine {
     async fn answer(&self, request: Bytes) -> Result<Bytes> {
         let (addressee, message): (NodeId, Message) = postcard::from_bytes(&request)?;
         ensure!(
-            addressee == self.me().id,
+            addressee == self.local.me().id,
             Unavailable,
             "node {addressee} at {} has been replaced",
-            self.me().addr
+            self.local.me().addr
         );
         match message {
             Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
-            Message::Order(call) => reply(call, |call| self.obey(call)).await,
-            Message::Relay(call) => reply(call, |call| self.relay(call)).await,
-            Message::Release(call) => reply(call, |call| self.release(call)).await,
-            Message::Watch(call) => reply(call, |call| self.watch_here(call)).await,
-            Message::Inspect(call) => reply(call, |call| self.inspect_here(call)).await,
-            Message::GetFace(call) => reply(call, |call| self.serve_face(call)).await,
-            Message::GetHalo(call) => reply(call, |call| self.serve_halo(call)).await,
-            Message::GetOpinion(call) => reply(call, |call| self.serve_opinion(call)).await,
+            Message::Order(call) => reply(call, |call| self.worker.obey(call)).await,
+            Message::Relay(call) => reply(call, |call| self.coordinator.relay(call)).await,
+            Message::Release(call) => {
+                self.coordinator.forward_release(&call);
+                reply(call, |call| self.worker.release(call)).await
+            }
+            Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,
+            Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
+            Message::GetFace(call) => reply(call, |call| self.worker.serve_face(call)).await,
+            Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
+            Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
             Message::GetDigest(call) => reply(call, |call| self.witnesses.answer(call)).await,
             Message::GetTiles(call) => {
                 // Kept until the reply has left, or a crowd of readers would fill the outboxes.
-                let room = self.memory.replies.reserve(BATCH_BYTES).await;
-                let tiles = reply(call, async |call| match self.arrivals.tiles(&call) {
+                let room = self.local.memory.replies.reserve(BATCH_BYTES).await;
+                let tiles = reply(call, async |call| match self.ingest.arriving_tiles(&call) {
                     Some(tiles) => Ok(tiles),
-                    None => self.serve_tiles(call).await,
+                    None => self.reader.serve_tiles(call).await,
                 });
-                Ok(room.attach_for(tiles.await?, SENDING_TIME))
+                Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
-            Message::GetSample(call) => reply(call, |call| self.serve_sample(call)).await,
-            Message::GetContents(call) => match self.arrivals.contents(&call) {
+            Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
+            Message::GetContents(call) => match self.ingest.arriving_contents(&call) {
                 Some(contents) => reply(call, |_| async { Ok(contents) }).await,
-                None => reply(call, |call| self.serve_contents(call)).await,
+                None => reply(call, |call| self.reader.serve_contents(call)).await,
             },
-            Message::GetShard(call) => reply(call, |call| self.serve_shard(call)).await,
-            Message::GetPage(call) => reply(call, |call| self.serve_page(call)).await,
-            Message::Take(call) => reply(call, |call| self.take_upload(call)).await,
-            Message::GetImported(call) => reply(call, |call| self.serve_imported(call)).await,
-            Message::Perform(call) => reply(call, |call| self.perform(call)).await,
-            Message::Check(call) => reply(call, |call| self.check(call)).await,
+            Message::GetShard(call) => reply(call, |call| self.reader.serve_shard(call)).await,
+            Message::GetPage(call) => reply(call, |call| self.reader.serve_page(call)).await,
+            Message::Take(call) => reply(call, |call| self.ingest.take_upload(call)).await,
+            Message::GetImported(call) => {
+                reply(call, |call| self.worker.serve_imported(call)).await
+            }
+            Message::Perform(call) => reply(call, |call| self.ingest.perform(call)).await,
+            Message::Check(call) => reply(call, |call| self.replicator.check(call)).await,
             Message::RunTest(call) => reply(call, |call| self.probe.run_here(call.test)).await,
             Message::GetFiller(call) => reply(call, |_| async { Ok(Probe::filler()) }).await,
             Message::GetUsage(call) => reply(call, |_| async { Ok(self.probe.usage_here()) }).await,

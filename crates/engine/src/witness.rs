@@ -1,6 +1,6 @@
 //! Checking what a node works out before a job exists, such as the job's program.
 //!
-//! Every keeper uses the one program that is recorded, so comparing their bricks cannot show that a
+//! Every replica uses the one program that is recorded, so comparing their bricks cannot show that a
 //! constant in it is wrong. The node therefore puts the same question to a witness, and compares
 //! the hashes of their answers. The engine does not know what the questions mean.
 
@@ -16,10 +16,9 @@ use halocline_core::{Digest, NodeId, Peer, Result, ensure, error};
 use parking_lot::Mutex;
 
 use crate::{
-    crosscheck::vote::{Ballot, Decision, Suspects},
-    node::errand,
-    peers::Peers,
-    wire::GetDigest,
+    crosscheck::vote::{Ballot, Decision},
+    local::{Peers, errand},
+    wire::{GetDigest, Suspects},
 };
 
 /// The nodes that may be asked one question. Two are enough, and the rest allow for nodes that have
@@ -66,13 +65,13 @@ impl Witnesses {
     /// Gives the value that `own` works out, once a majority has found the same hash for `question`.
     ///
     /// It is `Unavailable` otherwise, so that a client tries another node. Outvoted nodes are
-    /// reported to the catalog. A witness may take `patience` before another is asked too, and
+    /// reported to the catalog. A witness may take `max_wait` before another is asked too, and
     /// `what` names the value in messages.
     pub async fn confirm<T>(
         &self,
         what: &str,
         question: Bytes,
-        patience: Duration,
+        max_wait: Duration,
         own: impl Future<Output = Result<(T, Digest)>>,
     ) -> Result<T> {
         if self.catalog.copies() == 1 {
@@ -84,7 +83,7 @@ impl Witnesses {
             members.iter().filter_map(|it| Some((it.peer.id, it.sanction?))).collect();
         let mut unheard = self.choose(&members);
         // This node's own refusal is the better message, so the witness's must not cut it short.
-        let (first, own) = join(self.hear(&mut unheard, &call, patience), own).await;
+        let (first, own) = join(self.hear(&mut unheard, &call, max_wait), own).await;
         let (value, hash) = own?;
 
         let mut ballot = Ballot::default();
@@ -93,7 +92,7 @@ impl Witnesses {
         let decision = loop {
             ballot.cast(vote.0, vote.1);
             match ballot.decide(&suspects, !unheard.is_empty()) {
-                Decision::Pending => vote = self.hear(&mut unheard, &call, patience).await?,
+                Decision::Pending => vote = self.hear(&mut unheard, &call, max_wait).await?,
                 decision => break decision,
             }
         };
@@ -135,11 +134,11 @@ impl Witnesses {
         &self,
         unheard: &mut Vec<Peer>,
         call: &GetDigest,
-        patience: Duration,
+        max_wait: Duration,
     ) -> Result<(NodeId, Digest)> {
         let addr = &self.catalog.me().addr;
         ensure!(!unheard.is_empty(), Unavailable, "no other node is up to check node {addr}");
-        let (witness, hash) = self.peers.any(unheard.clone(), call, patience, &errand(0)).await?;
+        let (witness, hash) = self.peers.any(unheard.clone(), call, max_wait, &errand(0)).await?;
         unheard.retain(|peer| peer.id != witness);
         *self.latest.lock() = Some(witness);
         Ok((witness, hash))

@@ -128,7 +128,7 @@ impl Gateway {
         let of = version.clone();
         let mark = self.blocking(move |gateway| Mark::claim(&gateway.places, &url, &of)).await?;
         // This node may be the one that lacks the mount, and may write all of a small array itself.
-        engine.on_every_node(&user, Work::CheckMark(mark.clone()).into()).await?;
+        engine.ingest().on_every_node(&user, Work::CheckMark(mark.clone()).into()).await?;
 
         let tile: Vec<_> = version.layout.cuts.iter().map(|cut| cut.tile).collect();
         let chore = |cells: Region| {
@@ -138,7 +138,7 @@ impl Gateway {
         };
         let parts = store.parts(&version.schema.squeeze(&tile));
         let (count, mut done) = (parts.len() as u128, 0);
-        let mut answers = pin!(engine.share_out(&user, parts.into_iter().map(chore)));
+        let mut answers = pin!(engine.ingest().share_out(&user, parts.into_iter().map(chore)));
         let mut written = HashMap::new();
         while let Some(answer) = answers.try_next().await? {
             written.extend(postcard::from_bytes::<Vec<(Vec<u64>, Checksum)>>(&answer)?);

@@ -55,7 +55,7 @@ impl Gateway {
         let chore = |paths: &[PathBuf]| Work::Survey(survey.question.clone(), paths.into()).into();
         let chores: Vec<_> = survey.paths.chunks(CHORE_FILES).map(chore).collect();
         // This node reads the first header again, so two nodes must agree on what is in the folder.
-        let answers = engine.share_out_to_others(user, chores.into_iter());
+        let answers = engine.ingest().share_out_to_others(user, chores.into_iter());
         let answers: Vec<Bytes> = answers.try_collect().await?;
 
         let finishing = self.blocking(move |gateway| -> Result<_> {
@@ -69,7 +69,7 @@ impl Gateway {
             Ok((plan, series, labels))
         });
         let (plan, series, labels) = finishing.await?;
-        let (op, files) = (engine.plan_import(&plan).await?, series.files());
+        let (op, files) = (engine.ingest().plan_import(&plan).await?, series.files());
         let Series { schema, variable, has_range, .. } = series;
         Ok(Import { op, schema, labels, files, variable, has_range })
     }

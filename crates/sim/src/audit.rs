@@ -69,7 +69,10 @@ async fn check_nodes(client: &Client<'_>) -> Result<()> {
 async fn check_copies(client: &Client<'_>) -> Result<()> {
     for version in client.versions().await {
         let name = format!("{}@{}", version.name, version.number);
-        let found = match client.ask(async move |engine| engine.verify(&version).await).await {
+        let found = match client
+            .ask(async move |engine| engine.replicator().verify(&version).await)
+            .await
+        {
             Err(cause) if cause.kind == ErrorKind::Gone => continue,
             found => found?,
         };

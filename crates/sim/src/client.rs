@@ -106,7 +106,9 @@ impl<'a> Client<'a> {
         };
         let send = async || {
             let request = request.clone();
-            let job = self.insist("a job's id", async move |engine| engine.submit(request).await);
+            let job = self.insist("a job's id", async move |engine| {
+                engine.coordinator().submit(request).await
+            });
             job.await.inspect(|job| self.ledger.borrow_mut().saw_job(job))
         };
         let job = send().await;
@@ -142,7 +144,9 @@ impl<'a> Client<'a> {
     /// Starts to import an array from files that each hold a `grain` of it.
     pub async fn import(&self, name: &str, array: Array, grain: &[u64]) -> Job {
         let plan = files::plan(&array, grain);
-        let op = self.insist("a plan", async move |engine| engine.plan_import(&plan).await).await;
+        let op = self
+            .insist("a plan", async move |engine| engine.ingest().plan_import(&plan).await)
+            .await;
         self.create(name, op.expect("a plan is accepted"), array).await
     }
 
@@ -168,13 +172,14 @@ impl<'a> Client<'a> {
 
     async fn send(&self, job: Job, array: &Array) -> Job {
         let id = job.id;
-        let send = async |Part { brick, region, keepers }| {
+        let send = async |Part { brick, region, replicas }| {
             let cells = Bytes::from(arrays::cells(array, &arrays::schema(array).region, &region));
             let hash = self.insist("a hash", async move |engine| {
-                engine.upload(id, brick, cells, Vec::new()).await
+                engine.ingest().upload(id, brick, cells, Vec::new()).await
             });
             let hash = hash.await;
-            let mut nodes = Vec::from_iter(keepers.iter().map(|it| self.cluster.node_at(&it.addr)));
+            let mut nodes =
+                Vec::from_iter(replicas.iter().map(|it| self.cluster.node_at(&it.addr)));
             if let Ok(hash) = hash {
                 nodes.retain(|&node| self.has_part(node, id, hash));
             }
@@ -182,12 +187,16 @@ impl<'a> Client<'a> {
             hash
         };
         let sent = async {
-            let parts = self.insist("the parts", async move |engine| engine.upload_parts(id).await);
+            let parts = self
+                .insist("the parts", async move |engine| engine.ingest().upload_parts(id).await);
             let mut hashes = Vec::new();
             for batch in parts.await?.chunks(8) {
                 hashes.extend(try_join_all(batch.iter().cloned().map(send)).await?);
             }
-            self.insist("the end", async move |engine| engine.finish_upload(id, hashes).await).await
+            self.insist("the end", async move |engine| {
+                engine.ingest().finish_upload(id, hashes).await
+            })
+            .await
         };
         if let Err(cause) = sent.await {
             assert_eq!(cause.kind, ErrorKind::Conflict, "{cause}");
@@ -251,7 +260,7 @@ impl<'a> Client<'a> {
         let (id, hold) = (job.id, Duration::from_secs(5));
         let attempt = async || {
             let (job, progress) =
-                self.ask(async move |engine| engine.watch(id, hold).await).await?;
+                self.ask(async move |engine| engine.coordinator().watch(id, hold).await).await?;
             self.ledger.borrow_mut().saw_job(&job);
             let Job { coordinator, .. } = &job;
             ensure!(
@@ -300,7 +309,8 @@ impl<'a> Client<'a> {
     /// Reads a box of a version, which must be exactly right unless the version has gone.
     pub async fn read(&self, version: &Version, region: &Region) {
         let (of, part) = (version.clone(), region.clone());
-        let cells = self.insist("cells", async move |engine| engine.read(USER, &of, &part).await);
+        let cells =
+            self.insist("cells", async move |engine| engine.reader().read(USER, &of, &part).await);
         match cells.await {
             Ok(cells) => {
                 let expected = self.ledger.borrow().expected(version);

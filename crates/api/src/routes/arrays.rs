@@ -143,7 +143,7 @@ pub async fn cells(
     let cells = |version: Version| async move {
         let (region, bytes) = read.limited(&version)?;
         let room = api.engine.reserve(bytes).await;
-        Ok(room.attach(api.engine.read(&user.name, &version, &region).await?))
+        Ok(room.attach(api.engine.reader().read(&user.name, &version, &region).await?))
     };
     Ok(while_opening(api, (&name, read.version), cells).await?)
 }
@@ -163,7 +163,7 @@ pub async fn tiles(
         let sides = region.shape().into_iter().zip(&version.layout.cuts);
         let count: u64 = sides.map(|(len, cut)| len.min(len / cut.tile + 2)).product();
         let room = api.engine.reserve(bytes + count * PIECE_BYTES).await;
-        let mut runs = api.engine.read_pieces(&user.name, &version, &region).await?;
+        let mut runs = api.engine.reader().read_pieces(&user.name, &version, &region).await?;
         let last = runs.pop().expect("a box has cells");
         runs.push(room.attach(last));
         Ok(runs)
@@ -220,7 +220,7 @@ pub async fn verify(
     Query(which): Query<Which>,
 ) -> Reply<Json<Verification>> {
     let version = api.catalog().open(&name, which.version).await?;
-    let found = api.engine.verify(&version).await?;
+    let found = api.engine.replicator().verify(&version).await?;
     Ok(Json(Verification {
         bricks: found.bricks,
         copies_good: found.copies_good,

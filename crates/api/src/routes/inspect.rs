@@ -18,7 +18,8 @@ use crate::{
 #[utoipa::path(get, path = "/v1/jobs/{id}/bricks", params(("id" = u64, Path)),
     responses((status = OK, body = Bricks)))]
 pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<Bricks>> {
-    let (job, Inspection { progress, chart, .. }) = api.engine.inspect(JobId(id), true).await?;
+    let (job, Inspection { progress, chart, .. }) =
+        api.engine.coordinator().inspect(JobId(id), true).await?;
     let Chart { shape, phases } = chart.ok_or_else(|| error!(Unavailable, "no chart came"))?;
     let letter = |phase| match phase {
         Phase::Queued => 'q',
@@ -40,7 +41,8 @@ pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<B
 #[utoipa::path(get, path = "/v1/jobs/{id}/explain", params(("id" = u64, Path)),
     responses((status = OK, body = Explanation)))]
 pub async fn explain(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<Explanation>> {
-    let (job, Inspection { progress, stats, .. }) = api.engine.inspect(JobId(id), false).await?;
+    let (job, Inspection { progress, stats, .. }) =
+        api.engine.coordinator().inspect(JobId(id), false).await?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     Ok(Json(crate::explain::explain(&present::job(job, progress)?, &stats, now_ms)))
 }

@@ -36,7 +36,7 @@ impl Wait {
 
     /// A job's record, once it has ended or the wait is over.
     pub async fn on(self, api: &Api, id: JobId) -> Reply<Json<Job>> {
-        let (job, progress) = api.engine.watch(id, self.duration()).await?;
+        let (job, progress) = api.engine.coordinator().watch(id, self.duration()).await?;
         Ok(Json(present::job(job, progress)?))
     }
 

@@ -138,7 +138,8 @@ impl Subject<'_> {
         let image_bytes = 4 * self.size.min(LARGEST_SIZE).pow(2);
         let bytes = count * BYTES_A_CELL + image_bytes + present::label_bytes(&stored);
         let room = api.engine.reserve(bytes).await;
-        let cells = api.engine.sample(&user.name, &version, &grid.stored(&version.schema)).await?;
+        let cells =
+            api.engine.reader().sample(&user.name, &version, &grid.stored(&version.schema)).await?;
         let drawing = blocking(move || {
             draw(Picture::new(&version, &present::labels(&version, &stored)?, &grid, &cells))
         });

@@ -43,7 +43,7 @@ impl Order {
         check_name(&output)?;
         let (origin, work) = match prepared {
             Ok(prepared) => prepared,
-            Err(error) => return api.engine.refuse(&user, &request_id, error).await,
+            Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
         let sources = match &work {
             Work::Derive { sources, .. } => &sources[..],
@@ -52,7 +52,7 @@ impl Order {
         };
         let description = history::description(origin, sources);
         let request = Request { request_id, user, is_admin, output, description, reuse, ttl, work };
-        api.engine.submit(request).await
+        api.engine.coordinator().submit(request).await
     }
 }
 

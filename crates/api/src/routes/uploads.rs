@@ -61,16 +61,16 @@ pub async fn create_upload(
     let prepared = edit::aim(&api, &output, aim, prepared).await;
     let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
     let parts = match job.state {
-        JobState::Running => api.engine.upload_parts(job.id).await?,
+        JobState::Running => api.engine.ingest().upload_parts(job.id).await?,
         _ => Vec::new(),
     };
     let parts = parts.into_iter().map(|part| Part {
         id: part.brick.0,
         ranges: (&part.region).into(),
-        keepers: part.keepers.iter().map(|peer| node_url(&peer.addr)).collect(),
+        keepers: part.replicas.iter().map(|peer| node_url(&peer.addr)).collect(),
     });
     let parts = blocking(|| parts.collect()).await;
-    let tiler = api.engine.tiler(&job);
+    let tiler = api.engine.ingest().tiler(&job);
     Ok(Json(Upload { job: present::job(job, Progress::default())?, parts, tiler }))
 }
 
@@ -147,8 +147,8 @@ pub async fn put_part(
     let (body, _room) = body::receive(&api.engine, body, limit).await?;
     api.catalog().check_user(job, &user).await?;
     let hash = match form.tiles {
-        true => api.engine.upload_tiles(job, part, body.into()).await?,
-        false => api.engine.upload(job, part, body.into(), packings).await?,
+        true => api.engine.ingest().upload_tiles(job, part, body.into()).await?,
+        false => api.engine.ingest().upload(job, part, body.into(), packings).await?,
     };
     Ok(Json(PartReceipt { hash: hash.to_string() }))
 }
@@ -178,7 +178,7 @@ pub async fn finish_upload(
     let hashes = hashes.await?;
     drop(room);
     let engine = api.engine.clone();
-    let finishing = async move { engine.finish_upload(JobId(id), hashes).await };
+    let finishing = async move { engine.ingest().finish_upload(JobId(id), hashes).await };
     match wait {
         None => finishing.await?,
         Some(wait) => {

@@ -84,7 +84,7 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     };
     let schema = &version.schema;
     let room = api.engine.reserve(region.cells() * schema.dtype.size() as u64).await;
-    let cells = api.engine.read(&user, &version, &schema.stored(&region)).await?;
+    let cells = api.engine.reader().read(&user, &version, &schema.stored(&region)).await?;
     Ok(Some(room.attach(blocking(move || view.pad(&region, cells)).await)))
 }
 

@@ -12,7 +12,6 @@ use halocline_core::{Digest, NodeId, Op, Peer, Stored};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{
-    Inspection, Progress,
     inspect::Look,
     job::{Conductor, Setback},
     stages::Pages,
@@ -20,15 +19,9 @@ use super::{
 };
 use crate::{
     chart::{Chart, Shown},
-    wire::{Duty, Heard, Order, Relay, RunId, Setup, Spec},
+    timeouts,
+    wire::{Heard, Inspection, Order, Progress, Relay, RunId, Setup, ShardTask, Spec},
 };
-
-/// How often shards that are short of keepers are looked at again.
-const TICK: Duration = Duration::from_millis(100);
-/// How long a node may hold an order open while it has no news.
-pub const HOLD: Duration = Duration::from_millis(300);
-/// How long after a look at the chart the nodes go on reporting their bricks.
-const WATCH: Duration = Duration::from_secs(5);
 
 /// What the coordinator knows of its orders to one node.
 #[derive(Default)]
@@ -54,7 +47,7 @@ struct Driver<'a> {
     lines: BTreeMap<NodeId, Line>,
     orders: FuturesUnordered<BoxFuture<'static, Answers>>,
     /// How long a node may be silent before others stand in.
-    patience: Duration,
+    max_wait: Duration,
 }
 
 impl Conductor {
@@ -74,17 +67,17 @@ impl Conductor {
         };
         self.news.send_modify(|(old, _)| *old = progress);
         self.costs.times.begin(run);
-        let first_duty = |shard| match self.brief.pages.get(&shard) {
-            _ if matches!(stage.op, Op::Formula(_) | Op::Patch { .. }) => Duty::Compute,
-            Some(page) => Duty::Gather(page.clone()),
-            None => Duty::Generate,
+        let first_task = |shard| match self.brief.pages.get(&shard) {
+            _ if matches!(stage.op, Op::Formula(_) | Op::Patch { .. }) => ShardTask::Compute,
+            Some(page) => ShardTask::Gather(page.clone()),
+            None => ShardTask::Generate,
         };
         let shards = layout
             .shards(&stage.output)
             .into_iter()
-            .map(|shard| (shard, placement.keepers(shard), first_duty(shard)));
+            .map(|shard| (shard, placement.keepers(shard), first_task(shard)));
         let tally = Tally::new(
-            self.engine.catalog.copies() as usize,
+            self.coordinator.local.catalog.copies() as usize,
             spec.policy.suspects.clone(),
             (self.job.fence, self.tickets),
             shards,
@@ -95,8 +88,7 @@ impl Conductor {
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),
-            // Among many nodes, one is more likely to be late by chance.
-            patience: Duration::from_millis(800 + nodes.len() as u64),
+            max_wait: timeouts::worker_silence(nodes.len()),
             conductor: self,
             run,
             tally,
@@ -106,13 +98,13 @@ impl Conductor {
         let ordered = driver.conductor.nodes.iter().map(|peer| peer.id);
         driver.conductor.absent = ordered.filter(|&id| driver.tally.has_been_absent(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
-        driver.conductor.costs.account.add("stand_ins", driver.tally.stand_ins());
+        driver.conductor.costs.account.add("stand_ins", driver.tally.substitutes());
         let outvoted = driver.tally.outvoted();
         drop(driver);
         if let Err(Halt::Tied(what)) = &result {
             self.dispute(spec.policy.tie(run, outvoted, what.clone())).await?;
         } else if !outvoted.is_empty() {
-            let what = "keepers made different bricks".into();
+            let what = "replicas made different bricks".into();
             self.dispute(spec.policy.dispute(run, outvoted, what)).await?;
         }
         result.map_err(|halt| match halt {
@@ -130,12 +122,12 @@ impl Conductor {
 
 impl Driver<'_> {
     async fn run(&mut self, nodes: &[Peer]) -> Result<BTreeMap<u32, Finished>, Halt> {
-        let engine = self.conductor.engine.clone();
+        let coordinator = self.conductor.coordinator.clone();
         for peer in nodes {
-            self.tally.meet(peer, engine.peers.is_silent(peer, self.patience));
+            self.tally.meet(peer, coordinator.local.peers.is_silent(peer, self.max_wait));
         }
-        engine.squads(nodes, self.patience).into_iter().for_each(|squad| self.order(squad));
-        let mut ticks = interval(TICK);
+        coordinator.squads(nodes, self.max_wait).into_iter().for_each(|squad| self.order(squad));
+        let mut ticks = interval(timeouts::STAFFING_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let changed = tokio::select! {
@@ -143,7 +135,7 @@ impl Driver<'_> {
                 _ = ticks.tick() => {
                     let done = self.tally.bricks_done();
                     self.conductor.news.send_modify(|(progress, _)| progress.bricks_done = done.min(progress.bricks_total));
-                    self.tally.reinforce(&engine.catalog.members(), Instant::now())?
+                    self.tally.reinforce(&coordinator.local.catalog.members(), Instant::now())?
                 }
                 Some(answers) = self.orders.next() => self.hear_squad(answers)?,
                 Some(look) = self.conductor.looks.recv() => {
@@ -163,7 +155,8 @@ impl Driver<'_> {
 
     /// Answers from the reports in hand. They have no phases unless somebody was watching already.
     fn show(&mut self, Look { wants_chart, reply }: Look) {
-        let Conductor { job: Job { submission, .. }, costs, engine, news, .. } = &*self.conductor;
+        let Conductor { job: Job { submission, .. }, costs, coordinator, news, .. } =
+            &*self.conductor;
         let now = Instant::now();
         let chart = (wants_chart && now < self.conductor.watched_until).then(|| {
             let stage = &submission.program.stages[self.run.stage.index as usize];
@@ -171,16 +164,16 @@ impl Driver<'_> {
             let reports = live.filter_map(|&node| costs.reports.get(&(self.run, node)));
             let phases = reports.flat_map(|report| report.phases.iter().copied());
             let shown = Shown::of(&submission.layout, &stage.output);
-            Chart::of_reports(shown, engine.catalog.copies(), phases)
+            Chart::of_reports(shown, coordinator.local.catalog.copies(), phases)
         });
         let progress = news.borrow().0.clone();
         drop(reply.send(Inspection { progress, stats: costs.so_far(submission), chart }));
         if wants_chart {
-            self.conductor.watched_until = now + WATCH;
+            self.conductor.watched_until = now + timeouts::CHART_WATCH;
         }
     }
 
-    /// Takes in a squad's news and orders it again, but for the nodes whose duties have changed.
+    /// Takes in a squad's news and orders it again, but for the nodes whose tasks have changed.
     fn hear_squad(&mut self, answers: Answers) -> Result<BTreeSet<Peer>, Halt> {
         let mut squad = Vec::new();
         for ((peer, serial), heard) in answers {
@@ -189,7 +182,7 @@ impl Driver<'_> {
                 squad.push(peer);
             }
         }
-        let (members, now) = (self.conductor.engine.catalog.members(), Instant::now());
+        let (members, now) = (self.conductor.coordinator.local.catalog.members(), Instant::now());
         let reinforce = |peer: &Peer| self.tally.reinforce_around(peer.id, &members, now);
         let changed: BTreeSet<_> = squad.iter().flat_map(reinforce).collect();
         squad.retain(|peer| !changed.contains(peer));
@@ -197,13 +190,13 @@ impl Driver<'_> {
         let (down, up): (Vec<_>, Vec<_>) =
             squad.into_iter().partition(|peer| self.tally.is_down(peer.id));
         for peer in down {
-            self.order_after(vec![peer], 2 * TICK);
+            self.order_after(vec![peer], 2 * timeouts::STAFFING_PERIOD);
         }
         if up.iter().any(|peer| !self.lines[&peer.id].is_done) {
             self.order(up);
         } else if !up.is_empty() {
             // From now on orders only show that they are alive, and a small job will not need that.
-            self.order_after(up, TICK);
+            self.order_after(up, timeouts::STAFFING_PERIOD);
         }
         Ok(changed)
     }
@@ -216,7 +209,7 @@ impl Driver<'_> {
         match heard {
             Heard::Report(report) => {
                 (line.seen, line.is_done) = (Some(report.revision), !report.is_busy());
-                self.conductor.engine.platform.host.reached("job.report_heard");
+                self.conductor.coordinator.local.platform.host.reached("job.report_heard");
                 let is_void = self.conductor.void.contains(&(peer.id, report.incarnation));
                 self.tally.set_void(peer.id, is_void);
                 let result = self.tally.report(peer.id, &report, Instant::now());
@@ -237,7 +230,7 @@ impl Driver<'_> {
         self.order_after(squad, Duration::ZERO);
     }
 
-    /// Sends a squad its duties as they now stand, in place of any orders that are still open.
+    /// Sends a squad its tasks as they now stand, in place of any orders that are still open.
     fn order_after(&mut self, squad: Vec<Peer>, pause: Duration) {
         let is_busy = squad.iter().any(|peer| !self.lines.entry(peer.id).or_default().is_done);
         let (mut orders, mut serials) = (Vec::new(), Vec::new());
@@ -250,9 +243,9 @@ impl Driver<'_> {
             let order = Order {
                 run: self.run,
                 setup: line.seen.is_none().then(setup),
-                duties: self.tally.duties(peer.id),
+                tasks: self.tally.tasks(peer.id),
                 seen: line.seen,
-                hold: if is_prompt { Duration::ZERO } else { HOLD },
+                hold: if is_prompt { Duration::ZERO } else { timeouts::REPORT_HOLD },
                 is_watched: Instant::now() < self.conductor.watched_until,
             };
             self.conductor.nodes.insert(peer.clone());
@@ -261,14 +254,14 @@ impl Driver<'_> {
         }
         let needs_spec = orders.iter().any(|(_, order)| order.setup.is_some());
         let spec = if needs_spec { self.spec.clone() } else { Bytes::new() };
-        let call = Relay { spec, orders, patience: self.patience };
-        let (engine, account) =
-            (self.conductor.engine.clone(), self.conductor.costs.account.clone());
+        let call = Relay { spec, orders, max_wait: self.max_wait };
+        let (coordinator, account) =
+            (self.conductor.coordinator.clone(), self.conductor.costs.account.clone());
         let exchange = async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            serials.into_iter().zip(engine.order_squad(call, &account).await).collect()
+            serials.into_iter().zip(coordinator.order_squad(call, &account).await).collect()
         };
         self.orders.push(exchange.boxed());
     }

@@ -1,12 +1,12 @@
 //! Jobs that make a version from the one before it and some new cells.
 //!
-//! The first stage makes the new cells, as it would a new array's, on the keepers of the bricks that
+//! The first stage makes the new cells, as it would a new array's, on the replicas of the bricks that
 //! they fall in. The second, [`Op::Patch`], makes every brick of the new version where it is kept.
 
 use halocline_catalog::{Input, LabelsRef, Version};
 use halocline_core::{Labels, Layout, Op, Program, Region, Result, Schema};
 
-use crate::Engine;
+use crate::coordinator::Coordinator;
 
 /// An append, or the replacement of a box.
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct Edit {
     pub labels: Option<Labels>,
 }
 
-impl Engine {
+impl Coordinator {
     pub(super) async fn plan_edit(
         &self,
         user: &str,

@@ -1,31 +1,18 @@
 //! Looking inside a job: its bricks by phase, and where its time goes.
 
-use std::time::Duration;
-
-use halocline_catalog::{Job, JobState, Stats};
+use halocline_catalog::{Job, JobState};
 use halocline_core::{JobId, Result, error};
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
 
-use super::{Progress, drive::HOLD};
-use crate::{Engine, chart::Chart, wire::Inspect};
-
-/// How long a coordinator may take to answer. It does so only in the middle of a stage.
-const PATIENCE: Duration = Duration::from_secs(3);
-
-/// A job at one moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inspection {
-    /// The stage that the chart is of.
-    pub progress: Progress,
-    /// The times so far.
-    pub stats: Stats,
-    /// The stage's bricks, if they were asked for.
-    pub chart: Option<Chart>,
-}
+use crate::{
+    chart::Chart,
+    coordinator::Coordinator,
+    timeouts,
+    wire::{Inspect, Inspection, Progress},
+};
 
 /// Asks a job's conductor for an inspection. Its chart is missing if nobody was watching.
 pub struct Look {
@@ -33,16 +20,16 @@ pub struct Look {
     pub reply: oneshot::Sender<Inspection>,
 }
 
-impl Engine {
+impl Coordinator {
     /// A job's record, and its insides: from its coordinator while it runs, or else from the record.
     pub async fn inspect(&self, id: JobId, wants_chart: bool) -> Result<(Job, Inspection)> {
-        let mut job = self.catalog.job(id).await?;
+        let mut job = self.local.catalog.job(id).await?;
         if let (JobState::Running, Some(peer)) = (&job.state, &job.coordinator) {
-            let asking = self.peers.send(peer, Inspect { job: id, wants_chart }, None);
-            if let Ok(Ok(inspection)) = timeout(PATIENCE, asking).await {
+            let asking = self.local.peers.send(peer, Inspect { job: id, wants_chart }, None);
+            if let Ok(Ok(inspection)) = timeout(timeouts::INSPECTION, asking).await {
                 return Ok((job, inspection));
             }
-            job = self.catalog.job(id).await?;
+            job = self.local.catalog.job(id).await?;
         }
         let (layout, program) = (&job.submission.layout, &job.submission.program);
         let (stages, bricks) =
@@ -53,7 +40,7 @@ impl Engine {
         let stage = if job.state == JobState::Running { 0 } else { stages - 1 };
         let progress = Progress { stage, stages, bricks_done, bricks_total };
         let charting =
-            self.workers().io(move || (wants_chart.then(|| Chart::of_record(&job)), job));
+            self.local.workers().io(move || (wants_chart.then(|| Chart::of_record(&job)), job));
         let (chart, job) = charting.await;
         Ok((job.clone(), Inspection { progress, stats: job.stats, chart }))
     }
@@ -70,7 +57,7 @@ impl Engine {
                 return Ok(inspection);
             }
             // The open orders must come back, and then those that ask for the bricks.
-            sleep(2 * HOLD + HOLD / 4).await;
+            sleep(2 * timeouts::REPORT_HOLD + timeouts::REPORT_HOLD / 4).await;
         }
     }
 }

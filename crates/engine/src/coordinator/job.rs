@@ -1,12 +1,9 @@
 //! One job's stages in turn, and its commit.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_catalog::{Dispute, FinishedShard, Job, JobState, Member, Outcome, Stats, Verdict};
-use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored};
+use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored, error};
 use halocline_platform::Share;
 use halocline_store::Account;
 use tokio::{
@@ -15,22 +12,20 @@ use tokio::{
 };
 
 use super::{
-    Brief, News, RECHECK,
+    Brief, News,
     costs::{Costs, chunks_of},
     inspect::Look,
     tally::Finished,
 };
 use crate::{
-    Engine,
-    node::user_number,
-    upload::lost_part,
+    coordinator::Coordinator,
+    local::user_number,
+    timeouts,
     wire::{Kept, Release, RunId},
 };
 
 /// A job that has had this many coordinators is not passed on again.
 const COORDINATORS: u64 = 16;
-/// How long the catalog must have been up before a keeper's absence can fail a job.
-const REJOIN_TIME: Duration = Duration::from_secs(6);
 
 /// Why a run gave no output.
 pub enum Setback {
@@ -41,7 +36,7 @@ pub enum Setback {
 }
 
 pub struct Conductor {
-    pub engine: Engine,
+    pub coordinator: Coordinator,
     pub job: Job,
     pub brief: Brief,
     /// Its sources, and the stages that it has finished.
@@ -64,7 +59,7 @@ pub struct Conductor {
 
 impl Conductor {
     pub fn new(
-        engine: Engine,
+        coordinator: Coordinator,
         job: Job,
         brief: Brief,
         news: watch::Sender<News>,
@@ -73,7 +68,7 @@ impl Conductor {
         let share = Share { user: user_number(&job.submission.user), job: job.id.0, urgent: true };
         let costs = Costs::new(Account::new(share));
         Self {
-            engine,
+            coordinator,
             job,
             brief,
             arrays: BTreeMap::new(),
@@ -117,19 +112,19 @@ impl Conductor {
                         let receipts = shards.values().flat_map(|shard| &shard.holders);
                         let cited = receipts.map(|(peer, it)| (peer.id, it.incarnation));
                         self.void.extend(cited.filter(|(node, _)| nodes.contains(node)));
-                        sleep(RECHECK / 2).await;
+                        sleep(timeouts::JOB_POLL / 2).await;
                     }
                 },
                 Err(Setback::Overruled(job)) if job.state != JobState::Running => return Some(job),
                 Err(Setback::Overruled(job)) => {
-                    self.engine.take_up(*job, None);
+                    self.coordinator.take_up(*job, None);
                     return None;
                 }
                 Err(Setback::Failure(error, bricks)) => {
-                    // Whatever one keeper says of its own copy, an absent one may have a good one.
+                    // Whatever one replica says of its own copy, an absent one may have a good one.
                     if !matches!(error.kind, ErrorKind::Invalid | ErrorKind::Full) {
-                        // A restarted keeper takes no orders until the catalog has let it rejoin.
-                        if self.engine.catalog.steady_for() < REJOIN_TIME {
+                        // A restarted replica takes no orders until the catalog has let it rejoin.
+                        if self.coordinator.local.catalog.steady_for() < timeouts::REJOIN {
                             continue;
                         }
                         // Nobody repairs an earlier stage's output, but an heir makes it again.
@@ -144,10 +139,10 @@ impl Conductor {
         }
     }
 
-    /// Reports that keepers disagreed. It succeeds if the job may go on as it is.
+    /// Reports that replicas disagreed. It succeeds if the job may go on as it is.
     pub async fn dispute(&mut self, dispute: Dispute) -> Result<(), Setback> {
         tracing::error!(job = %self.job.id, outvoted = ?dispute.outvoted, "{}", dispute.what);
-        let job = insist(|| self.engine.catalog.dispute(dispute.clone())).await;
+        let job = insist(|| self.coordinator.local.catalog.dispute(dispute.clone())).await;
         let job = job.map_err(|error| Setback::Failure(error, Vec::new()))?;
         if job.state != JobState::Running || job.fence != self.job.fence {
             return Err(Setback::Overruled(Box::new(job)));
@@ -163,7 +158,7 @@ impl Conductor {
             shared_bytes: shard.sealed.shared_bytes,
             receipts: shard.holders.iter().map(|&(_, receipt)| receipt).collect(),
         };
-        // Reused bricks and stand-ins' copies would hide how fast each node computes.
+        // Reused bricks and substitutes' copies would hide how fast each node computes.
         let is_fair_race = self.costs.account.count("stand_ins") == 0
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let outcome = Outcome::Commit {
@@ -171,38 +166,43 @@ impl Conductor {
             paces: if is_fair_race { self.costs.paces() } else { Vec::new() },
         };
         let sealed = shards.values().map(|shard| &shard.sealed);
-        self.engine.platform.host.reached("job.before_commit");
+        self.coordinator.local.platform.host.reached("job.before_commit");
         let verdict =
             self.finish(outcome, self.costs.of_commit(&self.job.submission, sealed)).await;
-        self.engine.platform.host.reached("job.after_commit");
+        self.coordinator.local.platform.host.reached("job.after_commit");
         verdict
     }
 
     /// Whether some node is silent to this one, and no other vouches that it is down.
     fn may_be_cut_off(&self) -> bool {
-        let Self { engine, nodes, absent, .. } = self;
+        let Self { coordinator, nodes, absent, .. } = self;
         let is_unconfirmed = |member: &Member| {
-            (member.alive || engine.catalog.leads())
+            (member.alive || coordinator.local.catalog.leads())
                 && nodes.contains(&member.peer)
                 && (absent.contains(&member.peer.id)
-                    || engine.peers.is_silent(&member.peer, RECHECK))
+                    || coordinator.local.peers.is_silent(&member.peer, timeouts::JOB_POLL))
         };
-        engine.catalog.members().iter().any(is_unconfirmed)
+        coordinator.local.catalog.members().iter().any(is_unconfirmed)
     }
 
     /// Passes the job to any other live node, which starts again from the first stage.
     async fn resign(&self) -> Option<Box<Job>> {
-        let Self { engine, job, .. } = self;
-        tracing::warn!(job = %job.id, "keepers cannot be reached from here; passing the job on");
+        let Self { coordinator, job, .. } = self;
+        tracing::warn!(job = %job.id, "replicas cannot be reached from here; passing the job on");
         loop {
-            let members = engine.catalog.members();
-            let others = members.iter().filter(|it| it.alive && it.peer != *engine.me());
-            if let Some(heir) = others.min_by_key(|_| engine.platform.host.random())
-                && engine.catalog.hand_over(job.id, job.fence, heir.peer.id).await.is_ok()
+            let members = coordinator.local.catalog.members();
+            let others = members.iter().filter(|it| it.alive && it.peer != *coordinator.local.me());
+            if let Some(heir) = others.min_by_key(|_| coordinator.local.platform.host.random())
+                && coordinator
+                    .local
+                    .catalog
+                    .hand_over(job.id, job.fence, heir.peer.id)
+                    .await
+                    .is_ok()
             {
                 return None;
             }
-            sleep(RECHECK).await;
+            sleep(timeouts::JOB_POLL).await;
         }
     }
 
@@ -223,27 +223,27 @@ impl Conductor {
 
     /// Only the catalog can say whether a job has ended, so this asks until it answers.
     async fn finish(&self, outcome: Outcome, stats: Stats) -> Verdict {
-        let (catalog, Job { id, fence, .. }) = (&self.engine.catalog, &self.job);
+        let (catalog, Job { id, fence, .. }) = (&self.coordinator.local.catalog, &self.job);
         loop {
             match catalog.finish(*id, *fence, outcome.clone(), stats.clone()).await {
                 Ok(verdict) => return verdict,
                 Err(error) => tracing::warn!(job = %self.job.id, "cannot end the job yet: {error}"),
             }
-            sleep(RECHECK).await;
+            sleep(timeouts::JOB_POLL).await;
         }
     }
 
-    /// Stops the keepers, and lets them drop what they hold in memory. Any that is not told does so
+    /// Stops the replicas, and lets them drop what they hold in memory. Any that is not told does so
     /// when its lease ends, which is soon enough after a quick commit.
     pub fn release(self, state: &JobState) {
         let has_leftovers = self.costs.account.count("stand_ins") > 0;
-        let is_quick = self.costs.located.elapsed() < RECHECK;
+        let is_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
         if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
             return;
         }
         let call = Release { job: self.job.id, has_leftovers, pass_to: Vec::new() };
-        for squad in self.engine.squads(&Vec::from_iter(self.nodes), RECHECK) {
-            self.engine.release_squad(squad, &call);
+        for squad in self.coordinator.squads(&Vec::from_iter(self.nodes), timeouts::JOB_POLL) {
+            self.coordinator.release_squad(squad, &call);
         }
     }
 }
@@ -252,8 +252,16 @@ impl Conductor {
 pub async fn insist<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Result<T> {
     loop {
         match ask().await {
-            Err(error) if error.kind == ErrorKind::Unavailable => sleep(RECHECK).await,
+            Err(error) if error.kind == ErrorKind::Unavailable => sleep(timeouts::JOB_POLL).await,
             answer => return answer,
         }
+    }
+}
+
+/// Whatever befell a part, its client still has it.
+pub(crate) fn lost_part(cause: Error) -> Error {
+    match cause.kind {
+        ErrorKind::Full => cause,
+        _ => error!(Unavailable, "part of the upload could not be kept ({cause}); send it again"),
     }
 }

@@ -1,52 +1,40 @@
 //! Seeing a job from its submission to its end. The coordinator never handles a cell.
 //!
-//! It keeps nothing that matters: the job is in the catalog, and the work is on the keepers. A
-//! node that takes over sends the same orders, and the keepers answer with what they have done.
+//! It keeps nothing that matters: the job is in the catalog, and the work is on the replicas. A
+//! node that takes over sends the same orders, and the replicas answer with what they have done.
 
 mod costs;
 mod drive;
 mod edit;
+mod fan_out;
 mod inspect;
 mod job;
 mod pace;
 mod place;
-mod squads;
 mod stages;
 mod submit;
 mod tally;
 mod timing;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use edit::Edit;
 use halocline_catalog::{Job, JobState, Located};
 use halocline_core::{JobId, Op, Result, error};
 use halocline_store::Page;
-pub use inspect::Inspection;
-use serde::{Deserialize, Serialize};
+pub(crate) use job::lost_part;
+use parking_lot::Mutex;
 pub use submit::{Request, Work};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Engine, wire::Watch};
-
-/// How often a coordinator, or a client's node, looks whether a job has been cancelled or moved.
-const RECHECK: Duration = Duration::from_millis(500);
-
-/// How far a running job has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// The stage that it is in, from 0.
-    pub stage: u32,
-    /// The number of stages.
-    pub stages: u32,
-    /// The bricks of this stage that are made.
-    pub bricks_done: u64,
-    /// The bricks of this stage.
-    pub bricks_total: u64,
-}
+use crate::{
+    local::LocalNode,
+    timeouts,
+    wire::{Progress, Watch},
+};
 
 /// A job's progress, and its record once it has ended.
 type News = (Progress, Option<Box<Job>>);
@@ -67,7 +55,26 @@ pub struct Post {
     looks: mpsc::Sender<inspect::Look>,
 }
 
-impl Engine {
+/// Takes jobs, and sees each one that this node is responsible for to its end.
+#[derive(Clone)]
+pub struct Coordinator {
+    local: LocalNode,
+    /// The jobs that it is running now.
+    posts: Arc<Mutex<BTreeMap<JobId, Post>>>,
+}
+
+impl Coordinator {
+    /// Starts to take over the jobs that the catalog hands to this node.
+    pub(crate) fn start(local: LocalNode) -> Self {
+        let coordinator = Self { local, posts: Arc::default() };
+        tokio::spawn(coordinator.clone().take_over_jobs());
+        coordinator
+    }
+
+    pub(crate) fn jobs_in_hand(&self) -> usize {
+        self.posts.lock().len()
+    }
+
     /// Coordinates a job, unless this node already does.
     pub(crate) fn coordinate(&self, job: Job, brief: Brief) -> watch::Receiver<News> {
         let (id, fence) = (job.id, job.fence);
@@ -78,30 +85,48 @@ impl Engine {
         let (sender, news) = watch::channel(News::default());
         let (looks, lookers) = mpsc::channel(1);
         posts.insert(id, Post { fence, news: news.clone(), looks });
-        let engine = self.clone();
+        let coordinator = self.clone();
         tokio::spawn(async move {
             let mut conductor =
-                job::Conductor::new(engine.clone(), job, brief, sender.clone(), lookers);
+                job::Conductor::new(coordinator.clone(), job, brief, sender.clone(), lookers);
             let ended = tokio::select! {
                 biased;
                 ended = conductor.run() => ended,
-                ended = engine.dismissal(id, fence) => ended,
+                ended = coordinator.dismissal(id, fence) => ended,
             };
             if let Some(job) = ended {
-                engine.record_end(&job);
+                coordinator.record_end(&job);
                 conductor.release(&job.state);
                 sender.send_modify(|(_, ended)| *ended = Some(job));
             }
-            engine.posts.lock().retain(|&job, post| (job, post.fence) != (id, fence));
+            coordinator.posts.lock().retain(|&job, post| (job, post.fence) != (id, fence));
         });
         news
+    }
+
+    /// Counts and logs the end of a job that this node coordinated.
+    fn record_end(&self, job: &Job) {
+        let (state, error) = match &job.state {
+            JobState::Failed { error, .. } => (job.state.name(), Some(error.message.as_str())),
+            other => (other.name(), None),
+        };
+        let ms = job.ended_ms.unwrap_or_default().saturating_sub(job.submitted_ms);
+        self.local.lifetime.add(state, 1);
+        self.local.lifetime.add("job_ms", ms);
+        for name in ["stand_ins", "disagreements"] {
+            self.local.lifetime.add(name, job.stats.counts.get(name).copied().unwrap_or(0));
+        }
+        let (user, output, seconds) =
+            (&job.submission.user, &job.submission.output, ms as f64 / 1e3);
+        tracing::info!(job = job.id.0, state, user, output, seconds, error, "job ended");
     }
 
     /// Ends when a job is no longer this node's to run, with its record if it has ended.
     async fn dismissal(&self, id: JobId, fence: u64) -> Option<Box<Job>> {
         loop {
-            sleep(RECHECK).await;
+            sleep(timeouts::JOB_POLL).await;
             if self
+                .local
                 .catalog
                 .duties()
                 .borrow()
@@ -110,7 +135,7 @@ impl Engine {
             {
                 continue;
             }
-            match self.catalog.job(id).await {
+            match self.local.catalog.job(id).await {
                 Ok(job) if job.state != JobState::Running => return Some(Box::new(job)),
                 Ok(job) if job.fence != fence => return None,
                 _ => {}
@@ -120,7 +145,7 @@ impl Engine {
 
     /// Coordinates each job that the catalog hands to this node.
     pub(crate) async fn take_over_jobs(self) {
-        let mut duties = self.catalog.duties();
+        let mut duties = self.local.catalog.duties();
         loop {
             let mut jobs = duties
                 .borrow_and_update()
@@ -132,13 +157,13 @@ impl Engine {
             });
             let mut is_settled = true;
             for id in jobs.into_keys() {
-                match self.catalog.job(id).await {
+                match self.local.catalog.job(id).await {
                     Ok(job) => self.take_up(job, None),
                     Err(_) => is_settled = false,
                 }
             }
             if !is_settled {
-                sleep(RECHECK).await;
+                sleep(timeouts::JOB_POLL).await;
             } else if duties.changed().await.is_err() {
                 return;
             }
@@ -147,7 +172,7 @@ impl Engine {
 
     /// Starts on a job if it is running here. An upload waits for its client.
     fn take_up(&self, job: Job, located: Option<Located>) {
-        let is_here = job.coordinator.as_ref().is_some_and(|peer| peer.id == self.me().id);
+        let is_here = job.coordinator.as_ref().is_some_and(|peer| peer.id == self.local.me().id);
         if is_here
             && job.state == JobState::Running
             && job.submission.program.stages[0].op != Op::Upload
@@ -162,7 +187,7 @@ impl Engine {
         tokio::select! {
             biased;
             seen = self.watch_for(id, wait) => seen,
-            () = self.catalog.parting() => self.watch_for(id, wait.min(RECHECK / 2)).await,
+            () = self.local.catalog.parting() => self.watch_for(id, wait.min(timeouts::JOB_POLL / 2)).await,
         }
     }
 
@@ -177,19 +202,19 @@ impl Engine {
             }
         }
         loop {
-            let job = self.catalog.job(id).await?;
+            let job = self.local.catalog.job(id).await?;
             if job.state != JobState::Running {
                 return Ok((job, progress));
             }
-            let (turn, call) = (Instant::now(), Watch { hold: call().hold.min(RECHECK), ..call() });
-            let asking = job
-                .coordinator
-                .as_ref()
-                .map(|peer| timeout(2 * RECHECK, self.peers.send(peer, call, None)));
+            let (turn, call) =
+                (Instant::now(), Watch { hold: call().hold.min(timeouts::JOB_POLL), ..call() });
+            let asking = job.coordinator.as_ref().map(|peer| {
+                timeout(2 * timeouts::JOB_POLL, self.local.peers.send(peer, call, None))
+            });
             match futures::future::OptionFuture::from(asking).await {
                 Some(Ok(Ok((progress, Some(job))))) => return Ok((*job, progress)),
                 Some(Ok(Ok((latest, None)))) => progress = latest,
-                _ => tokio::time::sleep_until(deadline.min(turn + RECHECK / 10)).await,
+                _ => tokio::time::sleep_until(deadline.min(turn + timeouts::JOB_POLL / 10)).await,
             }
             if Instant::now() >= deadline {
                 return Ok((job, progress));

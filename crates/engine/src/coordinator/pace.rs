@@ -1,6 +1,6 @@
 //! Finding the slow nodes, and giving them less of a new array.
 //!
-//! Every keeper computes its own copy, so a job waits for the node with the most work for its speed.
+//! Every replica computes its own copy, so a job waits for the node with the most work for its speed.
 //! A node's *pace* is its speed in large jobs, in percent of the median node's.
 
 use std::{collections::BTreeMap, time::Duration};

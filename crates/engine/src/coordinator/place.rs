@@ -1,4 +1,4 @@
-//! Choosing the layout and the keepers of new cells, for a new array or an edit.
+//! Choosing the layout and the replicas of new cells, for a new array or an edit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,11 +6,11 @@ use halocline_catalog::{Racks, Sites, Version, recipe};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
-    Engine,
-    node::{errand, user_number},
+    coordinator::Coordinator,
+    local::{errand, user_number},
 };
 
-impl Engine {
+impl Coordinator {
     /// Lays out and places a program's output. The shards of an edit's `base` stay where they are.
     /// A job that may `reuse` goes where a failed try at it went, and so finds that one's bricks.
     pub(super) async fn place(
@@ -23,8 +23,8 @@ impl Engine {
         let (schema, stage) = (program.output.clone(), &program.stages[0]);
         let recipe = recipe(program, base.map(|base| base.cells));
         let Sites { nodes, paces, racks, last_try } =
-            self.catalog.sites(reuse.then_some(recipe)).await?;
-        let (alive, copies) = (nodes.len(), self.catalog.copies() as usize);
+            self.local.catalog.sites(reuse.then_some(recipe)).await?;
+        let (alive, copies) = (nodes.len(), self.local.catalog.copies() as usize);
         ensure!(
             alive >= copies,
             Unavailable,
@@ -38,16 +38,16 @@ impl Engine {
         });
         check_brick_count(&layout, &schema)?;
         let kept = match base.filter(|base| base.layout == layout) {
-            Some(base) => self.catalog.locate(base.cells, None).await?.placement,
+            Some(base) => self.local.catalog.locate(base.cells, None).await?.placement,
             None => Placement::default(),
         };
         // The same recipe goes to the same nodes, where it may find a committed job's bricks.
         let first = match stage.op {
-            Op::Upload => self.platform.host.random() as usize,
+            Op::Upload => self.local.platform.host.random() as usize,
             _ => recipe.number() as usize,
         };
         let is_growing = base.is_some();
-        let dealing = self.workers().compute(errand(user_number(user)).share, move || {
+        let dealing = self.local.workers().compute(errand(user_number(user)).share, move || {
             let sizes = match is_growing && !layout.deals_columns() {
                 // Its shards are counted and not weighed, since it will fill them all alike.
                 true => layout.shards(&schema.region).into_iter().map(|it| (it, 1)).collect(),
@@ -60,7 +60,8 @@ impl Engine {
     }
 
     fn choose_layout(&self, schema: &Schema, nodes: usize) -> Layout {
-        let bytes = self.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
+        let bytes =
+            self.local.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
         Layout::choose(schema, bytes.min(limits::BRICK_BYTES), (nodes * SPACINGS.len()) as u32)
             .in_columns(&schema.region)
     }
@@ -77,7 +78,7 @@ struct Dealer {
 }
 
 impl Dealer {
-    /// Leaves the `kept` shards where they are, and the `tried` ones on those of their keepers that
+    /// Leaves the `kept` shards where they are, and the `tried` ones on those of their replicas that
     /// still take data. Every other place goes to the nodes with the least.
     fn place(
         &self,
@@ -87,9 +88,9 @@ impl Dealer {
     ) -> Placement {
         let Self { nodes, paces, racks, copies, first } = self;
         let mut loads = vec![0; nodes.len()];
-        let mut load = |keepers: Vec<Peer>, size: u64| {
-            let place = |keeper: &Peer| nodes.binary_search_by_key(&keeper.id, |it| it.id).ok();
-            let group: Vec<_> = keepers.iter().take(*copies).filter_map(place).collect();
+        let mut load = |replicas: Vec<Peer>, size: u64| {
+            let place = |replica: &Peer| nodes.binary_search_by_key(&replica.id, |it| it.id).ok();
+            let group: Vec<_> = replicas.iter().take(*copies).filter_map(place).collect();
             group.iter().for_each(|&node| loads[node] += size);
             group
         };

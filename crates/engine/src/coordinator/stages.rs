@@ -10,11 +10,7 @@ use super::{
     job::{Conductor, insist},
     tally::Finished,
 };
-use crate::{
-    crosscheck::Policy,
-    keeper::ReuseCheck,
-    wire::{Base, Kept, RunId, Spec},
-};
+use crate::wire::{Base, Kept, Policy, ReuseCheck, RunId, Spec};
 
 /// For each node, the pages that it keeps of the arrays on a stage's grid.
 pub type Pages = BTreeMap<NodeId, BTreeMap<(Stored, u32), Digest>>;
@@ -25,9 +21,9 @@ pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
     job.program.reads(source).iter().flat_map(|cells| layout.shards(cells)).collect()
 }
 
-/// Keepers for a shard that the source lacks: those of one that it has. A result reaches such a
+/// Replicas for a shard that the source lacks: those of one that it has. A result reaches such a
 /// shard when it is longer than its source, as one with empty periods can be.
-fn lent_keepers(source: &Placement, shard: u32) -> Option<Vec<Peer>> {
+fn lent_replicas(source: &Placement, shard: u32) -> Option<Vec<Peer>> {
     let turn = (shard as usize).checked_rem(source.shards().count())?;
     Some(source.keepers(source.shards().nth(turn)?))
 }
@@ -35,7 +31,7 @@ fn lent_keepers(source: &Placement, shard: u32) -> Option<Vec<Peer>> {
 impl Conductor {
     pub(super) async fn locate_sources(&mut self) -> Result<()> {
         let (job, catalog, first) =
-            (&self.job.submission, &self.engine.catalog, &self.brief.located.take());
+            (&self.job.submission, &self.coordinator.local.catalog, &self.brief.located.take());
         let locate = |(index, source): (usize, &Source)| {
             let Source { cells, layout, region, .. } = source.clone();
             async move {
@@ -54,10 +50,10 @@ impl Conductor {
 
     /// Notes where a finished stage's shards are, for later ones to read.
     pub(super) fn keep(&mut self, cells: StageId, shards: BTreeMap<u32, Finished>) {
-        let keepers = |shard: Finished| shard.holders.into_iter().map(|(peer, _)| peer);
+        let replicas = |shard: Finished| shard.holders.into_iter().map(|(peer, _)| peer);
         let located = Located {
             pages: shards.iter().map(|(&index, shard)| (index, shard.sealed.page)).collect(),
-            placement: shards.into_iter().map(|(index, shard)| (index, keepers(shard))).collect(),
+            placement: shards.into_iter().map(|(index, shard)| (index, replicas(shard))).collect(),
         };
         let (job, index) = (&self.job.submission, cells.index as usize);
         let (layout, region) =
@@ -70,7 +66,7 @@ impl Conductor {
         let (job, index) = (&self.job.submission, run.stage.index as usize);
         let (stage, layout) = (job.program.stages[index].clone(), job.layout_of(index).clone());
         let (mut reads, mut tables, mut base) = (BTreeSet::new(), BTreeMap::new(), None);
-        // Each shard's work goes to its keepers in the first of these that has it.
+        // Each shard's work goes to its replicas in the first of these that has it.
         let mut homes: Vec<&Placement> = Vec::new();
         let placement_of = |stored: &Stored| &self.arrays[stored].located.placement;
         let located;
@@ -82,7 +78,8 @@ impl Conductor {
             }
             (Op::Patch { .. }, Input::Edit { base: version, .. }) => {
                 // The base may have moved since the job was placed.
-                located = insist(|| self.engine.catalog.locate(version.cells, None)).await?;
+                located =
+                    insist(|| self.coordinator.local.catalog.locate(version.cells, None)).await?;
                 base = Some(Base { version: *version.clone(), pages: located.pages.clone() });
                 reads.insert(Stored::Stage(index - 1));
                 homes.extend((version.layout == layout).then_some(&located.placement));
@@ -91,20 +88,20 @@ impl Conductor {
             _ => {}
         }
         homes.extend(job.input.placement());
-        let keepers = |shard| {
+        let replicas = |shard| {
             let mut choices = homes.iter().map(|home| home.keepers(shard));
-            let own = choices.find(|keepers| !keepers.is_empty());
-            (shard, own.or_else(|| lent_keepers(homes.last()?, shard)).unwrap_or_default())
+            let own = choices.find(|replicas| !replicas.is_empty());
+            (shard, own.or_else(|| lent_replicas(homes.last()?, shard)).unwrap_or_default())
         };
         let placement: Placement =
-            layout.shards(&stage.extent()).into_iter().map(keepers).collect();
+            layout.shards(&stage.extent()).into_iter().map(replicas).collect();
 
         let mut pages = Pages::new();
         for stored in &reads {
             let Located { pages: hashes, placement: held } = &self.arrays[stored].located;
             for (&shard, &page) in hashes {
-                for keeper in held.keepers(shard) {
-                    pages.entry(keeper.id).or_default().insert((*stored, shard), page);
+                for replica in held.keepers(shard) {
+                    pages.entry(replica.id).or_default().insert((*stored, shard), page);
                 }
             }
         }

@@ -6,7 +6,7 @@ use halocline_core::{
 };
 
 use super::{Edit, stages::shards_read};
-use crate::Engine;
+use crate::coordinator::Coordinator;
 
 /// A job, as a user asks for it.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ pub enum Work {
     Edit(Box<Edit>),
 }
 
-impl Engine {
+impl Coordinator {
     /// Records a job, and starts to coordinate it. A repeated request gets the first outcome.
     pub async fn submit(&self, request: Request) -> Result<Job> {
         let (user, request_id) = (request.user.clone(), request.request_id.clone());
@@ -80,7 +80,7 @@ impl Engine {
     pub async fn refuse(&self, user: &str, request_id: &str, error: Error) -> Result<Job> {
         match error.kind {
             ErrorKind::Unavailable | ErrorKind::Full => Err(error),
-            _ => self.catalog.refuse(user, request_id, error).await,
+            _ => self.local.catalog.refuse(user, request_id, error).await,
         }
     }
 
@@ -130,11 +130,14 @@ impl Engine {
         let (job, located) = match submission.input.sources().first() {
             Some(first) => {
                 let shards = shards_read(&submission, 0);
-                self.catalog.submit_and_locate(submission.clone(), first.cells, shards).await?
+                self.local
+                    .catalog
+                    .submit_and_locate(submission.clone(), first.cells, shards)
+                    .await?
             }
-            _ => (self.catalog.submit(submission.clone()).await?, None),
+            _ => (self.local.catalog.submit(submission.clone()).await?, None),
         };
-        self.platform.host.reached("job.submitted");
+        self.local.platform.host.reached("job.submitted");
         self.take_up(job.clone(), located.filter(|_| job.submission == submission));
         Ok(job)
     }
@@ -146,7 +149,7 @@ impl Engine {
         schema: &Schema,
         known: &[Digest],
     ) -> Result<LabelsRef> {
-        let pieces = self.catalog.put_labels(labels.pieces(schema)?, known).await?;
+        let pieces = self.local.catalog.put_labels(labels.pieces(schema)?, known).await?;
         Ok(LabelsRef { pieces, region: schema.region.clone() })
     }
 }

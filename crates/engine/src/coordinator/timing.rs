@@ -63,8 +63,7 @@ impl Times {
                 ..Default::default()
             };
             for (&&run, &length) in &runs {
-                let Some(report) = reports.get(&(run, id)).filter(|it| !it.duties.is_empty())
-                else {
+                let Some(report) = reports.get(&(run, id)).filter(|it| !it.tasks.is_empty()) else {
                     continue;
                 };
                 // A node that has finished may go on to serve others, or to stand in for one.

@@ -1,15 +1,14 @@
 //! Catching a node that miscalculates.
 //!
-//! The keepers of a brick each compute it, and the coordinator compares their hashes. That cannot
+//! The replicas of a brick each compute it, and the coordinator compares their hashes. That cannot
 //! catch a wrong total, carry, halo or imported cell, because one node computes it and all the
-//! keepers use it. So before a node gives out such a value, it asks a *witness* to compute the same
+//! replicas use it. So before a node gives out such a value, it asks a *witness* to compute the same
 //! [`Subject`]. If their hashes differ it asks a second witness, and the majority wins ([`vote`]).
 //!
 //! A pass over a brick is too dear to repeat every time. In a large stage a node has each pass
 //! checked until a few of that kind have proved right, and after that a random sample. A node that
 //! is always wrong therefore gives out nothing, and one that is sometimes wrong is caught in time.
 
-mod policy;
 pub mod vote;
 
 use std::{
@@ -27,23 +26,19 @@ use halocline_core::{Digest, ErrorKind, NodeId, Peer, Result, ensure, error};
 use halocline_platform::Host;
 use halocline_store::Account;
 use parking_lot::Mutex;
-pub use policy::{Coverage, Policy};
 use tokio::time::{Instant, sleep};
 use vote::{Ballot, Decision};
 
 use crate::{
-    peers::Peers,
-    wire::{GetOpinion, RunId, Subject},
+    local::Peers,
+    timeouts,
+    wire::{Coverage, GetOpinion, Policy, RunId, Subject},
 };
 
 /// The passes of one kind that must prove right before a node only samples them.
 const PROVEN_AFTER: u32 = 2;
 /// After that, one pass in this many is checked.
 const SAMPLE_ONE_IN: u64 = 32;
-/// How often a node that is waiting for witnesses looks whether the catalog has missed them.
-const RECHECK: Duration = Duration::from_millis(100);
-/// For this long, witnesses that fail to answer are called again, unless the catalog misses them.
-const CALL_AGAIN_FOR: Duration = Duration::from_secs(4);
 
 /// Why a node computes something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +70,7 @@ pub struct Claim {
     /// In order of preference. This node is skipped if it is among them.
     pub witnesses: Vec<Peer>,
     /// How long one witness may take before another is asked too.
-    pub patience: Duration,
+    pub max_wait: Duration,
 }
 
 /// One node's cross-checks in one run.
@@ -120,7 +115,7 @@ impl CrossCheck {
             }
     }
 
-    /// Fails if this node may not compute for others. Whoever asked then turns to another keeper.
+    /// Fails if this node may not compute for others. Whoever asked then turns to another replica.
     pub fn admit(&self) -> Result<()> {
         let addr = &self.catalog.me().addr;
         ensure!(!self.is_barred.load(Relaxed), Unavailable, "node {addr} has miscalculated");
@@ -215,19 +210,19 @@ impl CrossCheck {
             let witnesses = claim.witnesses.clone();
             let all_missed = async {
                 while witnesses.iter().any(|peer| self.catalog.hears(peer.id)) {
-                    sleep(RECHECK).await;
+                    sleep(timeouts::WITNESS_POLL).await;
                 }
             };
             let reply = tokio::select! {
                 biased;
                 () = all_missed => return Ok(None),
-                reply = self.peers.any(witnesses.clone(), &call, claim.patience, &self.account) => reply,
+                reply = self.peers.any(witnesses.clone(), &call, claim.max_wait, &self.account) => reply,
             };
             let opinion = match reply {
                 Ok(opinion) => opinion,
-                Err(cause) if started.elapsed() > CALL_AGAIN_FOR => return Err(cause),
+                Err(cause) if started.elapsed() > timeouts::WITNESS_RETRIES => return Err(cause),
                 Err(_) => {
-                    sleep(RECHECK).await;
+                    sleep(timeouts::WITNESS_POLL).await;
                     continue;
                 }
             };
@@ -244,11 +239,11 @@ impl CrossCheck {
     async fn report(&self, dispute: Dispute) {
         tracing::error!(job = %self.run.stage.job, outvoted = ?dispute.outvoted, "{}", dispute.what);
         let catalog = self.catalog.clone();
-        // The report must outlive the run, which another keeper's answer may bring to its end.
+        // The report must outlive the run, which another replica's answer may bring to its end.
         let reporting = tokio::spawn(async move {
             let is_unheard = |error: halocline_core::Error| error.kind == ErrorKind::Unavailable;
             while catalog.dispute(dispute.clone()).await.is_err_and(is_unheard) {
-                sleep(RECHECK).await;
+                sleep(timeouts::WITNESS_POLL).await;
             }
         });
         drop(reporting.await);

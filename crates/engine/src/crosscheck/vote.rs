@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_catalog::Sanction;
 use halocline_core::NodeId;
 
-/// The nodes that are under suspicion.
-pub type Suspects = BTreeMap<NodeId, Sanction>;
+use crate::wire::Suspects;
 
 /// The outcome of a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,12 +2,11 @@
 //!
 //! A file holds a wide map of a few steps, and a brick a small patch of a thousand. So an import
 //! groups tiles into [`lots`] that follow the files. One node reads each lot, once, and leaves its
-//! tiles compressed in a [`spool`]; every keeper pulls its own from there. A lot is a pure function
+//! tiles compressed in a [`spool`]; every replica pulls its own from there. A lot is a pure function
 //! of the import's plan, so any other node can read it in place of one that fails.
 //!
-//! Work that makes no brick, such as an export, is shared out as [`chores`].
+//! Work that makes no brick, such as an export, is shared out as [chores](Chore).
 
-mod chores;
 mod lots;
 mod spool;
 mod supply;
@@ -15,15 +14,17 @@ mod supply;
 use std::sync::{Arc, atomic::AtomicU64};
 
 use bytes::Bytes;
-pub use chores::Chore;
 use futures::future::BoxFuture;
 use halocline_core::{Digest, Packing, Region, Result};
 pub(crate) use spool::clear;
 pub(crate) use supply::Supply;
 
+#[cfg(doc)]
+use crate::Chore;
+
 /// A node's way to files. It has threads of its own, since reading both waits and computes.
 pub trait Outside: Send + Sync + 'static {
-    /// Understands a plan that was given to [`Engine::plan_import`](crate::Engine::plan_import).
+    /// Understands a plan that was given to [`Ingest::plan_import`](crate::Ingest::plan_import).
     fn intake(&self, plan: Vec<u8>) -> BoxFuture<'static, Result<Box<dyn Intake>>>;
 
     /// Does a [`Chore`]'s work, given its cells. It may be asked to do the same again.

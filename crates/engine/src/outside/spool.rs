@@ -1,4 +1,4 @@
-//! A lot's tiles, compressed in a file until their keepers have had them.
+//! A lot's tiles, compressed in a file until their replicas have had them.
 //!
 //! The file is never synced, and is mostly deleted before the page cache has written it. Losing it
 //! costs only reading the lot again.
@@ -31,7 +31,7 @@ struct Index {
     /// By each tile's first cell.
     tiles: BTreeMap<Vec<u64>, Spooled>,
     bytes: u64,
-    /// The tiles that every keeper has had.
+    /// The tiles that every replica has had.
     delivered: usize,
 }
 

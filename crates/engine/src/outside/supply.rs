@@ -6,14 +6,12 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    DType, Digest, Error, ErrorKind, Layout, NodeId, Op, Packing, Peer, Region, Result, Stage,
-    copy_cells, ensure, limits,
+    DType, Digest, Error, ErrorKind, Layout, NodeId, Packing, Peer, Region, Result, Stage,
+    copy_cells,
 };
 use halocline_kernels::tile;
 use halocline_store::{Account, Buffer};
@@ -21,15 +19,14 @@ use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 
 use super::{
-    Intake, Reading,
+    Intake, Outside, Reading,
     lots::{Load, Lots},
     spool::Spool,
 };
 use crate::{
-    Engine,
-    budget::Budget,
     crosscheck::{Claim, Cost, CrossCheck, Role},
-    tiler::pack_tile,
+    local::{Budget, LocalNode, pack_tile},
+    timeouts,
     wire::{Parcel, Subject},
 };
 
@@ -41,15 +38,12 @@ const STEP_TILES: usize = 8;
 const SPOOL_BYTES: u64 = 64 << 30;
 /// The nodes that may be asked for one lot.
 const READERS: usize = 4;
-/// How long a witness may take over one grain before another is asked too.
-const WITNESS_PATIENCE: Duration = Duration::from_secs(30);
-const PIECE_BYTES: usize = 256 << 10;
 
 type Slot = Arc<OnceCell<Arc<Spool>>>;
 
 /// An import, as one node sees it.
 pub struct Supply {
-    engine: Engine,
+    local: LocalNode,
     intake: Box<dyn Intake>,
     lots: Lots,
     origin: Vec<u64>,
@@ -67,38 +61,28 @@ pub struct Supply {
     failure: OnceLock<Error>,
 }
 
-impl Engine {
-    /// Stores what [`Outside::intake`](super::Outside::intake) needs, and gives the operation that
-    /// imports by it. A job must take it up within an hour.
-    pub async fn plan_import(&self, plan: &[u8]) -> Result<Op> {
-        let most = limits::LABEL_BYTES;
-        ensure!(plan.len() <= most, Invalid, "its list of files is past {} MiB", most >> 20);
-        let pieces = plan.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
-        Ok(Op::Import { plan: self.catalog.put_labels(pieces, &[]).await? })
-    }
-}
-
 impl Supply {
     pub async fn new(
-        engine: Engine,
+        local: LocalNode,
+        outside: &dyn Outside,
         plan: &[Digest],
         (stage, layout): (&Stage, &Layout),
         account: Account,
         crosscheck: Arc<CrossCheck>,
         witnesses: Vec<Peer>,
     ) -> Result<Self> {
-        let intake = engine.outside.intake(engine.catalog.pieces(plan).await?).await?;
-        let disk = engine.platform.disk.clone();
-        let space = engine.workers().io(move || disk.space()).await?;
+        let intake = outside.intake(local.catalog.pieces(plan).await?).await?;
+        let disk = local.platform.disk.clone();
+        let space = local.workers().io(move || disk.space()).await?;
         Ok(Self {
             lots: Lots::new(layout.clone(), stage.output.clone(), intake.grain().to_vec()),
             origin: stage.output.start(),
             dtype: stage.dtype,
-            memory: Budget::new(engine.memory.large_bytes()),
+            memory: Budget::new(local.memory.large_bytes()),
             spool_bytes: SPOOL_BYTES.min(space.free / 4),
             held: Mutex::default(),
             failure: OnceLock::new(),
-            engine,
+            local,
             intake,
             account,
             crosscheck,
@@ -118,19 +102,18 @@ impl Supply {
         steps.map(|step| nodes[(lot + step) % count].clone()).collect()
     }
 
-    /// Tiles for one of their keepers. The first request for a lot reads it.
+    /// Tiles for one of their replicas. The first request for a lot reads it.
     pub async fn tiles(&self, tiles: Vec<Region>, taker: NodeId) -> Result<Vec<Parcel>> {
         let spools =
             try_join_all(tiles.iter().map(|tile| self.spool(self.lots.lot_of(tile)))).await?;
         let bytes = tiles.iter().map(|tile| self.bytes(tile)).sum();
-        let _memory = self.engine.memory.replies.reserve(bytes).await;
+        let _memory = self.local.memory.replies.reserve(bytes).await;
         let wanted: Arc<[_]> = spools.into_iter().zip(tiles).collect();
         let reading = wanted.clone();
         let read = move || reading.iter().map(|(spool, tile)| spool.read(tile)).collect();
-        let parcels: Vec<_> = self.engine.workers().io(read).await;
+        let parcels: Vec<_> = self.local.workers().io(read).await;
         for ((spool, tile), parcel) in wanted.iter().zip(&parcels) {
-            if parcel.is_err() || spool.deliver(tile, taker, self.engine.catalog.copies() as usize)
-            {
+            if parcel.is_err() || spool.deliver(tile, taker, self.local.catalog.copies() as usize) {
                 self.held.lock().remove(&self.lots.lot_of(tile));
             }
         }
@@ -153,19 +136,19 @@ impl Supply {
 
     async fn read_lot(&self, lot: u64) -> Result<Arc<Spool>> {
         let (spool, masked) =
-            (Spool::new(self.engine.platform.clone()), Arc::<AtomicU64>::default());
+            (Spool::new(self.local.platform.clone()), Arc::<AtomicU64>::default());
         let reading = self.intake.reading(masked.clone());
         let cells = LOAD_BYTES.min(self.memory.bytes()) / self.dtype.size() as u64;
         let loads = self.lots.loads(lot, cells);
         let bytes = loads.iter().map(|load| self.bytes(&load.region())).max().unwrap_or(0);
         let _memory = (
             self.memory.reserve(bytes).await,
-            self.engine.memory.buffers(bytes, &self.account).await,
+            self.local.memory.buffers(bytes, &self.account).await,
         );
         for load in loads {
             self.spool_load(&load, &reading, &spool).await?;
         }
-        self.engine.platform.host.reached("import.lot_read");
+        self.local.platform.host.reached("import.lot_read");
         self.account.add("lots_read", 1);
         self.account.add("cells_masked", masked.load(Ordering::Relaxed));
         self.make_room(spool.bytes());
@@ -175,11 +158,11 @@ impl Supply {
     /// The cells of a box of the files.
     async fn read(&self, cells: &Region, reading: &Reading) -> Result<Vec<u8>> {
         let mut values = reading(cells.minus(&self.origin)).await?;
-        self.engine.platform.host.computed("import", &mut values);
+        self.local.platform.host.computed("import", &mut values);
         Ok(values)
     }
 
-    /// Reads a grain for the keepers. Unpacking it is arithmetic that only this node does.
+    /// Reads a grain for the replicas. Unpacking it is arithmetic that only this node does.
     async fn read_checked(&self, grain: Region, reading: &Reading) -> Result<(Region, Vec<u8>)> {
         let own = async {
             self.read(&grain, reading).await.map_err(|cause| {
@@ -191,7 +174,7 @@ impl Supply {
             cost: Cost::Pass,
             rests_on_balance: false,
             witnesses: self.witnesses.clone(),
-            patience: WITNESS_PATIENCE,
+            max_wait: timeouts::SLOW_IMPORT_WITNESS,
         };
         let cells = self.crosscheck.check(Role::Author, claim, own, |it| tile::hash(it)).await?;
         Ok((grain, cells))
@@ -199,7 +182,7 @@ impl Supply {
 
     /// The hash of a box of the files, for a node that has read it too.
     pub async fn hash_of(&self, cells: Region) -> Result<Digest> {
-        let _memory = self.engine.memory.witness_inputs[0].reserve(self.bytes(&cells)).await;
+        let _memory = self.local.memory.witness_inputs[0].reserve(self.bytes(&cells)).await;
         Ok(tile::hash(&self.read(&cells, &self.intake.reading(Arc::default())).await?))
     }
 
@@ -210,9 +193,9 @@ impl Supply {
         let grains = Arc::new(grains);
         self.account.add("bytes_decoded", self.bytes(&load.region()));
 
-        let (dtype, compress) = (self.dtype, self.engine.settings.compress);
+        let (dtype, compress) = (self.dtype, self.local.settings.compress);
         let step = |tiles: Vec<Region>| {
-            let (grains, spool, workers) = (grains.clone(), spool.clone(), self.engine.workers());
+            let (grains, spool, workers) = (grains.clone(), spool.clone(), self.local.workers());
             let hinted = |tile: Region| (self.intake.packings(&tile.minus(&self.origin)), tile);
             let tiles = tiles.into_iter().map(hinted).collect();
             let packing =
@@ -223,10 +206,10 @@ impl Supply {
             }
         };
         let steps = stream::iter(load.tiles().collect::<Vec<_>>()).chunks(STEP_TILES).map(step);
-        steps.buffer_unordered(self.engine.workers().cores() + 1).try_collect().await
+        steps.buffer_unordered(self.local.workers().cores() + 1).try_collect().await
     }
 
-    /// Drops the lots that were asked for longest ago. A keeper that is down, or that has a brick
+    /// Drops the lots that were asked for longest ago. A replica that is down, or that has a brick
     /// already, never comes for its tiles.
     fn make_room(&self, bytes: u64) {
         let mut held = self.held.lock();

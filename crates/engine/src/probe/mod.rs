@@ -9,15 +9,14 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use halocline_catalog::{Catalog, Version};
-use halocline_core::{NodeId, Peer, Result, ShardId};
+use halocline_core::{Peer, Result, ShardId};
 use halocline_platform::Platform;
 use halocline_store::Store;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{
-    peers::Peers,
-    wire::{GetFiller, GetUsage, RunTest},
+    local::Peers,
+    wire::{GetFiller, GetUsage, NodeUsage, RunTest, Test, Timing},
 };
 
 /// How long each node downloads for, how much it asks for in one call, and how many calls it has open.
@@ -31,37 +30,6 @@ pub struct Probe {
     pub(crate) catalog: Catalog,
     pub(crate) store: Store,
     pub(crate) peers: Peers,
-}
-
-/// What one node is asked to do.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Test {
-    /// Drop the files of these shards from the page cache.
-    Evict { shards: Vec<ShardId> },
-    /// Read from the files of these shards while writing to scratch files.
-    Disk { shards: Vec<ShardId>, read_bytes: u64, write_bytes: u64 },
-    /// Download from these nodes.
-    Network { from: Vec<Peer> },
-}
-
-/// How one node did in a test.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Timing {
-    /// The bytes that it read, wrote or received.
-    pub bytes: u64,
-    /// Its own time, which leaves out the time taken to reach it.
-    pub time: Duration,
-}
-
-/// What a node's process has used since it started, as its operating system counts it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct NodeUsage {
-    /// The node.
-    pub node: NodeId,
-    /// Time on all cores, in the program and in the kernel.
-    pub cpu: Duration,
-    /// Bytes that came from a disk, and not from the page cache.
-    pub disk_bytes_read: u64,
 }
 
 impl Probe {

@@ -63,7 +63,7 @@ fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalo
         let crowd = cluster.ask(outsider, async |engine| {
             let read = async || {
                 let version = engine.catalog().open("a", None).await?;
-                engine.read("ann", &version, &Region::of_shape(&[1, 1])).await
+                engine.reader().read("ann", &version, &Region::of_shape(&[1, 1])).await
             };
             join_all((0..READERS).map(|_| read())).await.into_iter().collect()
         });

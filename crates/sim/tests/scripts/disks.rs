@@ -30,8 +30,10 @@ fn a_full_cluster_refuses_writes_and_can_still_be_emptied() {
         let JobState::Failed { error, unfinished } = job.state else { panic!("{job:?}") };
         assert!(error.kind == ErrorKind::Full && !unfinished.is_empty(), "{error}");
         let part = cluster.ask(0, async move |engine| {
-            let Part { brick, region, .. } = engine.upload_parts(upload.id).await?.remove(0);
+            let Part { brick, region, .. } =
+                engine.ingest().upload_parts(upload.id).await?.remove(0);
             engine
+                .ingest()
                 .upload(upload.id, brick, vec![0; 8 * region.cells() as usize].into(), Vec::new())
                 .await
         });

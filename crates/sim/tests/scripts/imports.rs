@@ -113,7 +113,11 @@ fn every_chore_is_done_although_a_node_dies_at_one() {
             Chore { work: vec![row].into(), cells: Some((Box::new(source.clone()), cells)) }
         };
         let sharing = cluster.ask(0, async |engine| {
-            engine.share_out("analyst", (0..64).map(chore)).try_collect::<BTreeSet<_>>().await
+            engine
+                .ingest()
+                .share_out("analyst", (0..64).map(chore))
+                .try_collect::<BTreeSet<_>>()
+                .await
         });
         let rows = sharing.await.unwrap();
         assert!(reached.load(Relaxed) > 0);

@@ -149,7 +149,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
                 reuse: false,
                 work: Work::Edit(Box::new(edit.clone())),
             };
-            cluster.ask(0, async |engine| Ok(engine.submit(request).await?.id)).await
+            cluster.ask(0, async |engine| Ok(engine.coordinator().submit(request).await?.id)).await
         };
         let first = submit("first").await.unwrap();
         client.remove("a", true).await;

@@ -30,8 +30,8 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
         work: Work::Create { op, schema, labels: Labels::default() },
     };
     let running = cluster.ask(0, async |engine| {
-        let job = engine.submit(request).await?;
-        Ok((engine.watch(job.id, 10 * SECOND).await?.0, job))
+        let job = engine.coordinator().submit(request).await?;
+        Ok((engine.coordinator().watch(job.id, 10 * SECOND).await?.0, job))
     });
     running.await.unwrap()
 }
@@ -75,7 +75,7 @@ fn a_second_try_reuses_every_brick_although_a_drain_has_begun() {
             assert!(keeps(&first) && !keeps(&started));
             if is_import {
                 let reading = async move |engine: halocline_engine::Engine| {
-                    engine.read("analyst", &version, &version.schema.region).await
+                    engine.reader().read("analyst", &version, &version.schema.region).await
                 };
                 assert_eq!(cluster.ask(0, reading).await.unwrap(), noise(3).bytes);
             }
@@ -92,7 +92,7 @@ fn a_committed_array_is_reused_although_two_nodes_have_died() {
             repaired(&client).await;
             let first = client.generate("b", seed).await;
             let watching = async move |engine: halocline_engine::Engine| {
-                engine.watch(first.id, 10 * SECOND).await
+                engine.coordinator().watch(first.id, 10 * SECOND).await
             };
             let (ended, _) = cluster.ask(0, watching).await.unwrap();
             assert!(matches!(ended.state, JobState::Committed(_)), "{ended:?}");

@@ -32,7 +32,7 @@ pub fn rot(machines: &[Machine], stage: StageId) {
 
 pub async fn verify(cluster: &Cluster, version: &Version) -> Verification {
     let version = version.clone();
-    cluster.ask(0, async move |engine| engine.verify(&version).await).await.unwrap()
+    cluster.ask(0, async move |engine| engine.replicator().verify(&version).await).await.unwrap()
 }
 
 pub async fn status(cluster: &Cluster) -> Status {

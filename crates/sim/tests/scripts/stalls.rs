@@ -30,7 +30,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
         ttl: None,
         work: Work::Derive { sources: vec![source.clone()], program, labels: None },
     };
-    cluster.ask(node, async |engine| engine.submit(request).await).await.unwrap().id
+    cluster.ask(node, async |engine| engine.coordinator().submit(request).await).await.unwrap().id
 }
 
 /// The virtual time from stopping the leader until a job commits. It is the leader's own job, or
@@ -54,7 +54,8 @@ fn wait_after_stopping_the_leader(seed: u64, is_its_own: bool) -> Duration {
             Some(id) => id,
             None => submit(&cluster, other, &source, "b").await,
         };
-        let end = cluster.ask(other, async move |engine| engine.watch(id, 8 * SECOND).await);
+        let end = cluster
+            .ask(other, async move |engine| engine.coordinator().watch(id, 8 * SECOND).await);
         assert!(matches!(end.await.unwrap().0.state, JobState::Committed(_)));
         cluster.now() - start
     })

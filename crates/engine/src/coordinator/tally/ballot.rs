@@ -1,7 +1,7 @@
-//! Comparing the copies of a shard that its keepers computed.
+//! Comparing the copies of a shard that its replicas computed.
 //!
-//! A shard counts, and may be copied to a stand-in, only once a [vote](crate::crosscheck::vote) has
-//! settled what it is. An outvoted keeper's copy never counts, so a stand-in takes its place.
+//! A shard counts, and may be copied to a substitute, only once a [vote](crate::crosscheck::vote) has
+//! settled what it is. An outvoted replica's copy never counts, so a substitute takes its place.
 
 use std::collections::BTreeSet;
 
@@ -11,10 +11,10 @@ use halocline_core::{Digest, NodeId};
 use super::{Halt, Tally, is_copy};
 use crate::{
     crosscheck::vote::Decision,
-    wire::{Duty, Sealed},
+    wire::{Sealed, ShardTask},
 };
 
-/// All that keepers must agree on about a shard.
+/// All that replicas must agree on about a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outline {
     page: Digest,
@@ -37,7 +37,7 @@ impl Tally {
         losers.flatten().collect()
     }
 
-    /// Fails if some shard's keepers differ, with no majority.
+    /// Fails if some shard's replicas differ, with no majority.
     pub(super) fn check_ties(&self) -> Result<(), Halt> {
         let Some(tied) = self.shards.values().find(|it| it.decision == Decision::Tied) else {
             return Ok(());
@@ -58,9 +58,9 @@ impl Tally {
     /// Decides a shard if that is possible yet, and counts its receipts.
     pub(super) fn count_votes(&mut self, index: u32) {
         let shard = &self.shards[&index];
-        let decision = match &shard.first_duty {
+        let decision = match &shard.first_task {
             // An upload's client gave the hashes of its bricks.
-            Duty::Gather(page) => Decision::Agreed(Outline { page: page.hash(), balance: 0 }),
+            ShardTask::Gather(page) => Decision::Agreed(Outline { page: page.hash(), balance: 0 }),
             _ => shard.ballot.decide(&self.suspects, self.expects_vote(index)),
         };
         self.shard(index).decision = decision;
@@ -74,7 +74,7 @@ impl Tally {
         shard.attempts.iter().any(|(id, attempt)| {
             let node = &self.nodes[id];
             let is_excused = (node.is_down && node.is_missed) || attempt.failure.is_some();
-            !is_copy(&attempt.duty) && !shard.ballot.has_voted(*id) && !is_excused
+            !is_copy(&attempt.task) && !shard.ballot.has_voted(*id) && !is_excused
         })
     }
 }

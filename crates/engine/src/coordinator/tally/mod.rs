@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use self::ballot::Outline;
 use crate::{
-    crosscheck::vote::{Ballot, Decision, Suspects},
-    wire::{Duty, DutyState, Report, Sealed, Ticket},
+    crosscheck::vote::{Ballot, Decision},
+    wire::{Report, Sealed, ShardTask, Suspects, TaskState, Ticket},
 };
 
 /// A shard with all its receipts.
@@ -35,21 +35,21 @@ pub enum Halt {
 /// One node's work on one shard.
 struct Attempt {
     ticket: Ticket,
-    duty: Duty,
-    state: DutyState,
+    task: ShardTask,
+    state: TaskState,
     since: Instant,
-    /// How it last failed at this kind of duty.
+    /// How it last failed at this kind of task.
     failure: Option<(Error, Vec<BrickId>)>,
 }
 
 struct Shard {
-    keepers: Vec<Peer>,
-    first_duty: Duty,
+    replicas: Vec<Peer>,
+    first_task: ShardTask,
     attempts: BTreeMap<NodeId, Attempt>,
     /// What each node that computed it found, and the result of that vote.
     ballot: Ballot<Outline>,
     decision: Decision<Outline>,
-    /// How long the quickest keeper took.
+    /// How long the quickest replica took.
     quickest: Option<Duration>,
 }
 
@@ -82,12 +82,12 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Gives each shard's duty to its first keepers.
+    /// Gives each shard's task to its first replicas.
     pub fn new(
         copies: usize,
         suspects: Suspects,
         ticket: Ticket,
-        shards: impl Iterator<Item = (u32, Vec<Peer>, Duty)>,
+        shards: impl Iterator<Item = (u32, Vec<Peer>, ShardTask)>,
         now: Instant,
     ) -> Self {
         let (open, nodes) = Default::default();
@@ -101,10 +101,10 @@ impl Tally {
             started: now,
             last_progress: now,
         };
-        for (index, keepers, duty) in shards {
+        for (index, replicas, task) in shards {
             let shard = Shard {
-                keepers: keepers.clone(),
-                first_duty: duty.clone(),
+                replicas: replicas.clone(),
+                first_task: task.clone(),
                 attempts: BTreeMap::new(),
                 ballot: Ballot::default(),
                 decision: Decision::Pending,
@@ -112,10 +112,10 @@ impl Tally {
             };
             tally.shards.insert(index, shard);
             tally.open.insert(index);
-            keepers
+            replicas
                 .iter()
                 .take(copies)
-                .for_each(|keeper| tally.assign(index, keeper, duty.clone(), now));
+                .for_each(|replica| tally.assign(index, replica, task.clone(), now));
         }
         tally
     }
@@ -144,18 +144,18 @@ impl Tally {
         self.shards.get_mut(&index).expect("the shard is the stage's")
     }
 
-    fn assign(&mut self, index: u32, peer: &Peer, duty: Duty, now: Instant) {
+    fn assign(&mut self, index: u32, peer: &Peer, task: ShardTask, now: Instant) {
         self.ticket.1 += 1;
         let (ticket, node) = (self.ticket, self.node(peer));
         node.shards.insert(index);
-        node.copies_asked += u32::from(is_copy(&duty));
+        node.copies_asked += u32::from(is_copy(&task));
         let attempts = &mut self.shard(index).attempts;
         let earlier =
-            attempts.remove(&peer.id).filter(|earlier| is_copy(&earlier.duty) == is_copy(&duty));
+            attempts.remove(&peer.id).filter(|earlier| is_copy(&earlier.task) == is_copy(&task));
         let failure = earlier.and_then(|earlier| earlier.failure);
         attempts.insert(
             peer.id,
-            Attempt { ticket, duty, state: DutyState::Working, since: now, failure },
+            Attempt { ticket, task, state: TaskState::Working, since: now, failure },
         );
     }
 
@@ -169,12 +169,12 @@ impl Tally {
         node.is_some_and(|node| node.is_down || node.returned > Some(self.last_progress))
     }
 
-    pub fn duties(&self, node: NodeId) -> BTreeMap<u32, (Ticket, Duty)> {
+    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (Ticket, ShardTask)> {
         let attempts = self.nodes[&node]
             .shards
             .iter()
             .map(|index| (*index, &self.shards[index].attempts[&node]));
-        attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.duty.clone()))).collect()
+        attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.task.clone()))).collect()
     }
 
     pub fn last_ticket(&self) -> u64 {
@@ -185,8 +185,8 @@ impl Tally {
         self.nodes.values().map(|node| node.bricks_done).sum::<u64>() / self.copies as u64
     }
 
-    /// The copies that were asked for in place of a keeper's own.
-    pub fn stand_ins(&self) -> u64 {
+    /// The copies that were asked for in place of a replica's own.
+    pub fn substitutes(&self) -> u64 {
         self.nodes.values().map(|node| u64::from(node.copies_asked)).sum()
     }
 
@@ -207,20 +207,20 @@ impl Tally {
             let shard = self.shard(index);
             let attempt =
                 shard.attempts.get_mut(&id).expect("the node has an attempt at its shard");
-            let state = report.duties.get(&index).filter(|(ticket, _)| *ticket >= attempt.ticket);
-            let state = state.map_or(DutyState::Working, |(_, state)| state.clone());
+            let state = report.tasks.get(&index).filter(|(ticket, _)| *ticket >= attempt.ticket);
+            let state = state.map_or(TaskState::Working, |(_, state)| state.clone());
             match &state {
-                DutyState::Sealed(sealed) => {
+                TaskState::Sealed(sealed) => {
                     shard.quickest.get_or_insert(elapsed);
-                    if !is_copy(&attempt.duty) {
+                    if !is_copy(&attempt.task) {
                         shard.ballot.cast(id, Outline::of(sealed));
                     }
                 }
-                DutyState::Failed { error, .. } if error.kind == ErrorKind::Invalid => {
+                TaskState::Failed { error, .. } if error.kind == ErrorKind::Invalid => {
                     refusal = Some(error.clone())
                 }
-                DutyState::Failed { error, unfinished } if attempt.state != state => {
-                    tracing::warn!(node = %id, shard = index, error = error.message, "a duty failed");
+                TaskState::Failed { error, unfinished } if attempt.state != state => {
+                    tracing::warn!(node = %id, shard = index, error = error.message, "a task failed");
                     (attempt.failure, attempt.since) =
                         (Some((error.clone(), unfinished.clone())), now);
                 }
@@ -243,7 +243,7 @@ impl Tally {
             self.shard(index)
                 .attempts
                 .entry(id)
-                .and_modify(|attempt| attempt.state = DutyState::Working);
+                .and_modify(|attempt| attempt.state = TaskState::Working);
             self.recount(index);
         }
     }
@@ -262,7 +262,7 @@ impl Tally {
             .filter(|(node, _)| !node.is_down)
     }
 
-    /// The live nodes that have the shard as its keepers agreed it to be.
+    /// The live nodes that have the shard as its replicas agreed it to be.
     fn holders(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
         let decision = self.shards[&index].decision;
         let sealed = self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)));
@@ -292,9 +292,13 @@ impl Tally {
         self.check_ties()?;
         let finish = |(&index, shard): (&u32, &Shard)| {
             let mut holders: Vec<_> = self.receipts(index).collect();
-            // A keeper that caught up keeps its place, so that no new group is needed.
+            // A replica that caught up keeps its place, so that no new group is needed.
             holders.sort_by_key(|(node, _)| {
-                shard.keepers.iter().position(|keeper| *keeper == node.peer).unwrap_or(usize::MAX)
+                shard
+                    .replicas
+                    .iter()
+                    .position(|replica| *replica == node.peer)
+                    .unwrap_or(usize::MAX)
             });
             let sealed =
                 holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.reused.len());
@@ -311,7 +315,7 @@ impl Tally {
         match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
             0 => Ok(Some(shards)),
             _ => Err(Halt::Tied(
-                "a total in the tree was not the one that its brick's keepers found".into(),
+                "a total in the tree was not the one that its brick's replicas found".into(),
             )),
         }
     }
@@ -320,12 +324,12 @@ impl Tally {
 impl Attempt {
     fn sealed(&self) -> Option<&Sealed> {
         match &self.state {
-            DutyState::Sealed(sealed) => Some(sealed),
-            DutyState::Working | DutyState::Failed { .. } => None,
+            TaskState::Sealed(sealed) => Some(sealed),
+            TaskState::Working | TaskState::Failed { .. } => None,
         }
     }
 }
 
-fn is_copy(duty: &Duty) -> bool {
-    matches!(duty, Duty::Copy { .. })
+fn is_copy(task: &ShardTask) -> bool {
+    matches!(task, ShardTask::Copy { .. })
 }

@@ -1,36 +1,35 @@
 //! Whom to ask when a shard is short of receipts, and when to give up.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use halocline_catalog::{Member, Racks};
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
 use super::{Attempt, Halt, Shard, Tally, is_copy};
-use crate::wire::{Duty, DutyState};
+use crate::{
+    timeouts,
+    wire::{ShardTask, TaskState},
+};
 
-/// A duty that failed is tried again after this long.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A job fails once nothing but retries has happened for this long.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
-/// A live node gets this long, and four times what the quickest took, before another is asked too.
-const SLOW_AFTER: Duration = Duration::from_secs(3);
-/// Nodes tried for one shard, besides its keepers.
-const STAND_INS: usize = 8;
+/// Nodes tried for one shard, besides its replicas.
+const SUBSTITUTES: usize = 8;
 
 impl Tally {
-    /// Finds nodes for shards that are short of them. Gives the nodes whose duties have changed.
+    /// Finds nodes for shards that are short of them. Gives the nodes whose tasks have changed.
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
         self.note_missed(members);
         let changed = self.staff(self.open.clone(), members, now);
         let is_first_try = |(_, attempt): (_, &Attempt)| {
-            attempt.state == DutyState::Working && attempt.failure.is_none()
+            attempt.state == TaskState::Working && attempt.failure.is_none()
         };
         if self.open.iter().any(|&index| self.live(index).any(is_first_try)) {
             self.last_progress = now;
         }
         match self.open.first() {
-            Some(_) if now - self.last_progress > GIVE_UP_AFTER => Err(self.stuck(self.cause())),
+            Some(_) if now - self.last_progress > timeouts::STAGE_STUCK => {
+                Err(self.stuck(self.cause()))
+            }
             _ => Ok(changed),
         }
     }
@@ -48,72 +47,73 @@ impl Tally {
     fn staff(&mut self, shards: BTreeSet<u32>, members: &[Member], now: Instant) -> BTreeSet<Peer> {
         let mut changed = BTreeSet::new();
         for index in shards {
-            while let Some((peer, duty)) = self.next_duty(index, members, now) {
-                self.assign(index, &peer, duty, now);
+            while let Some((peer, task)) = self.next_task(index, members, now) {
+                self.assign(index, &peer, task, now);
                 changed.insert(peer);
             }
         }
         changed
     }
 
-    fn next_duty(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, Duty)> {
+    fn next_task(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, ShardTask)> {
         let shard = &self.shards[&index];
         let is_slow = |attempt: &Attempt| {
-            let allowance = if is_copy(&attempt.duty) { 4 * SLOW_AFTER } else { SLOW_AFTER };
+            let allowance =
+                if is_copy(&attempt.task) { 4 * timeouts::SLOW_TASK } else { timeouts::SLOW_TASK };
             shard.quickest.is_some_and(|quickest| now - attempt.since > allowance + 4 * quickest)
         };
         let hopeful = self
             .live(index)
-            .filter(|(_, attempt)| attempt.state == DutyState::Working && !is_slow(attempt))
+            .filter(|(_, attempt)| attempt.state == TaskState::Working && !is_slow(attempt))
             .count();
         let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
-        let duty = match self.holders(index).next() {
+        let task = match self.holders(index).next() {
             Some((_, sealed)) if self.receipts(index).count() + hopeful < self.copies => {
-                Duty::Copy { sealed: sealed.clone(), from }
+                ShardTask::Copy { sealed: sealed.clone(), from }
             }
-            // Only a keeper can make the first copy of what has a source.
-            None if hopeful == 0 => shard.first_duty.clone(),
+            // Only a replica can make the first copy of what has a source.
+            None if hopeful == 0 => shard.first_task.clone(),
             _ => return None,
         };
-        let is_for_anyone = is_copy(&duty) || duty == Duty::Generate;
-        let has_room = is_for_anyone && shard.attempts.len() < shard.keepers.len() + STAND_INS;
+        let is_for_anyone = is_copy(&task) || task == ShardTask::Generate;
+        let has_room = is_for_anyone && shard.attempts.len() < shard.replicas.len() + SUBSTITUTES;
         let outsiders = members.iter().filter(|member| {
             member.takes_data() && (has_room || shard.attempts.contains_key(&member.peer.id))
         });
         let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
-        let keepers = shard.keepers.iter().filter(|peer| !is_for_anyone || is_member(peer));
+        let replicas = shard.replicas.iter().filter(|peer| !is_for_anyone || is_member(peer));
         let candidates =
-            keepers.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
+            replicas.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
         let racks = members.iter().map(|member| (member.peer.id, member.rack.as_deref()));
         let racks = Racks::for_keepers(racks, self.copies);
         let ranked = candidates.filter(|peer| !self.is_down(peer.id)).filter_map(|peer| {
             let has_failed = match shard.attempts.get(&peer.id) {
                 None => false,
                 Some(Attempt {
-                    state: DutyState::Failed { error, .. },
-                    duty: tried,
+                    state: TaskState::Failed { error, .. },
+                    task: tried,
                     since,
                     ..
                 }) => {
                     let is_repeat =
-                        is_copy(tried) == is_copy(&duty) || error.kind == ErrorKind::Full;
-                    (!is_repeat || now - *since >= RETRY_AFTER).then_some(is_repeat)?
+                        is_copy(tried) == is_copy(&task) || error.kind == ErrorKind::Full;
+                    (!is_repeat || now - *since >= timeouts::TASK_RETRY).then_some(is_repeat)?
                 }
                 Some(_) => return None,
             };
             let load = self.nodes.get(&peer.id).map_or(0, |node| node.copies_asked);
-            // The same keepers get the same stand-in from job to job, which keeps groups few.
-            let draw = Digest::of_value(&(shard.keepers.first().map(|first| first.id), peer.id));
+            // The same replicas get the same substitute from job to job, which keeps groups few.
+            let draw = Digest::of_value(&(shard.replicas.first().map(|first| first.id), peer.id));
             let crowds = racks.crowds(peer.id, self.hopes(index));
-            Some(((has_failed, !shard.keepers.contains(peer), crowds, load, draw), peer))
+            Some(((has_failed, !shard.replicas.contains(peer), crowds, load, draw), peer))
         });
-        ranked.min().map(|(_, peer)| (peer.clone(), duty.clone()))
+        ranked.min().map(|(_, peer)| (peer.clone(), task.clone()))
     }
 
     /// The live nodes that have a shard, or may yet make it.
     fn hopes(&self, index: u32) -> impl Iterator<Item = NodeId> {
         let hopeful =
-            self.live(index).filter(|(_, it)| !matches!(it.state, DutyState::Failed { .. }));
+            self.live(index).filter(|(_, it)| !matches!(it.state, TaskState::Failed { .. }));
         hopeful.map(|(node, _)| node.peer.id)
     }
 
@@ -122,18 +122,18 @@ impl Tally {
         let open = || self.open.iter().map(|index| &self.shards[index]);
         let absent = |shard: &Shard| -> Vec<_> {
             shard
-                .keepers
+                .replicas
                 .iter()
                 .filter(|it| self.is_down(it.id))
                 .map(|it| it.addr.clone())
                 .collect()
         };
-        // A keeper that has only just been given a lost shard answers, and has nothing.
-        if let Some(keepers) = open().map(absent).find(|it| it.len() >= self.copies) {
-            let keepers = keepers.join(", ");
+        // A replica that has only just been given a lost shard answers, and has nothing.
+        if let Some(replicas) = open().map(absent).find(|it| it.len() >= self.copies) {
+            let replicas = replicas.join(", ");
             return error!(
                 Unavailable,
-                "no keeper of some bricks is answering ({keepers}); start one, and resubmit"
+                "no replica of some bricks is answering ({replicas}); start one, and resubmit"
             );
         }
         let failures = open()
@@ -149,7 +149,7 @@ impl Tally {
     pub(super) fn stuck(&self, error: Error) -> Halt {
         let unfinished = |index: &u32| {
             let attempts =
-                self.shards[index].attempts.values().filter(|attempt| !is_copy(&attempt.duty));
+                self.shards[index].attempts.values().filter(|attempt| !is_copy(&attempt.task));
             let lists =
                 attempts.filter_map(|attempt| attempt.failure.as_ref()).map(|(_, bricks)| bricks);
             let has_holder = self.holders(*index).next().is_some();
@@ -171,16 +171,18 @@ mod tests {
     use crate::wire::Report;
 
     #[test]
-    fn a_keeper_that_returns_too_late_to_make_progress_has_been_absent() {
-        let (start, keeper) = (Instant::now(), Peer { id: NodeId(1), addr: "n1:1".into() });
-        let shards = [(0, vec![keeper.clone()], Duty::Compute)];
+    fn a_replica_that_returns_too_late_to_make_progress_has_been_absent() {
+        let (start, replica) = (Instant::now(), Peer { id: NodeId(1), addr: "n1:1".into() });
+        let shards = [(0, vec![replica.clone()], ShardTask::Compute)];
         let mut tally = Tally::new(1, <_>::default(), (1, 0), shards.into_iter(), start);
-        tally.lose(keeper.id);
-        assert!(tally.report(keeper.id, &Report::default(), start + GIVE_UP_AFTER).is_ok());
-        assert!(!tally.is_down(keeper.id) && tally.has_been_absent(keeper.id));
+        tally.lose(replica.id);
+        assert!(
+            tally.report(replica.id, &Report::default(), start + timeouts::STAGE_STUCK).is_ok()
+        );
+        assert!(!tally.is_down(replica.id) && tally.has_been_absent(replica.id));
 
         let progress = Report { bricks_done: 1, ..Report::default() };
-        assert!(tally.report(keeper.id, &progress, start + 2 * GIVE_UP_AFTER).is_ok());
-        assert!(!tally.has_been_absent(keeper.id));
+        assert!(tally.report(replica.id, &progress, start + 2 * timeouts::STAGE_STUCK).is_ok());
+        assert!(!tally.has_been_absent(replica.id));
     }
 }

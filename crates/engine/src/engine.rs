@@ -1,0 +1,129 @@
+//! Starting a node, and wiring its parts together.
+
+use std::sync::Arc;
+
+use halocline_catalog::{Catalog, Config};
+use halocline_core::Result;
+use halocline_platform::Platform;
+use halocline_store::{Store, Totals};
+
+use crate::{
+    Coordinator, Ingest, Outside, Probe, Reader, Replicator, Reservation, Settings, Witnesses,
+    local::LocalNode, replicator::Alarms, worker::Worker,
+};
+
+/// A handle to a running node.
+#[derive(Clone)]
+pub struct Engine(Arc<Parts>);
+
+pub struct Parts {
+    pub(crate) local: LocalNode,
+    pub(crate) coordinator: Coordinator,
+    pub(crate) worker: Worker,
+    pub(crate) reader: Reader,
+    pub(crate) replicator: Replicator,
+    pub(crate) ingest: Ingest,
+    pub(crate) probe: Probe,
+    pub(crate) witnesses: Witnesses,
+}
+
+impl std::ops::Deref for Engine {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.0
+    }
+}
+
+impl Engine {
+    /// Opens the node's folder. It joins the cluster in the background.
+    pub async fn start(
+        platform: Platform,
+        outside: Arc<dyn Outside>,
+        catalog: Config,
+        settings: Settings,
+    ) -> Result<Self> {
+        let catalog = Catalog::start(platform.clone(), catalog).await?;
+        let alarms = Arc::new(Alarms::default());
+        let (machine, compress, listener) = (platform.clone(), settings.compress, alarms.clone());
+        let opening = platform.workers.io(move || -> Result<_> {
+            let totals = Totals::open(machine.disk.clone())?;
+            crate::outside::clear(&*machine.disk);
+            Ok((Store::open(machine, compress, move |shard| listener.damage(shard))?, totals))
+        });
+        let (store, totals) = opening.await?;
+        let local = LocalNode::new(platform, settings, catalog, store, totals);
+
+        let coordinator = Coordinator::start(local.clone());
+        let replicator = Replicator::start(local.clone(), alarms);
+        let reader = Reader::new(local.clone());
+        Ok(Self(Arc::new(Parts {
+            worker: Worker::new(local.clone(), reader.clone(), replicator.clone(), outside.clone()),
+            ingest: Ingest::new(
+                local.clone(),
+                coordinator.clone(),
+                reader.clone(),
+                replicator.clone(),
+                outside,
+            ),
+            probe: Probe {
+                platform: local.platform.clone(),
+                catalog: local.catalog.clone(),
+                store: local.store.clone(),
+                peers: local.peers.clone(),
+            },
+            witnesses: Witnesses::new(local.catalog.clone(), local.peers.clone()),
+            local,
+            coordinator,
+            reader,
+            replicator,
+        })))
+    }
+
+    /// The catalog, as this node reaches it.
+    pub fn catalog(&self) -> &Catalog {
+        &self.local.catalog
+    }
+
+    /// Submits jobs, and watches them.
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    /// Reads stored cells.
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// Verifies stored copies.
+    pub fn replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
+    /// Takes uploads, and shares out work on files.
+    pub fn ingest(&self) -> &Ingest {
+        &self.ingest
+    }
+
+    /// Measures the cluster's hardware.
+    pub fn probe(&self) -> &Probe {
+        &self.probe
+    }
+
+    /// Has other nodes check what this one works out for a request.
+    pub fn witnesses(&self) -> &Witnesses {
+        &self.witnesses
+    }
+
+    /// Waits for room for a client's upload or read.
+    pub async fn reserve(&self, bytes: u64) -> Reservation {
+        self.local.memory.clients.reserve(bytes).await
+    }
+
+    /// Frees the buffers that are kept for the next job, unless one is running.
+    pub fn shrink(&self) {
+        if self.worker.is_idle() {
+            self.local.store.shrink();
+        }
+    }
+}

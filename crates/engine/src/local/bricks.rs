@@ -1,0 +1,167 @@
+//! Streaming one brick through the cores and onto the disk, a few tiles at a time.
+
+use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
+use halocline_store::{Account, Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, Size};
+use tokio::sync::SemaphorePermit;
+
+use super::LocalNode;
+
+/// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
+pub const STEP_TILES: usize = 12;
+/// The tiles, the state and the bytes read ahead that one producer holds.
+pub const PRODUCER_BYTES: u64 = 6 << 20;
+
+/// Makes a brick's tiles, in whatever order suits it.
+pub trait Producer: Send + 'static {
+    /// Does about one tile's work, and adds at most one tile. False once nothing is left.
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool>;
+
+    /// The tiles that it will not make, since an earlier brick has them. Asked once, at the start.
+    fn inheritance(&mut self) -> Option<Inheritance> {
+        None
+    }
+
+    /// See [`halocline_store::Contents::slabs`]. Asked once, at the start.
+    fn slab_keys(&mut self) -> Vec<Digest> {
+        Vec::new()
+    }
+
+    /// About the most memory that it will hold.
+    fn memory_bytes(&self) -> u64 {
+        PRODUCER_BYTES
+    }
+
+    /// See [`halocline_store::Contents::witnesses`].
+    fn witnesses(&self) -> Vec<Digest> {
+        Vec::new()
+    }
+}
+
+/// Writes the cells of a tile.
+type Fill = Box<dyn FnMut(&Region, &mut [u8]) + Send>;
+
+/// A producer whose tiles do not depend on each other. It makes them in the order in which a scan
+/// along time reads them, so that such a scan reads the file straight through.
+pub struct TileByTile {
+    tiling: Tiling,
+    time_axis: usize,
+    done: u64,
+    size: usize,
+    cells: Buffer,
+    fill: Fill,
+}
+
+impl TileByTile {
+    /// Makes `cells`, which lie in one brick. `fill` writes a tile's, `size` bytes each.
+    pub fn new(
+        layout: &Layout,
+        cells: &Region,
+        size: usize,
+        fill: impl FnMut(&Region, &mut [u8]) + Send + 'static,
+    ) -> Self {
+        let (tiling, time_axis, fill) = (layout.tiling(cells), layout.time_axis, Box::new(fill));
+        Self { tiling, time_axis, done: 0, size, cells: Buffer::default(), fill }
+    }
+}
+
+impl Producer for TileByTile {
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        let positions = self.tiling.positions();
+        let position = positions.point_along(self.time_axis, self.done);
+        let tile = self.tiling.tile(&position);
+        (self.fill)(&tile, self.cells.reset(tile.cells() as usize * self.size));
+        packer.add(&position, &self.cells);
+        self.done += 1;
+        Ok(self.done < positions.cells())
+    }
+}
+
+impl LocalNode {
+    /// Makes and syncs a brick. Gives its entry, its size and its witnesses.
+    /// The `turn` is given up before the sync, which needs no core.
+    pub(crate) async fn write_brick(
+        &self,
+        shard: ShardId,
+        key: Key,
+        (dtype, tiling): (DType, Tiling),
+        mut producer: Box<dyn Producer>,
+        account: &Account,
+        turn: Option<SemaphorePermit<'_>>,
+    ) -> Result<(Entry, Size, Vec<Digest>)> {
+        let memory =
+            self.memory.buffers(Draft::memory_bytes() + producer.memory_bytes(), account).await;
+        let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
+        draft.set_slabs(producer.slab_keys());
+        if let Some(inheritance) = producer.inheritance() {
+            draft.inherit(inheritance).await?;
+        }
+        let mut more = true;
+        while more {
+            let step = draft.pack(move |packer| {
+                let mut tiles = 0..STEP_TILES;
+                while more && packer.has_room() && tiles.next().is_some() {
+                    more = producer.advance(packer)?;
+                }
+                Ok((producer, more))
+            });
+            (producer, more) = step.await?;
+        }
+        let witnesses = producer.witnesses();
+        drop(producer);
+        let (entry, size) = draft.finish(key, witnesses.clone(), (memory, turn)).await?;
+        Ok((entry, size, witnesses))
+    }
+
+    /// Advances some work that writes nothing to its end, a turn on a core at a time.
+    pub(crate) async fn in_steps<S: Send + 'static>(
+        &self,
+        account: &Account,
+        bytes: u64,
+        mut state: S,
+        advance: fn(&mut S) -> Result<bool>,
+    ) -> Result<S> {
+        let _memory = self.memory.buffers(bytes, account).await;
+        let mut more = true;
+        while more {
+            let step = self.store.step(account, move || -> Result<_> {
+                let mut tiles = 0..2 * STEP_TILES;
+                while more && tiles.next().is_some() {
+                    more = advance(&mut state)?;
+                }
+                Ok((state, more))
+            });
+            (state, more) = step.await?;
+        }
+        Ok(state)
+    }
+
+    /// Reads and checks every tile of a brick, from the disk: the page cache could hide rot.
+    pub(crate) async fn check_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        account: &Account,
+    ) -> Result<Brick> {
+        let reader = account.clone();
+        let brick =
+            self.store.blocking(move |store| store.brick_uncached(shard, entry, &reader)).await?;
+        let tiles = brick.tiles();
+        self.check_tiles(brick, tiles, account).await
+    }
+
+    /// Reads and checks some of a brick's tiles.
+    pub(crate) async fn check_tiles(
+        &self,
+        mut brick: Brick,
+        tiles: Vec<Vec<u64>>,
+        account: &Account,
+    ) -> Result<Brick> {
+        brick.read_ahead(tiles.iter().cloned());
+        let state = (brick, tiles.into_iter(), Buffer::default());
+        let reading = self.in_steps(account, PRODUCER_BYTES, state, |(brick, tiles, cells)| {
+            let Some(position) = tiles.next() else { return Ok(false) };
+            brick.read_tile(&position, cells).map(|_| true)
+        });
+        Ok(reading.await?.0)
+    }
+}

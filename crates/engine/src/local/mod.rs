@@ -1,0 +1,98 @@
+//! What every part of the engine shares: this node's catalog, store, peers and memory.
+
+mod bricks;
+mod budget;
+mod lag;
+mod peers;
+mod settings;
+mod throttle;
+mod tiles;
+
+use std::{ops::Deref, sync::Arc};
+
+pub use bricks::{PRODUCER_BYTES, Producer, STEP_TILES, TileByTile};
+pub use budget::{Budget, DEPTHS, Memory, Reservation};
+use halocline_catalog::Catalog;
+use halocline_core::{Digest, Peer, Placement, ReplicaSet, Result, error};
+use halocline_platform::{Platform, Share, Workers};
+use halocline_store::{Account, Store, Totals};
+pub use peers::Peers;
+pub use settings::Settings;
+pub use throttle::Throttle;
+pub use tiles::*;
+
+/// A handle to the services of the node that this process runs.
+#[derive(Clone)]
+pub struct LocalNode(Arc<Services>);
+
+pub struct Services {
+    pub platform: Platform,
+    pub settings: Settings,
+    pub catalog: Catalog,
+    pub store: Store,
+    pub totals: Totals,
+    pub peers: Peers,
+    pub memory: Memory,
+    /// What the node has done since it started, for its metrics.
+    pub lifetime: Account,
+}
+
+impl Deref for LocalNode {
+    type Target = Services;
+
+    fn deref(&self) -> &Services {
+        &self.0
+    }
+}
+
+impl LocalNode {
+    pub fn new(
+        platform: Platform,
+        settings: Settings,
+        catalog: Catalog,
+        store: Store,
+        totals: Totals,
+    ) -> Self {
+        Self(Arc::new(Services {
+            peers: Peers::new(platform.network.clone(), catalog.clone()),
+            memory: Memory::divide(settings.memory_bytes),
+            lifetime: errand(0),
+            platform,
+            settings,
+            catalog,
+            store,
+            totals,
+        }))
+    }
+
+    pub fn me(&self) -> &Peer {
+        self.catalog.me()
+    }
+
+    pub fn workers(&self) -> &dyn Workers {
+        &*self.platform.workers
+    }
+
+    /// The nodes that store a shard.
+    pub fn replicas(&self, placement: &Placement, shard: u32) -> ReplicaSet {
+        placement.replica_set(shard, self.catalog.copies())
+    }
+
+    /// What this node's receipts cite. It gives none until the catalog knows of its restart.
+    pub fn incarnation(&self) -> Result<u64> {
+        let incarnation = self.catalog.duties().borrow().as_ref().map(|duties| duties.incarnation);
+        incarnation.ok_or_else(|| {
+            error!(Unavailable, "node {} has not yet joined the cluster", self.me().addr)
+        })
+    }
+}
+
+/// The number under which a user's work shares each node's time.
+pub fn user_number(user: &str) -> u64 {
+    Digest::of(user.as_bytes()).number() as u64
+}
+
+/// An account for a user's work that is no job's, such as a read.
+pub fn errand(user: u64) -> Account {
+    Account::new(Share { user, job: u64::MAX, urgent: false })
+}

@@ -1,0 +1,90 @@
+//! Handing this node's stored bricks to other nodes, for their reads, copies and tables.
+
+use bytes::Bytes;
+use halocline_core::{Result, ensure};
+use halocline_store::{Account, Buffer, Contents, Page};
+
+use super::Reader;
+use crate::{
+    local::{Throttle, errand},
+    wire::{GetContents, GetPage, GetShard, GetTiles, Named, Parcel, WholeShard},
+};
+
+impl Reader {
+    pub(crate) async fn serve_page(&self, GetPage { shard, hash }: GetPage) -> Result<Page> {
+        self.local.store.blocking(move |store| store.page(shard, hash)).await
+    }
+
+    pub(crate) async fn serve_contents(
+        &self,
+        GetContents { shard, entry }: GetContents,
+    ) -> Result<Contents> {
+        self.local
+            .store
+            .blocking(move |store| Ok(store.brick(shard, entry, &errand(0))?.contents().clone()))
+            .await
+    }
+
+    pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<Parcel>> {
+        let GetTiles { user, shard, brick, cells, tiles } = call;
+        // Only a copy knows a brick's entry.
+        if matches!(brick, Named::Entry(_)) {
+            Throttle::pause(self.local.workers()).await;
+        }
+        let (store, account, compress) =
+            (self.local.store.clone(), errand(user), self.local.settings.compress);
+        let packing = self.local.workers().compute(account.share, move || {
+            let entry = match brick {
+                Named::Entry(entry) => entry,
+                Named::InPage { page, brick } => store.page(shard, page)?.entry(brick)?,
+            };
+            let mut brick = store.brick(shard, entry, &account)?;
+            let Contents { dtype, tiling, .. } = brick.contents().clone();
+            ensure!(
+                tiling.region.contains(&cells),
+                Invalid,
+                "the cells asked for are not in this brick"
+            );
+            let positions: Vec<_> = tiles.map(|tile| tiling.touching(&cells).point(tile)).collect();
+            brick.read_ahead(positions.iter().cloned());
+            let mut buffer = Buffer::default();
+            let pack = |position: &Vec<u64>| {
+                let whole = tiling.tile(position);
+                let part = whole.intersect(&cells).expect("the tile touches the cells");
+                if part != whole {
+                    brick.read_part(position, &part, &mut buffer)?;
+                    return Ok(Parcel::pack(dtype, &part, &buffer, compress));
+                }
+                let hash = brick.contents().tiles[brick.contents().number(position)];
+                Ok(Parcel {
+                    hash,
+                    encoded: Bytes::copy_from_slice(brick.read_tile(position, &mut buffer)?.1),
+                })
+            };
+            positions.iter().map(pack).collect()
+        });
+        packing.await
+    }
+
+    pub(crate) async fn serve_shard(&self, call: GetShard) -> Result<WholeShard> {
+        let GetShard { user, shard, page } = call;
+        let account = Account::small(errand(user).share);
+        let (store, reader) = (self.local.store.clone(), account.clone());
+        let packing = account.compute(self.local.workers(), move || {
+            let (page, mut cells) = (store.page(shard, page)?, Buffer::default());
+            let pack = |&entry| {
+                let mut brick = store.brick(shard, entry, &reader)?;
+                let contents = brick.contents().clone();
+                let tiles = contents.tiling.positions().points().map(|position| {
+                    let encoded = Bytes::copy_from_slice(brick.read_tile(&position, &mut cells)?.1);
+                    Ok(Parcel { hash: contents.tile_hash(&position), encoded })
+                });
+                let tiles = tiles.collect::<Result<_>>()?;
+                Ok((contents, tiles))
+            };
+            let bricks = page.0.values().map(pack).collect::<Result<_>>()?;
+            Ok((page, bricks))
+        });
+        packing.await
+    }
+}

@@ -1,0 +1,174 @@
+//! Handing stored bricks to other nodes, and copying them from there.
+//!
+//! Substitutes, uploads and repair all copy this way. Each run of tiles may come from a different
+//! replica and is checked on arrival, so two damaged copies can still make a whole one.
+
+use std::ops::Range;
+
+use futures::{
+    StreamExt, TryStreamExt,
+    future::OptionFuture,
+    stream::{self, BoxStream},
+};
+use halocline_core::{Choice, Digest, Peer, ReplicaSet, Result, ShardId, ensure};
+use halocline_store::{Account, Buffer, Contents, Draft, Entry, Inheritance, Page};
+
+use crate::{
+    replicator::Replicator,
+    timeouts,
+    wire::{BATCH_BYTES, GetContents, GetPage, GetTiles, Named, Parcel, batches},
+};
+
+/// A copy asks for each batch in this many parts, so that it can be [paced](Throttle).
+const PARTS: u64 = 4;
+
+/// The unbroken runs of wanted tiles in a batch, none longer than one of its `parts`.
+fn runs_of(batch: Range<u64>, is_wanted: &[bool], parts: u64) -> Vec<Range<u64>> {
+    let longest = (batch.end - batch.start).div_ceil(parts) as usize;
+    let tiles: Vec<u64> = batch.filter(|&tile| is_wanted[tile as usize]).collect();
+    let runs = tiles.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(longest));
+    runs.map(|run| run[0]..run[0] + run.len() as u64).collect()
+}
+
+impl Replicator {
+    /// A shard's page, from this node's disk or else from the others.
+    pub(crate) async fn fetch_page(
+        &self,
+        shard: ShardId,
+        hash: Digest,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<Page> {
+        let call = GetPage { shard, hash };
+        if let Ok(page) = self.local.store.blocking(move |store| store.find_page(shard, hash)).await
+        {
+            return Ok(page);
+        }
+        let page = self.local.peers.any(from.to_vec(), &call, timeouts::SLOW_READ, account).await?;
+        ensure!(page.hash() == hash, Corrupt, "a page from another node failed its checksum");
+        Ok(page)
+    }
+
+    /// Makes sure that this node has a brick, copying it if need be.
+    pub(crate) async fn fetch_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<()> {
+        if self.local.store.has(shard, entry) {
+            return Ok(());
+        }
+        let contents = self.fetch_contents(shard, entry, from, account).await?;
+        self.copy_brick(shard, entry, contents, None, from, account).await
+    }
+
+    /// The other replicas of a brick, from one that depends on the brick, to spread the sending.
+    fn senders(&self, entry: Entry, replicas: &[Peer]) -> Vec<Peer> {
+        let others = replicas.iter().filter(|&peer| peer != self.local.me()).cloned();
+        ReplicaSet::of_members(others.collect()).choose(Choice::turn(entry.hash.0[0].into()))
+    }
+
+    pub(crate) async fn fetch_contents(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<Contents> {
+        let call = GetContents { shard, entry };
+        let contents = self
+            .local
+            .peers
+            .any(self.senders(entry, from), &call, timeouts::SLOW_READ, account)
+            .await?;
+        ensure!(
+            contents.hash() == entry.hash,
+            Corrupt,
+            "a brick from another node failed its checksum"
+        );
+        Ok(contents)
+    }
+
+    /// Writes a brick, fetching the tiles that it does not inherit.
+    pub(crate) async fn copy_brick(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        contents: Contents,
+        inheritance: Option<Inheritance>,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<()> {
+        let from = &self.senders(entry, from);
+        let tiling = contents.tiling.clone();
+        let mut is_wanted = vec![true; contents.tiles.len()];
+        for tile in inheritance.iter().flat_map(|inheritance| &inheritance.tiles) {
+            is_wanted[contents.number(tile)] = false;
+        }
+        let parts = if account.is_small { 1 } else { PARTS };
+        let runs = batches(&tiling, &tiling.region).flat_map(|it| runs_of(it, &is_wanted, parts));
+        let runs: Vec<_> = runs.collect();
+        let fetch = |tiles: Range<u64>| {
+            let (user, brick, cells) =
+                (account.share.user, Named::Entry(entry), tiling.region.clone());
+            let call = GetTiles { user, shard, brick, cells, tiles };
+            async move {
+                let turn = (!account.is_small)
+                    .then(|| self.local.peers.throttle.turn(self.local.workers()));
+                let _turn = OptionFuture::from(turn).await;
+                let parcels =
+                    self.local.peers.any(from.clone(), &call, timeouts::SLOW_READ, account).await?;
+                Ok(call.tiles.zip(parcels).collect())
+            }
+        };
+        let arriving = stream::iter(runs).map(fetch).buffered(2 * parts as usize);
+        self.write_copy(shard, entry, contents, inheritance, arriving.boxed(), account).await
+    }
+
+    /// Writes a brick from tiles that arrive in their stored form, by number, and checks each.
+    pub(super) async fn write_copy(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        contents: Contents,
+        inheritance: Option<Inheritance>,
+        mut arriving: BoxStream<'_, Result<Vec<(u64, Parcel)>>>,
+        account: &Account,
+    ) -> Result<()> {
+        // A copy waits on the network, so it takes its memory from the part that is allowed to.
+        let _memory =
+            self.local.memory.inputs.reserve(Draft::memory_bytes() + 2 * BATCH_BYTES).await;
+        let (tiling, witnesses) = (contents.tiling.clone(), contents.witnesses.clone());
+        let mut draft =
+            Draft::new(&self.local.store, shard, contents.dtype, tiling, account).await?;
+        draft.set_slabs(contents.slabs.clone());
+        if let Some(inheritance) = inheritance {
+            draft.inherit(inheritance).await?;
+        }
+        let mut checker = (contents, Buffer::default());
+        while let Some(parcels) = arriving.try_next().await? {
+            let mut parcels = parcels.into_iter();
+            while parcels.len() > 0 {
+                let step = draft.pack(move |packer| {
+                    let (contents, cells) = &mut checker;
+                    while packer.has_room()
+                        && let Some((number, parcel)) = parcels.next()
+                    {
+                        let position = contents.tiling.positions().point(number);
+                        contents.decode(&position, &parcel.encoded, cells)?;
+                        packer.add_encoded(
+                            &position,
+                            &parcel.encoded,
+                            contents.tiles[number as usize],
+                        );
+                    }
+                    Ok((checker, parcels))
+                });
+                (checker, parcels) = step.await?;
+            }
+        }
+        draft.finish(entry.key, witnesses, ()).await.map(drop)
+    }
+}

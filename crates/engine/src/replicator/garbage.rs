@@ -1,0 +1,109 @@
+//! Deleting the shards that nobody needs.
+//!
+//! The disk is listed before the catalog is asked, and nothing that came later is touched. A shard
+//! that a version was once seen to hold is not asked about again until the catalog names it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, future::ready, stream};
+use halocline_catalog::Holdings;
+use halocline_core::{JobId, Result, ShardId};
+
+use super::REPAIR_USER;
+use crate::{local::errand, replicator::Replicator};
+
+/// Shards deleted at once. Each deletion may wait its turn at a busy disk.
+const DELETERS: usize = 8;
+
+/// What is on the disk.
+pub struct Stock {
+    /// The shards that an earlier pass found in a version.
+    held: BTreeSet<ShardId>,
+    loose: BTreeSet<ShardId>,
+    /// The jobs that have totals.
+    totals: BTreeSet<JobId>,
+    /// Whether a shard that was held has gone.
+    pub has_shrunk: bool,
+}
+
+impl Stock {
+    /// The jobs with work here that is in no version, as far as this node knows.
+    pub fn loose_jobs(&self) -> BTreeSet<JobId> {
+        let held = jobs_of(&self.held);
+        &jobs_of(&self.loose) | &(&self.totals - &held)
+    }
+}
+
+/// What is on the disk, sorted by one snapshot of the catalog. Kept work is in neither set.
+pub struct Sorted {
+    /// The shards that versions hold.
+    pub held: BTreeSet<ShardId>,
+    /// The shards that nobody needs.
+    pub garbage: BTreeSet<ShardId>,
+    pub is_space_short: bool,
+}
+
+fn jobs_of(shards: &BTreeSet<ShardId>) -> BTreeSet<JobId> {
+    shards.iter().map(|shard| shard.stage.job).collect()
+}
+
+impl Replicator {
+    pub(super) async fn take_stock(&self, was_held: BTreeSet<ShardId>) -> Result<Stock> {
+        let replicator = self.clone();
+        let listing = self.local.store.blocking(move |store| {
+            let present = store.shards()?;
+            let (held, loose) = (&present & &was_held, &present - &was_held);
+            let has_shrunk = held.len() < was_held.len();
+            Ok(Stock { held, loose, totals: replicator.local.totals.jobs(), has_shrunk })
+        });
+        listing.await
+    }
+
+    /// Finds the shards that the snapshot proves nobody needs, and deletes such totals at once.
+    pub(super) async fn sort_stock(&self, stock: Stock, holdings: &Holdings) -> Result<Sorted> {
+        let (replicator, holdings) = (self.clone(), holdings.clone());
+        let sorting = self.local.store.blocking(move |_| {
+            let Holdings { groups, only, running, reusable, next_job, .. } = holdings;
+            let listed = groups.into_iter().flat_map(|group| group.shards);
+            let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
+            let space = replicator.local.platform.disk.space()?;
+            // Work that is kept only for reuse is the first to go when space is short.
+            let is_space_short = space.free < space.total / 16;
+            let reusable = if is_space_short { BTreeMap::new() } else { reusable };
+            let is_told = |job: &JobId| only.as_ref().is_none_or(|only| only.contains(job));
+            let is_live = |job: &JobId| *job >= next_job || running.contains(job);
+            let is_reusable = |shard: &ShardId| {
+                reusable.get(&shard.stage.job).is_some_and(|&stages| shard.stage.index < stages)
+            };
+
+            let Stock { mut held, mut loose, totals, .. } = stock;
+            loose.extend(held.extract_if(.., |shard| is_told(&shard.stage.job)));
+            held.extend(loose.extract_if(.., |shard| listed.contains(shard)));
+            loose.retain(|shard| !is_live(&shard.stage.job) && !is_reusable(shard));
+            let in_versions = jobs_of(&held);
+            replicator.local.totals.retain(|job| {
+                let is_needed = is_live(&job) || reusable.contains_key(&job);
+                is_needed || in_versions.contains(&job) || !totals.contains(&job)
+            });
+            Ok(Sorted { held, garbage: loose, is_space_short })
+        });
+        sorting.await
+    }
+
+    /// Deletes shards until told to stop. False if some are left.
+    pub(super) async fn sweep(
+        &self,
+        garbage: &BTreeSet<ShardId>,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<bool> {
+        if !garbage.is_empty() {
+            self.local.platform.host.reached("sweep.before_delete");
+        }
+        let remove = |shard| self.local.store.remove(shard, errand(REPAIR_USER).share, &must_stop);
+        let shards = stream::iter(garbage.clone()).take_while(|_| ready(!must_stop()));
+        // All deletions end before the next snapshot is taken, even if one fails.
+        let removed: Vec<_> = shards.map(remove).buffer_unordered(DELETERS).collect().await;
+        let removed = removed.into_iter().collect::<Result<Vec<bool>>>()?;
+        Ok(removed.into_iter().filter(|&is_gone| is_gone).count() == garbage.len())
+    }
+}

@@ -1,0 +1,158 @@
+//! Copying the shards that this node lacks, for repair and for moves.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use halocline_catalog::{HeldGroup, Standing};
+use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::{
+    REPAIR_USER,
+    restore::{Restorer, Sound},
+};
+use crate::{local::errand, replicator::Replicator};
+
+/// Filling stops for a new snapshot after this long, so that it hears of groups in more danger.
+const FILL_SLICE: Duration = Duration::from_secs(3);
+/// Shards checked at once, and bricks copied at once. Repair leaves most memory to jobs.
+const SHARDS_AT_ONCE: usize = 8;
+const COPIERS: usize = 3;
+
+/// What this process knows of its shards.
+#[derive(Default)]
+pub struct Ledger {
+    /// Seen with every brick there and synced.
+    pub whole: BTreeSet<ShardId>,
+    /// Found damaged. Where there is some there may be more, so every brick is to be read.
+    pub suspect: BTreeSet<ShardId>,
+    sound: Sound,
+}
+
+/// What a spell of filling has left to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Left {
+    Nothing,
+    /// Only groups that are being moved here, which have all their copies meanwhile.
+    Moves,
+    /// Groups that lack this node's copy.
+    Repairs,
+}
+
+/// Of two failures, the one to report. Lack of room comes first, since the leader can act on it.
+fn worse(first: Option<Error>, second: Error) -> Option<Error> {
+    first.filter(|error| error.kind == ErrorKind::Full).or(Some(second))
+}
+
+impl Replicator {
+    /// Fills groups for a while, the most endangered first.
+    pub(super) async fn fill_groups(
+        &self,
+        groups: &[HeldGroup],
+        ledger: &mut Ledger,
+    ) -> Result<Left> {
+        let mut filling: Vec<_> = groups
+            .iter()
+            .filter(|group| matches!(group.standing, Standing::Filling | Standing::Arriving))
+            .collect();
+        filling.sort_by_key(|group| group.safe_copies);
+        let (deadline, mut filled, mut failure) = (Instant::now() + FILL_SLICE, Vec::new(), None);
+        let mut left = Left::Nothing;
+        for group in &filling {
+            match self.fill(group, ledger, deadline).await {
+                Ok(true) => filled.push((group.id, group.epoch)),
+                Ok(false) if group.standing == Standing::Filling => left = Left::Repairs,
+                Ok(false) if left == Left::Nothing => left = Left::Moves,
+                Ok(false) => {}
+                Err(error) => failure = worse(failure, error),
+            }
+        }
+        if filled.len() == filling.len() {
+            ledger.sound = Sound::default();
+        }
+        if !filled.is_empty() {
+            self.local.platform.host.reached("repair.before_filled");
+            self.local.catalog.filled(filled).await?;
+        }
+        // Only now, or the leader would also move the groups that needed no more than a check.
+        let lacks_room = failure.as_ref().is_some_and(|error| error.kind == ErrorKind::Full);
+        self.local.catalog.report_lack_of_room(lacks_room);
+        failure.map_or(Ok(left), Err)
+    }
+
+    /// Copies whatever this node lacks of a group's shards. False if time ran out first.
+    async fn fill(
+        &self,
+        group: &HeldGroup,
+        ledger: &mut Ledger,
+        deadline: Instant,
+    ) -> Result<bool> {
+        // Only shards of the same number can share bricks. They are filled in turn, oldest first.
+        let mut lanes = BTreeMap::<u32, Vec<_>>::new();
+        for &(shard, page) in group.shards.iter().filter(|(shard, _)| !ledger.whole.contains(shard))
+        {
+            lanes.entry(shard.index).or_default().push((shard, page));
+        }
+        let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*ledger);
+        let fill_lane = |lane: Vec<(ShardId, Digest)>| async move {
+            let mut results = Vec::new();
+            for (shard, page) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
+                let (is_suspect, sound) = (known.suspect.contains(&shard), &known.sound);
+                let restorer = Restorer {
+                    replicator: self,
+                    shard,
+                    is_suspect,
+                    from: &group.others,
+                    sound,
+                    account,
+                };
+                results.push((shard, self.fill_shard(restorer, page, turns).await));
+            }
+            results
+        };
+        let mut left: usize = lanes.values().map(Vec::len).sum();
+        let lanes: Vec<_> = lanes.into_values().collect();
+        let results = stream::iter(lanes).map(fill_lane).buffer_unordered(SHARDS_AT_ONCE);
+        let mut failure = None;
+        for (shard, result) in results.concat().await {
+            match result {
+                Ok(()) => {
+                    ledger.suspect.remove(&shard);
+                    left -= usize::from(ledger.whole.insert(shard));
+                }
+                Err(error) => failure = worse(failure, error),
+            }
+        }
+        failure.map_or(Ok(left == 0), Err)
+    }
+
+    async fn fill_shard(
+        &self,
+        restorer: Restorer<'_>,
+        hash: Digest,
+        turns: &Semaphore,
+    ) -> Result<()> {
+        let Restorer { shard, from, account, .. } = restorer;
+        let (page, restorer) = (self.fetch_page(shard, hash, from, account).await?, &restorer);
+        let mend = |entry| async move {
+            let _turn = turns.acquire().await;
+            restorer.restore(entry).await
+        };
+        // One brick that nobody has must not keep the rest from being copied.
+        let bricks = stream::iter(page.0.values().copied()).map(mend).buffer_unordered(COPIERS);
+        let failures = bricks.collect::<Vec<_>>().await.into_iter().filter_map(Result::err);
+        if let Some(error) = failures.fold(None, worse) {
+            return Err(error);
+        }
+        self.local.store.seal(shard, &page, account).await?;
+        // Readers that came before the copy was whole raised alarms, which are now answered.
+        let mut damaged = self.alarms.damaged.lock();
+        if page.0.values().all(|&entry| self.local.store.has(shard, entry)) {
+            damaged.remove(&shard);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! Every timeout between nodes, and the order in which they must stand.
+//!
+//! None of them decides an answer. One that is too short causes needless work, and one that is too
+//! long makes a fault cost more time. Those that [`Peers`](crate::local::Peers) waits out are
+//! stretched while many peers are slow at once.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// A peer is *silent* from the first ping that it leaves unanswered.
+
+/// While a call waits, a peer that has not been heard from for this long is pinged.
+pub const PING_AFTER: Duration = millis(200);
+/// A ping that is still unanswered after this long is followed by another.
+pub const PING_AGAIN_AFTER: Duration = seconds(1);
+/// How long a ping is waited for. A late answer still shows that the peer is alive, and how slow.
+pub const PING: Duration = seconds(15);
+/// The silence after which another replica is asked as well.
+pub const HEDGE_SILENCE: Duration = millis(300);
+/// The silence after which a call fails.
+pub const CALL_SILENCE: Duration = seconds(5);
+
+/// The silence after which a coordinator looks for substitutes for one of this many workers.
+/// Among many nodes, one is more likely to be late by chance.
+pub const fn worker_silence(workers: usize) -> Duration {
+    millis(800 + workers as u64)
+}
+
+// A peer that answers pings may still be *slow*. After one of these, another is asked as well.
+
+/// For stored bytes.
+pub const SLOW_READ: Duration = seconds(3);
+/// For a total or a halo. It is multiplied by the number of exchanges that the value waits for.
+pub const SLOW_SUMMARY: Duration = seconds(3);
+/// For a shard. Four times what the quickest replica took is added to it.
+pub const SLOW_TASK: Duration = seconds(3);
+/// For tiles of an import. Their reader may have many files to read first, and a second reader would
+/// only add to the work.
+pub const SLOW_IMPORT: Duration = seconds(300);
+/// For a witness that reads one box of an import's files.
+pub const SLOW_IMPORT_WITNESS: Duration = seconds(30);
+/// A call that a live peer leaves unanswered is sent again after this long, and then at doubling intervals.
+pub const RESEND_AFTER: Duration = seconds(4);
+/// How long a reply that cannot leave may hold memory. Its reader has probably stalled.
+pub const REPLY_SENDING: Duration = millis(500);
+
+// The coordinator and its workers.
+
+/// How long a worker may hold an assignment's reply back while it has no news.
+pub const REPORT_HOLD: Duration = millis(300);
+/// How often a coordinator looks for nodes to take the shards that are short of receipts.
+pub const STAFFING_PERIOD: Duration = millis(100);
+/// A task that has failed is tried again after this long.
+pub const TASK_RETRY: Duration = seconds(1);
+/// A stage fails once nothing but retries has happened for this long.
+pub const STAGE_STUCK: Duration = seconds(8);
+/// How long the catalog must have been up before a replica's absence can fail a job.
+pub const REJOIN: Duration = seconds(6);
+/// How long another worker's request waits for this node's own assignment to arrive.
+pub const ASSIGNMENT_WAIT: Duration = seconds(3);
+/// A worker drops a run that no coordinator has asked about for this long.
+pub const RUN_LEASE: Duration = seconds(20);
+/// How long the news that a job has ended is worth sending. A worker that misses it waits out its lease.
+pub const RELEASE: Duration = seconds(2);
+/// How often a coordinator, or a client's node, looks whether a job has been cancelled or moved.
+pub const JOB_POLL: Duration = millis(500);
+/// How long a coordinator may take to say how its stage stands.
+pub const INSPECTION: Duration = seconds(3);
+/// How long after a look at a job's chart its workers go on reporting their bricks.
+pub const CHART_WATCH: Duration = seconds(5);
+
+// Witnesses, and chores on files.
+
+/// How often a node that is waiting for witnesses looks whether the catalog has missed them.
+pub const WITNESS_POLL: Duration = millis(100);
+/// For this long, witnesses that fail to answer are called again, unless the catalog misses them.
+pub const WITNESS_RETRIES: Duration = seconds(4);
+/// A chore is sent once, since a second would be done twice. After this long it goes to another node.
+pub const CHORE: Duration = seconds(600);
+/// The pause before a chore that has failed is given to another node.
+pub const CHORE_RETRY: Duration = millis(500);
+
+const fn is_shorter(first: Duration, second: Duration) -> bool {
+    first.as_nanos() < second.as_nanos()
+}
+
+const _: () = {
+    // A silent peer is got round by the cheapest means first: a hedge, a substitute, and then failure.
+    assert!(is_shorter(PING_AFTER, HEDGE_SILENCE));
+    assert!(is_shorter(HEDGE_SILENCE, worker_silence(0)));
+    assert!(is_shorter(worker_silence(1000), CALL_SILENCE));
+    assert!(is_shorter(CALL_SILENCE, PING));
+    // A slow peer's work goes to another before the same peer is asked again.
+    assert!(is_shorter(SLOW_READ, RESEND_AFTER) && is_shorter(SLOW_SUMMARY, RESEND_AFTER));
+    // A worker that holds its reply back does not seem to be down.
+    assert!(is_shorter(REPORT_HOLD, worker_silence(0)));
+    // A stage outlasts a failed call and a retry of its task.
+    assert!(is_shorter(CALL_SILENCE.saturating_add(TASK_RETRY), STAGE_STUCK));
+    assert!(is_shorter(WITNESS_RETRIES, STAGE_STUCK));
+    // Workers keep their runs while a coordinator gives up and its successor starts.
+    assert!(is_shorter(STAGE_STUCK.saturating_add(REJOIN), RUN_LEASE));
+};

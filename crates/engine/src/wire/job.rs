@@ -1,0 +1,185 @@
+//! What a coordinator tells its workers about a stage, and what they report back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use halocline_catalog::{Located, Stats, Submission, Version};
+use halocline_core::{
+    BrickId, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
+};
+use halocline_store::{Counts, Page, Spent};
+use serde::{Deserialize, Serialize};
+
+use super::Policy;
+use crate::chart::{Chart, Phase};
+
+/// One try at one stage. A job is tried again only after some nodes have disagreed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    pub stage: StageId,
+    pub attempt: u32,
+}
+
+/// What every node needs to know about a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spec {
+    pub user: u64,
+    pub reuse: bool,
+    /// See [`halocline_catalog::Scrutiny::epoch`].
+    pub epoch: u32,
+    pub policy: Policy,
+    pub reuse_check: ReuseCheck,
+    /// See [`halocline_catalog::Submission::lineage`].
+    pub lineage: u64,
+    pub stage: Stage,
+    pub layout: Layout,
+    /// The arrays that it reads on its own grid, and those that it gathers from.
+    pub reads: BTreeMap<Stored, StageId>,
+    pub tables: BTreeMap<Stored, Kept>,
+    pub base: Option<Base>,
+    /// The replicas of every shard that it reads or makes.
+    pub placement: Placement,
+}
+
+/// A stored array, and where those of its shards are that a job needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub cells: StageId,
+    pub layout: Layout,
+    pub region: Region,
+    pub located: Located,
+}
+
+/// The version that a stage patches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub version: Version,
+    pub pages: BTreeMap<u32, Digest>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    /// The [`Spec`], serialised once for all nodes.
+    pub spec: Bytes,
+    /// The pages of each of [`Spec::reads`], for the shards that this node keeps.
+    pub pages: BTreeMap<(Stored, u32), Digest>,
+}
+
+/// The coordinator's fence, then a count. A higher ticket starts a failed task again.
+pub type Ticket = (u64, u64);
+
+/// How a node is to come by a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardTask {
+    /// By making it from its own copy of the source.
+    Compute,
+    /// By making it from nothing, which any node can do.
+    Generate,
+    /// By collecting these uploaded bricks from the shard's replicas.
+    Gather(Page),
+    /// By copying it from nodes that have finished it.
+    Copy { sealed: Sealed, from: Vec<Peer> },
+}
+
+/// A shard that is whole and synced on some node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub page: Digest,
+    /// The proofs in its bricks' carries, less its own totals' proofs once for each brick that they
+    /// reach. Over a stage this sums to zero, unless a total in the tree differs from its brick's.
+    pub balance: u128,
+    pub stored_bytes: u64,
+    pub shared_bytes: u64,
+    /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
+    pub reused: Vec<BrickId>,
+    pub redone: Vec<Region>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TaskState {
+    Working,
+    Sealed(Sealed),
+    Failed { error: Error, unfinished: Vec<BrickId> },
+}
+
+/// All of a node's news of a run. Each sealed shard in it is a receipt.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub revision: u64,
+    pub incarnation: u64,
+    pub tasks: BTreeMap<u32, (Ticket, TaskState)>,
+    pub bricks_done: u64,
+    pub counts: Counts,
+    pub longest_wait: Duration,
+    /// The time from its first order until it first had nothing left to do.
+    pub finished_after: Option<Duration>,
+    pub spent: Spent,
+    /// Its part of the stage's [chart](crate::Chart), while that is watched.
+    pub phases: Vec<(u16, Phase)>,
+}
+
+impl Report {
+    pub fn is_busy(&self) -> bool {
+        self.tasks.values().any(|(_, state)| *state == TaskState::Working)
+    }
+}
+
+/// What came of one order.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Heard {
+    Report(Box<Report>),
+    /// It does not know the run, so it has restarted or let its lease lapse.
+    Forgotten,
+    /// A message was lost, and the node may well be alive.
+    Nothing,
+    Down,
+}
+
+/// Which of the tiles that a stage reuses are read and checked first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReuseCheck {
+    /// All of them.
+    EveryTile,
+    /// Those that no committed version has. The others are no less safe for having one more name.
+    UncommittedTiles,
+    /// None. The stage is not committed, and later stages check whatever they read of it.
+    NoTile,
+}
+
+impl ReuseCheck {
+    /// A job on an edited version must cost only what the edit changed, so it reads as little as
+    /// keeps unchecked work out of a commit. Any other job can afford to read everything.
+    pub fn of(job: &Submission, stage: usize) -> Self {
+        if !job.input.reads_edited_version() {
+            Self::EveryTile
+        } else if stage + 1 == job.program.stages.len() {
+            Self::UncommittedTiles
+        } else {
+            Self::NoTile
+        }
+    }
+}
+
+/// How far a running job has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The stage that it is in, from 0.
+    pub stage: u32,
+    /// The number of stages.
+    pub stages: u32,
+    /// The bricks of this stage that are made.
+    pub bricks_done: u64,
+    /// The bricks of this stage.
+    pub bricks_total: u64,
+}
+
+/// A job at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    /// The stage that the chart is of.
+    pub progress: Progress,
+    /// The times so far.
+    pub stats: Stats,
+    /// The stage's bricks, if they were asked for.
+    pub chart: Option<Chart>,
+}

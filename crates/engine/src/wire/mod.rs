@@ -1,0 +1,130 @@
+//! Every call that one engine makes to another. Each is harmless when repeated.
+
+mod cells;
+mod exchange;
+mod job;
+mod policy;
+mod probe;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use halocline_catalog::Job;
+use halocline_core::{BrickId, Digest, JobId, NodeId, Peer, Region, ShardId};
+use halocline_platform::Channel;
+use halocline_store::{Contents, Counts, Entry, Page};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*};
+
+pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    const CHANNEL: Channel;
+    /// The count that its replies' bytes go to, besides `bytes_sent`.
+    const TRAFFIC: Option<&'static str>;
+}
+
+macro_rules! calls {
+    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:literal)?;)*) => {
+        #[derive(Serialize, Deserialize)]
+        pub enum Message { $($name($name)),* }
+        $(
+            $(#[$doc])*
+            #[derive(Clone, Serialize, Deserialize)]
+            pub struct $name { $($(#[$field_doc])* pub $field: $type),* }
+
+            impl From<$name> for Message {
+                fn from(call: $name) -> Self {
+                    Self::$name(call)
+                }
+            }
+
+            impl Call for $name {
+                type Reply = $reply;
+                const CHANNEL: Channel = Channel::$channel;
+                const TRAFFIC: Option<&'static str> = [$(Some($traffic),)? None][0];
+            }
+        )*
+    };
+}
+
+calls! {
+    Control Ping {} -> ();
+
+    /// Gives a replica its tasks in a run, and waits up to `hold` for news of them.
+    /// The reply is None if the replica needs the `setup`.
+    Control Order {
+        run: RunId,
+        setup: Option<Setup>,
+        tasks: BTreeMap<u32, (Ticket, ShardTask)>,
+        /// The last [`Report::revision`] heard.
+        seen: Option<u64>,
+        hold: Duration,
+        /// Whether somebody wants [`Report::phases`].
+        is_watched: bool,
+    } -> Option<Report>;
+
+    /// Has a node give these orders, and wait for what comes of them.
+    Control Relay {
+        /// Goes into each order's setup, so that it travels here only once.
+        spec: Bytes,
+        orders: Vec<(Peer, Order)>,
+        /// How long a node may be silent before it counts as down.
+        max_wait: Duration,
+    } -> (Vec<Heard>, Counts);
+
+    /// Tells a replica that a job has ended, and whether it may hold copies that were not committed.
+    Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
+
+    /// Waits up to `hold` for a job to end, at its coordinator.
+    Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
+
+    /// Asks a job's coordinator how its stage stands.
+    Control Inspect { job: JobId, wants_chart: bool } -> Inspection;
+
+    /// Asks for a total, a carry, or a reduction's results.
+    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedFace, Counts), "carry_bytes_sent";
+
+    /// Asks for cells at the edge of a brick of a stencil's input: the marks of all of them, and
+    /// the values of any that lie in a `span` of time.
+    Bulk GetHalo { run: RunId, node: usize, brick: BrickId, cells: Region, span: Range<u64>, taker: NodeId } -> (Marks, Option<Parcel>, Counts), "halo_bytes_sent";
+
+    /// Has a witness compute what the caller is about to give out.
+    Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
+
+    /// Has a witness work out what the caller has for a request, and give its own ID and the hash.
+    Control GetDigest { question: Bytes } -> (NodeId, Digest);
+
+    /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
+    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
+
+    /// Asks for a brick's cells at every combination of `picks`.
+    Bulk GetSample { user: u64, shard: ShardId, page: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> Parcel;
+
+    Bulk GetContents { shard: ShardId, entry: Entry } -> Contents;
+
+    Bulk GetPage { shard: ShardId, hash: Digest } -> Page;
+
+    /// Asks for all of a small shard.
+    Bulk GetShard { user: u64, shard: ShardId, page: Digest } -> WholeShard, "copy_bytes_sent";
+
+    /// Has a replica copy an uploaded brick.
+    Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
+
+    /// Asks for a tile of an import, for a replica, from a node that reads its files.
+    Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<Parcel>, "copy_bytes_sent";
+
+    /// Has a node do some work on files.
+    Control Perform { user: String, chore: Chore } -> Bytes;
+
+    /// Has a replica read its whole copy of a shard. The reply lists the bricks that are sound.
+    Control Check { shard: ShardId, page: Digest } -> Vec<BrickId>;
+
+    /// Has a node test its hardware.
+    Control RunTest { test: Test } -> Timing;
+
+    /// Asks for bytes that mean nothing, to time the network.
+    Bulk GetFiller {} -> Bytes;
+
+    Control GetUsage {} -> NodeUsage;
+}
