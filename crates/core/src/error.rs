@@ -45,10 +45,10 @@ pub struct Error {
     pub message: String,
     /// Whether it has been tried as often as it should be.
     #[serde(default)]
-    pub is_final: bool,
+    is_final: bool,
     /// It stays in the process that met it, since it may say more than a user should see.
     #[serde(skip)]
-    pub source: Option<Arc<dyn std::error::Error + Send + Sync>>,
+    source: Option<Arc<dyn std::error::Error + Send + Sync>>,
 }
 
 impl Error {

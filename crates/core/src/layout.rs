@@ -293,6 +293,23 @@ pub struct Tiling {
 }
 
 impl Tiling {
+    /// A tiling with this [grid](Self::grid), or None if the grid does not cover the region.
+    pub fn from_grid(region: Region, grid: Vec<(u64, u64)>) -> Option<Self> {
+        let covers = |(&(origin, len), cells): (&(u64, u64), &Range<u64>)| {
+            let has_room = cells.end.checked_add(len).is_some();
+            len > 0 && origin <= cells.start && cells.start <= cells.end && has_room
+        };
+        let is_covered = grid.len() == region.0.len() && grid.iter().zip(&region.0).all(covers);
+        let cells = |cells: u64, axis: &Range<u64>| cells.checked_mul(axis.end - axis.start + 1);
+        let is_sound = is_covered && region.0.iter().try_fold(1, cells).is_some();
+        is_sound.then_some(Self { region, grid })
+    }
+
+    /// On each axis, where tile 0 starts and a tile's length.
+    pub fn grid(&self) -> &[(u64, u64)] {
+        &self.grid
+    }
+
     /// The positions of all its tiles. Their C order numbers them.
     pub fn positions(&self) -> Region {
         self.touching(&self.region)

@@ -58,7 +58,9 @@ impl Engine {
                 None => reply(call, |call| self.reader.serve_contents(call)).await,
             },
             Message::GetShard(call) => reply(call, |call| self.reader.serve_shard(call)).await,
-            Message::GetPage(call) => reply(call, |call| self.reader.serve_page(call)).await,
+            Message::GetManifest(call) => {
+                reply(call, |call| self.reader.serve_manifest(call)).await
+            }
             Message::Take(call) => reply(call, |call| self.ingest.take_upload(call)).await,
             Message::GetImported(call) => {
                 reply(call, |call| self.worker.serve_imported(call)).await

@@ -1,7 +1,6 @@
 //! What one node is doing and has done, for its metrics. It asks no other node.
 
-use halocline_core::Result;
-use halocline_store::Counts;
+use halocline_core::{Counters, Result};
 
 use crate::Engine;
 
@@ -9,7 +8,7 @@ use crate::Engine;
 #[derive(Clone, Debug)]
 pub struct Vitals {
     /// Since it started: the counts of its own work on jobs, and the jobs that it has ended.
-    pub totals: Counts,
+    pub totals: Counters,
     /// The jobs that it coordinates now.
     pub jobs_coordinated: u64,
     /// Free space on its disk.

@@ -8,10 +8,10 @@ use halocline_core::{
 };
 use halocline_kernels::tile;
 use halocline_platform::{
-    Access, Disk, Share,
+    Access, Account, Disk, Share,
     sim::{Machine, Net},
 };
-use halocline_store::{Account, Buffer, Draft, Entry, Key, Page, Store, Totals};
+use halocline_store::{Buffer, Draft, Entry, Key, Manifest, Store, Totals};
 
 use crate::simulate;
 
@@ -70,7 +70,7 @@ pub fn tile_seeds(rng: &mut Rng) -> Vec<Vec<u8>> {
 }
 
 fn account() -> Account {
-    Account::new(Share { user: 0, job: 0, urgent: false })
+    Account::new(Share::outside_jobs(0))
 }
 
 fn tiling() -> Tiling {
@@ -123,7 +123,9 @@ static SOUND: LazyLock<(Entry, Files)> = LazyLock::new(|| {
                 .await?;
         }
         let entry = draft.finish(Key::default(), Vec::new(), ()).await?.0;
-        store.seal(SHARD, &Page([0, 1].map(|n| (BrickId(n), entry)).into()), &account()).await?;
+        store
+            .seal(SHARD, &Manifest([0, 1].map(|n| (BrickId(n), entry)).into()), &account())
+            .await?;
         let disk = machine.drive().mount();
         let totals = Totals::open(disk.clone())?;
         (1..3).try_for_each(|n| totals.put(JobId(1), Digest([n; 16]), &[n; 9], &account()))?;
@@ -174,7 +176,7 @@ pub fn page(bytes: &[u8]) -> bool {
             total.as_ref().is_none_or(|total| *total == [2; 9]),
             "damage was taken for a total"
         );
-        store.page(SHARD, hash).is_ok() || total.is_some()
+        store.manifest(SHARD, hash).is_ok() || total.is_some()
     })
 }
 

@@ -2,6 +2,8 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use crate::Priority;
+
 /// What buffers, offsets and lengths must be multiples of under [`Access::Direct`] and
 /// [`Access::DirectRead`].
 pub const DIRECT_ALIGN: usize = 4096;
@@ -11,12 +13,9 @@ pub const DIRECT_ALIGN: usize = 4096;
 pub enum Access {
     /// For reading. It must exist.
     Read,
-    /// As `Read`, but what is [prefetched](File::prefetch) bypasses the page cache. Reading that
-    /// waits for an I/O thread, so do it from a computing one.
-    Stream {
-        /// Whether its reads give way to a [rush](crate::Workers::rush).
-        is_bulk: bool,
-    },
+    /// As `Read`, but what is [prefetched](File::prefetch) bypasses the page cache, and is read with
+    /// this priority. A read of such bytes waits for an I/O thread, so make it from a computing one.
+    Stream(Priority),
     /// As `Read`, with aligned reads that bypass the page cache where the file system can.
     DirectRead,
     /// For reading and writing. It is created if need be.

@@ -3,19 +3,29 @@
 //! The store, catalog and engine reach the world only through a [`Platform`], so the same code
 //! runs on a real machine and in the simulator. Intervals come from `tokio::time`, which the
 //! simulator drives.
+//!
+//! Work is charged to an [`Account`], which counts what it costs. The account's [`Share`] and
+//! [`Priority`] decide when the work gets a core, the disk and the network.
 
+mod account;
 mod disk;
+mod named;
 mod network;
+mod priority;
 pub mod real;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod stopwatch;
 mod workers;
 
 use std::{sync::Arc, time::Duration};
 
+pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
 pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
-pub use workers::{Rush, Share, Task, Workers};
+pub use priority::{Before, Priority, PriorityWindow, Share, Throttle};
+pub use stopwatch::{Activity, Lap, Spent, Stopwatch};
+pub use workers::{Task, Workers};
 
 /// The wall clock, randomness and test hooks of the machine that a node runs on.
 pub trait Host: Send + Sync + 'static {

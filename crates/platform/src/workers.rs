@@ -5,46 +5,29 @@ use std::{
     time::Duration,
 };
 
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::{sync::oneshot, time::sleep};
 
-/// A piece of work. Computing tasks should take a millisecond or so.
+use crate::{Before, Priority, PriorityWindow, Share, priority::pauses};
+
+/// A piece of work. A computing task should take a millisecond or so.
 pub type Task = Box<dyn FnOnce() + Send>;
 
-/// Whose work a task is. Time is shared fairly between users, then between each user's jobs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Share {
-    /// Any number that stands for the user.
-    pub user: u64,
-    /// Any number that stands for the job.
-    pub job: u64,
-    /// Whether other nodes are waiting for it, so that it goes ahead of the job's other tasks.
-    pub urgent: bool,
-}
-
-/// Holds bulk work back from the disk until it is dropped.
-pub type Rush = Box<dyn Send + Sync>;
-
-/// A node's threads. Every task given to them runs.
+/// A node's threads. Every task that is given to them runs, in the order that its [`Share`] earns.
 pub trait Workers: Send + Sync + 'static {
-    /// The number of computing tasks that run at once, and of small ones besides.
+    /// The number of large computing tasks that run at once. As many small ones may run besides.
     fn cores(&self) -> usize;
     /// Queues a task that keeps a core busy.
     fn spawn_compute(&self, share: Share, task: Task);
-    /// The same for a small job. It does not wait for the turns of large ones to end.
-    fn spawn_small(&self, share: Share, task: Task);
-    /// Starts a task that mostly waits for the disk.
+    /// Starts a task that mostly waits for the disk, and asks little of it.
     fn spawn_io(&self, task: Task);
-    /// Queues a task that keeps the disk busy for a few milliseconds, such as a large write.
-    fn spawn_bulk(&self, share: Share, task: Task);
-    /// Asks bulk tasks to give way to work that somebody is waiting for. They do so only briefly.
-    fn rush(&self) -> Rush;
-    /// Zero during a rush, and otherwise the time since this node began its last.
-    fn since_rush(&self) -> Duration;
-    /// How long bulk reading may wait for a rush to end. None without one, or if the disk is quick.
-    fn patience(&self) -> Option<Duration>;
+    /// Queues a task that may keep the disk busy for a few milliseconds, such as a large write.
+    fn spawn_disk(&self, share: Share, task: Task);
+    /// Opens a priority window, during which large work on the same disk pauses.
+    fn open_window(&self) -> PriorityWindow;
+    /// Zero while a priority window is open, and otherwise the time since this node last opened one.
+    fn since_window(&self) -> Duration;
+    /// How long large work's recent disk tasks took.
+    fn disk_task_time(&self) -> Duration;
 }
 
 impl dyn Workers {
@@ -59,22 +42,18 @@ impl dyn Workers {
         result
     }
 
-    /// As [`compute`](Self::compute), for a small job.
-    pub fn small<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce() -> T + Send + 'static,
-    {
-        let (task, result) = with_result(work);
-        self.spawn_small(share, task);
-        result
+    /// Opens a priority window if the work is a small job's.
+    pub fn window_for(&self, priority: Priority) -> Option<PriorityWindow> {
+        priority.is_small().then(|| self.open_window())
     }
 
-    /// Waits a while for any rush to end. Call it before a computing task that reads in bulk.
-    pub async fn give_way(&self) {
-        let start = Instant::now();
-        while self.patience().is_some_and(|patience| start.elapsed() < patience) {
-            sleep(Duration::from_millis(1)).await;
+    /// Waits out any priority window, up to a limit. A small job's work does not wait.
+    pub async fn give_way(&self, priority: Priority, before: Before) {
+        if priority.is_small() {
+            return;
+        }
+        for pause in pauses(before, self.disk_task_time(), || self.since_window().is_zero()) {
+            sleep(pause).await;
         }
     }
 
@@ -90,13 +69,13 @@ impl dyn Workers {
     }
 
     /// Queues `work` for a turn at the disk at once, and gives a future of its result.
-    pub fn bulk<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    pub fn disk<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (task, result) = with_result(work);
-        self.spawn_bulk(share, task);
+        self.spawn_disk(share, task);
         result
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::ErrorKind, path::Path};
 
 use halocline_core::Result;
 use halocline_platform::{
-    Access, DIRECT_ALIGN, Disk, Platform, real,
+    Access, DIRECT_ALIGN, Disk, Platform, Priority, real,
     sim::{DiskFaults, Drive, Machine, Net},
 };
 
@@ -117,7 +117,7 @@ fn direct_writes(disk: &dyn Disk) {
 fn streams(disk: &dyn Disk) {
     let bytes: Vec<u8> = (0..50_001u32).map(|i| (i % 251) as u8).collect();
     put(disk, "f", &bytes);
-    let file = disk.open("f", Access::Stream { is_bulk: true }).unwrap();
+    let file = disk.open("f", Access::Stream(Priority::Large)).unwrap();
     for range in [5000..20_000, 7..4100, 45_000..50_001, 49_000..60_000] {
         file.prefetch(range);
     }
@@ -210,4 +210,23 @@ fn a_drive_fills_rots_rolls_back_and_insists_on_alignment() {
     assert_eq!(get(&*drive.mount(), "f").unwrap(), [0; 8]);
     drive.erase();
     assert!(drive.files().is_empty());
+}
+
+#[tokio::test]
+async fn an_error_names_its_path_and_keeps_its_kind() {
+    let dir = tempfile::tempdir().unwrap();
+    let simulated = Machine::new(&Net::new(0), "a:1").boot();
+    for disk in [real_platform(dir.path()).unwrap().disk, simulated.disk] {
+        let missing = disk.list("shards/7.0.1").unwrap_err();
+        assert_eq!(missing.kind(), ErrorKind::NotFound);
+        assert!(missing.to_string().starts_with("cannot list shards/7.0.1: "), "{missing}");
+
+        put(&*disk, "brick", b"abc");
+        let short = disk.open("brick", Access::Read).unwrap().read_at(&mut [0; 4], 0).unwrap_err();
+        let message = halocline_core::Error::from(short).message;
+        assert!(
+            message.starts_with("a stored file is cut short: cannot read brick: "),
+            "{message}"
+        );
+    }
 }

@@ -4,6 +4,7 @@ use std::sync::{Arc, Barrier};
 
 use futures::future::join_all;
 use halocline_platform::{
+    Priority::{Large, LargeAwaited},
     Share, Workers, real,
     sim::{Machine, Net},
 };
@@ -16,7 +17,11 @@ fn workers(cores: usize) -> Arc<dyn Workers> {
 #[tokio::test]
 async fn every_task_runs_on_no_more_threads_than_cores() {
     let workers = workers(3);
-    let share = |n: u64| Share { user: n % 3, job: n % 7, urgent: n % 5 == 1 };
+    let share = |n: u64| Share {
+        user: n % 3,
+        job: n % 7,
+        priority: if n % 5 == 1 { LargeAwaited } else { Large },
+    };
     let tasks = (0..5000).map(|n| workers.compute(share(n), || std::thread::current().id()));
     let threads: std::collections::HashSet<_> = join_all(tasks).await.into_iter().collect();
     assert!((1..=3).contains(&threads.len()));

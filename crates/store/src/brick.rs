@@ -6,26 +6,31 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure};
+use halocline_core::{
+    Counter, DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure,
+};
 use halocline_kernels::tile;
-use halocline_platform::File;
+use halocline_platform::{Account, Activity, File};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Activity, Buffer, Entry,
+    Buffer, Entry,
     condition::{Conditions, is_damaged},
     index::{Extent, Index, Part},
     layers::layer_path,
+    record::v1,
     shards,
 };
 
-/// How far the disk is asked to read ahead, and the most in one request, which Linux would cut short.
+/// How many tiles the disk is asked to read ahead.
 const TILES_AHEAD: usize = 32;
+/// The most bytes in one request to read ahead. Linux would cut a longer one short.
 const PREFETCH_BYTES: u64 = 1 << 20;
-/// A reader of this much, and of most of the file, has all of it loaded in one sweep.
+/// If a reader wants at least this much, and at least half of a file, the whole file is loaded at once.
 const PRELOAD_BYTES: u64 = 4 << 20;
 
-/// What a brick holds.
+/// What a brick holds. It is serialised only to be sent to another node: the stored form, and so
+/// the hash, is defined in the module `record`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The type of its cells.
@@ -34,16 +39,18 @@ pub struct Contents {
     pub tiling: Tiling,
     /// The hash of each tile's cells, by tile number.
     pub tiles: Vec<Digest>,
-    /// For each scan that went into it, the hash of the total of the cells that it scanned.
-    pub witnesses: Vec<Digest>,
-    /// For a computed brick, the key of each *slab*: its tiles at one position along time.
+    /// For each scan that went into the brick, the hash of the total of the cells that it scanned
+    /// here. These let a stage that links the brick check the totals that its carries were made of.
+    pub total_hashes: Vec<Digest>,
+    /// For a computed brick, the fingerprint of the inputs of each *slab*, which is its tiles at one
+    /// position along time. A rerun computes only the slabs whose fingerprints have changed.
     pub slabs: Vec<Digest>,
 }
 
 impl Contents {
     /// The brick's hash.
     pub fn hash(&self) -> Digest {
-        Digest::of_value(self)
+        v1::brick_hash(self)
     }
 
     /// The number of the tile at this position.
@@ -89,7 +96,8 @@ pub struct Brick {
 
 impl Brick {
     pub(crate) fn open(
-        (shard, entry): (ShardId, Entry),
+        shard: ShardId,
+        entry: Entry,
         open: Opener,
         conditions: Arc<Conditions>,
         account: Account,
@@ -178,7 +186,7 @@ impl Brick {
         (self.on_damage)();
     }
 
-    /// What each of its files is called as a layer.
+    /// The hash that names each of its files when that is linked as a layer.
     pub(crate) fn layers(&self) -> impl Iterator<Item = Digest> {
         self.parts.iter().map(|part| part.id)
     }
@@ -212,7 +220,7 @@ impl Brick {
         let (own, is_own) = (&self.parts[0], |extent: &Extent| extent.file == 0);
         let wanted = self.upcoming.iter().filter(|it| is_own(it));
         let bytes: u64 = wanted.map(|it| it.bytes.end - it.bytes.start).sum();
-        if !self.account.is_small
+        if !self.account.priority().is_small()
             && bytes >= PRELOAD_BYTES.max(own.stat.size / 2)
             && own.file.preload()
         {
@@ -247,7 +255,7 @@ impl Brick {
         self.prefetch();
         let Extent { file, bytes } = self.extent(position).clone();
         let encoded = self.encoded.reset((bytes.end - bytes.start) as usize);
-        self.account.add("bytes_read", encoded.len() as u64);
+        self.account.add(Counter::BytesRead, encoded.len() as u64);
         let reading = self.account.lap(Activity::Read);
         let read = self.parts[file].file.read_at(encoded, bytes.start).map_err(Into::into);
         drop(reading);
@@ -261,11 +269,11 @@ impl Brick {
         (end - start) as usize
     }
 
-    /// Reads a tile's stored form for somebody else to decode. They must check it against its hash.
+    /// Reads a tile's stored form without checking it. Whoever decodes it must check its hash.
     pub fn read_stored(&mut self, position: &[u64], encoded: &mut [u8]) -> Result<()> {
         self.prefetch();
         let Extent { file, bytes } = self.extent(position);
-        self.account.add("bytes_read", encoded.len() as u64);
+        self.account.add(Counter::BytesRead, encoded.len() as u64);
         let read = self.parts[*file].file.read_at(encoded, bytes.start);
         Ok(read.inspect_err(|_| self.report_damage(*file))?)
     }

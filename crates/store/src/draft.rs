@@ -3,12 +3,14 @@
 use std::{io, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling, ensure};
+use halocline_core::{
+    Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling, ensure,
+};
 use halocline_kernels::tile;
-use halocline_platform::{Access, DIRECT_ALIGN, File};
+use halocline_platform::{Access, Account, Activity, DIRECT_ALIGN, File};
 
 use crate::{
-    Account, Activity, Buffer, Contents, Entry, Key, Store,
+    Buffer, Contents, Entry, Key, Store,
     index::{Extent, Index},
 };
 
@@ -55,7 +57,9 @@ impl Packer {
     }
 
     fn record(&mut self, position: &[u64], len: usize, hash: Digest) {
-        let (number, start) = (self.index.contents.number(position), self.offset + self.len as u64);
+        let number = self.index.contents.number(position);
+        let start = self.offset + self.len as u64;
+        assert!(self.index.extents[number].bytes.is_empty(), "tile {number} was added twice");
         self.index.contents.tiles[number] = hash;
         self.index.extents[number] = Extent { file: 0, bytes: start..start + len as u64 };
         self.len += len;
@@ -71,13 +75,9 @@ impl Packer {
         (full, offset)
     }
 
-    /// The rest of the file, and its place.
+    /// The rest of the file, which ends in the index, and its offset. Every tile must have been added.
     fn end(mut self) -> (Buffer, u64) {
-        assert!(
-            self.index.extents.iter().all(|extent| !extent.bytes.is_empty()),
-            "a tile was never added"
-        );
-        let index = self.index.encode();
+        let index = self.index.encode(self.offset + self.len as u64);
         let len = (self.len + index.len()).next_multiple_of(DIRECT_ALIGN);
         if len > self.buffer.len() {
             let tiles = std::mem::replace(&mut self.buffer, Buffer::new(len));
@@ -103,7 +103,7 @@ pub struct Draft {
 struct DraftFile {
     store: Store,
     shard: ShardId,
-    /// None once it has its name.
+    /// The draft's temporary name, or None once the brick has its final one.
     path: parking_lot::Mutex<Option<String>>,
     file: Arc<dyn File>,
 }
@@ -120,14 +120,14 @@ impl Drop for DraftFile {
 /// The size of a brick's files.
 #[derive(Clone, Copy, Debug)]
 pub struct Size {
-    /// All of them.
+    /// The bytes of all its files.
     pub stored: u64,
-    /// Those that were linked from earlier work.
+    /// The bytes of those that were linked from earlier work.
     pub shared: u64,
 }
 
 impl Size {
-    /// That of a brick which was linked whole.
+    /// The size of a brick that was linked whole.
     pub fn linked(bytes: u64) -> Self {
         Self { stored: bytes, shared: bytes }
     }
@@ -150,7 +150,7 @@ impl Draft {
         let _creating = account.lap(Activity::Write);
         let file = store.blocking(move |store| {
             let space = store.platform.disk.space()?;
-            // The catalog, and the deletions that free space, need a little of it.
+            // A little space is kept back for the catalog, and for the deletions that free more.
             let slack = (space.total / 64).min(1 << 30);
             ensure!(
                 space.free > slack,
@@ -163,14 +163,14 @@ impl Draft {
             Ok(DraftFile { store: store.clone(), shard, path: Some(path).into(), file })
         });
         let file = Arc::new(file.await?);
-        account.add("files_created", 1);
+        account.add(Counter::FilesCreated, 1);
         let count = tiling.positions().cells() as usize;
         let most = count * tile::bound(tiling.largest_tile() as usize * dtype.size());
         let contents = Contents {
             dtype,
             tiling,
             tiles: vec![Digest::default(); count],
-            witnesses: Vec::new(),
+            total_hashes: Vec::new(),
             slabs: Vec::new(),
         };
         let packer = Packer {
@@ -221,13 +221,12 @@ impl Draft {
 
     /// Starts a write, which gives its buffer back.
     fn write(&self, bytes: Buffer, offset: u64) -> BoxFuture<'static, io::Result<Buffer>> {
+        let is_aligned =
+            offset.is_multiple_of(DIRECT_ALIGN as u64) && bytes.len().is_multiple_of(DIRECT_ALIGN);
+        assert!(is_aligned, "a direct write must be whole blocks");
         let (draft, workers) = (self.file.clone(), &self.file.store.platform.workers);
         let write = move || draft.file.write_at(&bytes, offset).map(|()| bytes);
-        if self.account.is_small {
-            workers.io(write).boxed()
-        } else {
-            workers.bulk(self.account.share, write).boxed()
-        }
+        workers.disk(self.account.share, write).boxed()
     }
 
     async fn written(&mut self) -> io::Result<Option<Buffer>> {
@@ -239,7 +238,7 @@ impl Draft {
     pub async fn finish(
         mut self,
         key: Key,
-        witnesses: Vec<Digest>,
+        total_hashes: Vec<Digest>,
         held: impl Send,
     ) -> Result<(Entry, Size)> {
         let (store, _writing) = (self.file.store.clone(), self.account.lap(Activity::Write));
@@ -247,7 +246,7 @@ impl Draft {
             store.buffers.give(spare);
         }
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
-        packer.index.contents.witnesses = witnesses;
+        packer.index.contents.total_hashes = total_hashes;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
         let (is_layered, account) = (!packer.index.layers.is_empty(), self.account.clone());
         store.platform.host.reached("brick.half_written");
@@ -262,14 +261,14 @@ impl Draft {
             let mut path = draft.path.lock();
             store.adopt(path.as_deref().expect("a draft is named once"), draft.shard, entry)?;
             *path = None;
-            // Opening it proves that the layers which were linked are those that it points at.
+            // Opening the brick checks that the linked layers are the ones that its index names.
             let stored =
                 is_layered.then(|| store.brick(draft.shard, entry, &account)).transpose()?;
             Ok(stored.map_or(size, |brick| brick.stored_bytes()))
         });
         let stored_bytes = named.await?;
-        self.account.add("fsyncs", 1);
-        self.account.add("bytes_written", size);
+        self.account.add(Counter::Fsyncs, 1);
+        self.account.add(Counter::BytesWritten, size);
         Ok((entry, Size { stored: stored_bytes, shared: stored_bytes.saturating_sub(size) }))
     }
 }

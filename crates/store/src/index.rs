@@ -1,62 +1,89 @@
 //! The layout of a brick's file, and its index.
 //!
 //! ```text
-//! encoded tiles, in the order made | zeros | index | stamp | index length (u32) | index hash
+//! encoded tiles, in the order made | zeros | index | footer
 //! ```
 //!
-//! The zeros make the file a whole number of blocks. Hashes cover decoded cells, so copies of a
-//! brick are the same brick however each keeper compressed it.
+//! The zeros make the file a whole number of blocks. A brick's hash covers its decoded cells, so
+//! copies of a brick are the same brick however each replica compressed it.
 
 use std::{ops::Range, sync::Arc};
 
 use halocline_core::{Digest, Result, ensure, error};
 use halocline_platform::{File, Stat};
-use serde::{Deserialize, Serialize};
 
-use crate::{Contents, STAMP_BYTES, after_stamp, stamp};
+use crate::{
+    Contents,
+    record::v1::{self, Footer},
+};
 
-const KIND: &[u8; 4] = b"HLbr";
-const FOOTER_BYTES: usize = STAMP_BYTES + 4 + size_of::<Digest>();
 /// Far above any real index, and small enough that a damaged length cannot exhaust memory.
 const INDEX_BYTES: usize = 16 << 20;
 
-/// Where a tile is.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Where a tile is stored.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Extent {
-    /// 0 for the brick's own file, and from 1 its layers.
+    /// 0 for the brick's own file. Its layers are counted from 1.
     pub file: usize,
     pub bytes: Range<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// What a brick holds, and where each of its tiles is.
+#[derive(Debug, PartialEq)]
 pub(crate) struct Index {
     pub contents: Contents,
+    /// One for each tile, by tile number.
     pub extents: Vec<Extent>,
     /// The index hashes of the earlier files that hold some of its tiles, newest first.
     pub layers: Vec<Digest>,
 }
 
 impl Index {
-    /// The index and the footer.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("plain data always serialises");
-        let (len, hash) = (bytes.len() as u32, Digest::of(&bytes));
-        bytes.extend(stamp(KIND).iter().chain(&len.to_le_bytes()).chain(&hash.0));
+    /// The end of a file whose tiles take `tile_bytes`: the index, and then the footer.
+    pub fn encode(&self, tile_bytes: u64) -> Vec<u8> {
+        if let Err(fault) = self.check(tile_bytes) {
+            panic!("a brick was about to be written wrongly: {fault}");
+        }
+        let mut bytes = v1::encode_index(self);
+        assert!(bytes.len() <= INDEX_BYTES, "an index must be small enough to read back");
+        let footer = Footer { index_bytes: bytes.len() as u32, index_hash: Digest::of(&bytes) };
+        bytes.extend(footer.encode());
         bytes
     }
 
     fn read(part: &Part) -> Result<Self> {
         let bytes =
-            bytes_before(&*part.file, part.stat.size - FOOTER_BYTES as u64, part.index_len)?;
+            bytes_before(&*part.file, part.tile_bytes + part.index_bytes, part.index_bytes)?;
         ensure!(Digest::of(&bytes) == part.id, Corrupt, "a brick's index failed its checksum");
-        Ok(postcard::from_bytes(&bytes)?)
+        let index = v1::decode_index(&bytes)?;
+        index.check(part.tile_bytes)?;
+        Ok(index)
+    }
+
+    /// The invariants of an index, which are checked both before it is written and after it is read.
+    pub fn check(&self, tile_bytes: u64) -> Result<()> {
+        let tiles = self.contents.tiling.positions().cells();
+        let is_counted = [self.contents.tiles.len(), self.extents.len()] == [tiles as usize; 2];
+        ensure!(is_counted, Corrupt, "a brick's index does not list each of its {tiles} tiles");
+        for (number, Extent { file, bytes }) in self.extents.iter().enumerate() {
+            ensure!(!bytes.is_empty(), Corrupt, "tile {number} of a brick has no bytes");
+            let is_placed = match file {
+                0 => bytes.end <= tile_bytes,
+                layer => *layer <= self.layers.len(),
+            };
+            ensure!(is_placed, Corrupt, "tile {number} of a brick lies outside its files");
+        }
+        Ok(())
     }
 }
 
-fn bytes_before(file: &dyn File, end: u64, len: usize) -> Result<Vec<u8>> {
-    let start = end.checked_sub(len as u64).filter(|_| len <= INDEX_BYTES);
-    let start = start.ok_or_else(|| error!(Corrupt, "a brick is cut short"))?;
-    let mut bytes = vec![0; len];
+fn cut_short() -> halocline_core::Error {
+    error!(Corrupt, "a brick is cut short")
+}
+
+fn bytes_before(file: &dyn File, end: u64, len: u64) -> Result<Vec<u8>> {
+    let start = end.checked_sub(len).filter(|_| len <= INDEX_BYTES as u64).ok_or_else(cut_short)?;
+    let mut bytes = vec![0; len as usize];
     file.read_at(&mut bytes, start)?;
     Ok(bytes)
 }
@@ -67,35 +94,28 @@ pub(crate) struct Part {
     pub file: Arc<dyn File>,
     /// As it was when the file was opened.
     pub stat: Stat,
-    index_len: usize,
+    /// The length of all that precedes its index.
+    tile_bytes: u64,
+    index_bytes: u64,
     /// The hash of its index.
     pub id: Digest,
 }
 
 impl Part {
-    pub fn open(path: String, file: Arc<dyn File>) -> Result<Self> {
+    fn open(path: String, file: Arc<dyn File>) -> Result<Self> {
         let stat = file.stat()?;
-        let footer = bytes_before(&*file, stat.size, FOOTER_BYTES)?;
-        let (len, id) =
-            after_stamp(KIND, &footer)?.split_first_chunk().expect("a footer has a length");
-        let id = Digest(id.try_into().expect("a footer ends in a hash"));
-        Ok(Self { path, file, stat, index_len: u32::from_le_bytes(*len) as usize, id })
+        let footer = bytes_before(&*file, stat.size, Footer::BYTES as u64)?;
+        let footer = Footer::decode(footer.first_chunk().expect("that much was read"))?;
+        let index_bytes = u64::from(footer.index_bytes);
+        let tile_bytes = stat.size.checked_sub(Footer::BYTES as u64 + index_bytes);
+        let tile_bytes = tile_bytes.ok_or_else(cut_short)?;
+        Ok(Self { path, file, stat, tile_bytes, index_bytes, id: footer.index_hash })
     }
 
-    /// Opens a file with its index.
+    /// Opens a file and reads its index.
     pub fn open_indexed(path: String, file: Arc<dyn File>) -> Result<(Self, Index)> {
         let part = Self::open(path, file)?;
         let index = Index::read(&part)?;
-        let are_counted = index.extents.len() == index.contents.tiles.len();
-        let is_placed = |extent: &Extent| match extent.file {
-            0 => part.holds(extent),
-            layer => layer <= index.layers.len(),
-        };
-        ensure!(
-            are_counted && index.extents.iter().all(is_placed),
-            Corrupt,
-            "a brick's index does not fit its file"
-        );
         Ok((part, index))
     }
 
@@ -108,11 +128,11 @@ impl Part {
             "a layer is not the one that its name says"
         );
         let mut extents = of.extents.iter().filter(|extent| extent.file == place);
-        ensure!(extents.all(|extent| layer.holds(extent)), Corrupt, "a layer is cut short");
+        ensure!(
+            extents.all(|it| it.bytes.end <= layer.tile_bytes),
+            Corrupt,
+            "a layer is cut short"
+        );
         Ok(layer)
-    }
-
-    fn holds(&self, Extent { bytes, .. }: &Extent) -> bool {
-        bytes.start <= bytes.end && bytes.end <= self.stat.size
     }
 }

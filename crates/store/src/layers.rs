@@ -9,10 +9,10 @@
 
 use std::io;
 
-use halocline_core::{Digest, Result, ShardId, ensure};
+use halocline_core::{Counter, Digest, Result, ShardId, ensure};
 
 use crate::{
-    Brick, Buffer, Draft, Entry, Store,
+    Brick, Buffer, Draft, Entry, Packer, Store,
     shards::{folder, path},
 };
 
@@ -59,20 +59,32 @@ impl Draft {
         }
 
         brick.read_ahead(copied.iter().cloned());
-        let mut state = (brick, copied.into_iter(), Buffer::default());
-        while state.1.len() > 0 {
-            let step = self.pack(move |packer| {
-                let ((brick, positions, cells), mut turn) = (&mut state, 0..STEP_TILES);
-                while packer.has_room()
-                    && turn.next().is_some()
-                    && let Some(position) = positions.next()
-                {
-                    let hash = brick.contents().tile_hash(&position);
-                    packer.add_encoded(&position, brick.read_tile(&position, cells)?.1, hash);
-                }
-                Ok(state)
-            });
-            state = step.await?;
+        let mut copier = Copier { brick, positions: copied.into_iter(), cells: Buffer::default() };
+        while copier.positions.len() > 0 {
+            copier = self.pack(move |packer| copier.copy_some(packer).map(|()| copier)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies tiles of an earlier brick into a new one, and checks each.
+struct Copier {
+    brick: Brick,
+    positions: std::vec::IntoIter<Vec<u64>>,
+    cells: Buffer,
+}
+
+impl Copier {
+    /// Copies as many tiles as one turn on a core allows.
+    fn copy_some(&mut self, packer: &mut Packer) -> Result<()> {
+        for _ in 0..STEP_TILES {
+            if !packer.has_room() {
+                break;
+            }
+            let Some(position) = self.positions.next() else { break };
+            let hash = self.brick.contents().tile_hash(&position);
+            let (_, encoded) = self.brick.read_tile(&position, &mut self.cells)?;
+            packer.add_encoded(&position, encoded, hash);
         }
         Ok(())
     }
@@ -94,7 +106,7 @@ impl Store {
     /// Gives a shard an open brick that another has, under a name with the same hash. It refuses one
     /// that is known to be damaged.
     pub fn link(&self, brick: &Brick, to: ShardId, entry: Entry) -> Result<Brick> {
-        ensure!(!brick.is_damaged(), Unavailable, "a keeper's copy is damaged");
+        ensure!(!brick.is_damaged(), Unavailable, "a replica's copy is damaged");
         if !self.has(to, entry) {
             self.link_layers(brick, to, 1..brick.layers().count())?;
             self.link_over(brick.path(0), to, &path(to, entry))?;
@@ -102,7 +114,7 @@ impl Store {
         }
         // A file may have been replaced or found damaged since it was opened, so see what was linked.
         let linked = self.brick(to, entry, brick.account())?;
-        ensure!(!linked.is_damaged(), Unavailable, "a keeper's copy is damaged");
+        ensure!(!linked.is_damaged(), Unavailable, "a replica's copy is damaged");
         Ok(linked)
     }
 
@@ -121,8 +133,8 @@ impl Store {
         for file in files {
             self.link_over(brick.path(file), to, &layer_path(to, ids[file]))?;
         }
-        // A brick's name stands for all of it, so it must not outlast its layers' in a power cut.
-        brick.account().add("fsyncs", 1);
+        // The layers' names are synced first, so that a power cut cannot leave a brick without them.
+        brick.account().add(Counter::Fsyncs, 1);
         Ok(self.platform.disk.sync_dir(&folder(to))?)
     }
 

@@ -3,15 +3,18 @@
 use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
 use futures::future::try_join;
-use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
-use halocline_platform::{Access, Platform, Share};
+use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
+use halocline_platform::{Access, Account, Activity, Before, Platform, Share};
 use parking_lot::Mutex;
 
-use crate::{Account, Brick, Entry, Page, buffer::Pool, condition::Conditions, known::Known};
+use crate::{
+    Brick, Entry, Manifest, buffer::Pool, condition::Conditions, known::Known, record::v1,
+};
 
 const ROOT: &str = "shards";
 pub(crate) const DRAFT_PREFIX: &str = "draft.";
-pub(crate) const PAGE_PREFIX: &str = "page-";
+/// Starts the name of a manifest's file. Format 1 fixes it.
+pub(crate) const MANIFEST_PREFIX: &str = "page-";
 
 /// A handle to a node's shards. Methods that are not `async` may block.
 #[derive(Clone)]
@@ -54,7 +57,7 @@ impl Store {
         }));
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
-                if let Some(entry) = Entry::from_file_name(&name) {
+                if let Some(entry) = v1::parse_file_name(&name) {
                     store.remember(shard, entry);
                 } else if name.starts_with(DRAFT_PREFIX) {
                     store.platform.disk.remove_file(&format!("{}/{name}", folder(shard)))?;
@@ -75,6 +78,18 @@ impl Store {
         self.platform.workers.io(move || work(&store))
     }
 
+    /// Runs one turn of work that reads bricks, on a computing thread.
+    pub async fn step<T: Send + 'static>(
+        &self,
+        account: &Account,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let paused = account.lap(Activity::Queue);
+        self.platform.workers.give_way(account.priority(), Before::Reading).await;
+        drop(paused);
+        account.compute(&*self.platform.workers, work).await
+    }
+
     /// The shards that have a folder.
     pub fn shards(&self) -> Result<BTreeSet<ShardId>> {
         Ok(self.platform.disk.list(ROOT)?.iter().filter_map(|name| parse_folder(name)).collect())
@@ -90,19 +105,19 @@ impl Store {
         self.bricks.lock().holder(entry)
     }
 
-    /// The newest brick with this [`Key::recipe`](crate::Key), in any shard. It does not block.
-    pub fn find(&self, recipe: Digest) -> Option<(Entry, ShardId)> {
-        self.bricks.lock().with_recipe(recipe)
+    /// The newest brick with this [`Key::cache_key`](crate::Key), in any shard. It does not block.
+    pub fn find(&self, cache_key: Digest) -> Option<(Entry, ShardId)> {
+        self.bricks.lock().with_cache_key(cache_key)
     }
 
-    /// The newest brick with this [`Key::line`](crate::Key), in any shard. It does not block.
-    pub fn latest_in(&self, line: u64) -> Option<(Entry, ShardId)> {
-        self.bricks.lock().in_line(line).last()
+    /// The newest brick with this [`Key::lineage_key`](crate::Key), in any shard. It does not block.
+    pub fn latest_in(&self, lineage_key: u64) -> Option<(Entry, ShardId)> {
+        self.bricks.lock().in_lineage(lineage_key).last()
     }
 
-    /// Every brick with this [`Key::line`](crate::Key), oldest first. It does not block.
-    pub fn all_in(&self, line: u64) -> Vec<(Entry, ShardId)> {
-        self.bricks.lock().in_line(line).collect()
+    /// Every brick with this [`Key::lineage_key`](crate::Key), oldest first. It does not block.
+    pub fn all_in(&self, lineage_key: u64) -> Vec<(Entry, ShardId)> {
+        self.bricks.lock().in_lineage(lineage_key).collect()
     }
 
     /// Opens a brick, even if it is known to be damaged. Its other tiles may still be read.
@@ -110,8 +125,8 @@ impl Store {
         self.open_brick(shard, entry, Access::Read, account)
     }
 
-    /// Opens one of `count` like bricks that will be read in turn. If together they would fill half the
-    /// machine's memory, the page cache is of no use to them, and is left to others.
+    /// Opens one of `count` bricks of about the same size that will be read in turn. If together they
+    /// would fill half the machine's memory, they bypass the page cache, which could not keep them.
     pub fn brick_of_many(
         &self,
         shard: ShardId,
@@ -127,7 +142,7 @@ impl Store {
 
     /// Opens a brick whose tiles are to come from the disk itself.
     pub fn brick_uncached(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
-        self.open_brick(shard, entry, Access::Stream { is_bulk: !account.is_small }, account)
+        self.open_brick(shard, entry, Access::Stream(account.priority()), account)
     }
 
     fn open_brick(
@@ -145,7 +160,7 @@ impl Store {
         };
         let open = |path: &str| self.platform.disk.open(path, access).map_err(missing);
         let (conditions, reporter) = (self.conditions.clone(), Box::new(on_damage.clone()));
-        let brick = Brick::open((shard, entry), &open, conditions, account.clone(), reporter)
+        let brick = Brick::open(shard, entry, &open, conditions, account.clone(), reporter)
             .inspect_err(|_| on_damage())?;
         // The damage may have been found under another name, or before a restart.
         if brick.is_damaged() && self.bricks.lock().remove(shard, entry) {
@@ -158,41 +173,41 @@ impl Store {
         (self.on_damage)(shard);
     }
 
-    /// Reads a shard's page.
-    pub fn page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
-        self.find_page(shard, hash).inspect_err(|_| self.raise_alarm(shard))
+    /// Reads the manifest of a shard that this node should have, and raises the alarm if it cannot.
+    pub fn manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
+        self.find_manifest(shard, hash).inspect_err(|_| self.raise_alarm(shard))
     }
 
-    /// Reads a page that this node need not have.
-    pub fn find_page(&self, shard: ShardId, hash: Digest) -> Result<Page> {
-        let file = match self.platform.disk.open(&page_path(shard, hash), Access::Read) {
+    /// Reads a manifest that this node may well lack, without raising the alarm.
+    pub fn find_manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
+        let file = match self.platform.disk.open(&manifest_path(shard, hash), Access::Read) {
             Ok(file) => file,
-            Err(cause) => return self.implied_page(shard, hash).ok_or_else(|| missing(cause)),
+            Err(cause) => return self.implied_manifest(shard, hash).ok_or_else(|| missing(cause)),
         };
         let mut bytes = vec![0; file.size()? as usize];
         file.read_at(&mut bytes, 0)?;
-        Page::decode(&bytes, hash)
+        Manifest::decode(&bytes, hash)
     }
 
-    fn implied_page(&self, shard: ShardId, hash: Digest) -> Option<Page> {
+    fn implied_manifest(&self, shard: ShardId, hash: Digest) -> Option<Manifest> {
         let names = self.platform.disk.list(&folder(shard)).ok()?;
-        let entries = names.iter().filter_map(|name| Entry::from_file_name(name));
-        entries.map(Page::of_only).find(|page| page.hash() == hash)
+        let entries = names.iter().filter_map(|name| v1::parse_file_name(name));
+        entries.map(Manifest::of_only).find(|manifest| manifest.hash() == hash)
     }
 
-    /// Writes the page of a shard that has all its bricks, and makes every name in it durable.
-    pub async fn seal(&self, shard: ShardId, page: &Page, account: &Account) -> Result<()> {
-        let is_whole = page.0.values().all(|&entry| self.has(shard, entry));
-        ensure!(is_whole, Unavailable, "a keeper's copy is missing or damaged");
-        if page.is_implied() {
+    /// Writes the manifest of a shard that has all its bricks, and makes every name in it durable.
+    pub async fn seal(&self, shard: ShardId, manifest: &Manifest, account: &Account) -> Result<()> {
+        let is_whole = manifest.0.values().all(|&entry| self.has(shard, entry));
+        ensure!(is_whole, Unavailable, "a replica's copy is missing or damaged");
+        if manifest.is_implied() {
             return self.sync_names(shard, account).await;
         }
-        let (bytes, hash) = (page.encode(), page.hash());
+        let (bytes, hash) = (manifest.encode(), manifest.hash());
         let len = bytes.len() as u64;
-        // The page is checked by its hash, so it needs no draft, and the three syncs can share a wait.
+        // The manifest is checked by its hash, so it needs no draft, and the three syncs can share a wait.
         let file = self.blocking(move |store| {
-            let is_whole = store.find_page(shard, hash).is_ok();
-            let file = store.platform.disk.open(&page_path(shard, hash), Access::Write)?;
+            let is_whole = store.find_manifest(shard, hash).is_ok();
+            let file = store.platform.disk.open(&manifest_path(shard, hash), Access::Write)?;
             if !is_whole {
                 file.write_at(&bytes, 0)?;
                 file.resize(len)?;
@@ -203,15 +218,15 @@ impl Store {
         let contents = self.blocking(move |store| {
             // After a failed sync the cache may show bytes that the disk lacks.
             Ok(file.sync().inspect_err(|_| {
-                drop(store.platform.disk.remove_file(&page_path(shard, hash)));
-                // This node may have vouched for the shard already.
+                drop(store.platform.disk.remove_file(&manifest_path(shard, hash)));
+                // This node may already have given a receipt for the shard.
                 store.raise_alarm(shard);
             })?)
         });
         try_join(contents, self.sync_names(shard, account)).await?;
-        account.add("files_created", 1);
-        account.add("fsyncs", 1);
-        account.add("bytes_written", len);
+        account.add(Counter::FilesCreated, 1);
+        account.add(Counter::Fsyncs, 1);
+        account.add(Counter::BytesWritten, len);
         Ok(())
     }
 
@@ -220,12 +235,12 @@ impl Store {
         let sync_dir =
             |path: String| self.blocking(move |store| Ok(store.platform.disk.sync_dir(&path)?));
         try_join(sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await?;
-        account.add("fsyncs", 2);
+        account.add(Counter::Fsyncs, 2);
         Ok(())
     }
 
-    /// Deletes a shard, a file in each turn: freeing blocks can keep a disk as busy as writing them.
-    /// After each file it asks whether to stop. False if it has, and some of the shard is left.
+    /// Deletes a shard, one file in each turn at the disk, since freeing blocks can keep a disk as
+    /// busy as writing them. It asks `must_stop` after each file, and gives false if it stopped early.
     pub async fn remove(
         &self,
         shard: ShardId,
@@ -234,19 +249,19 @@ impl Store {
     ) -> Result<bool> {
         let list = self.blocking(move |store| Ok(store.platform.disk.list(&folder(shard))?));
         let (names, Platform { disk, workers, .. }) = (list.await?, &self.platform);
-        for entry in names.iter().filter_map(|name| Entry::from_file_name(name)) {
+        for entry in names.iter().filter_map(|name| v1::parse_file_name(name)) {
             self.bricks.lock().remove(shard, entry);
         }
         for name in names {
             let (disk, path) = (disk.clone(), format!("{}/{name}", folder(shard)));
             // A draft may remove itself meanwhile. Any other failure comes again below.
-            drop(workers.bulk(share, move || disk.remove_file(&path)).await);
+            drop(workers.disk(share, move || disk.remove_file(&path)).await);
             if must_stop() {
                 return Ok(false);
             }
         }
         let disk = disk.clone();
-        workers.bulk(share, move || disk.remove_dir(&folder(shard))).await?;
+        workers.disk(share, move || disk.remove_dir(&folder(shard))).await?;
         Ok(true)
     }
 
@@ -277,13 +292,14 @@ impl Store {
 }
 
 fn missing(cause: io::Error) -> Error {
-    match cause.kind() {
+    let error = match cause.kind() {
         io::ErrorKind::NotFound => error!(
             Unavailable,
-            "a keeper lacks its copy; `halocline status` shows nodes that are down, and `verify` what is lost"
+            "a replica lacks its copy; `halocline status` shows nodes that are down, and `verify` what is lost"
         ),
-        _ => error!(Unavailable, "a keeper cannot open its copy: {cause}"),
-    }
+        _ => error!(Unavailable, "a replica cannot open its copy: {cause}"),
+    };
+    error.caused_by(cause)
 }
 
 pub(crate) fn folder(shard: ShardId) -> String {
@@ -299,9 +315,9 @@ fn parse_folder(name: &str) -> Option<ShardId> {
 }
 
 pub(crate) fn path(shard: ShardId, entry: Entry) -> String {
-    format!("{}/{}", folder(shard), entry.file_name())
+    format!("{}/{}", folder(shard), v1::file_name(entry))
 }
 
-fn page_path(shard: ShardId, hash: Digest) -> String {
-    format!("{}/{PAGE_PREFIX}{hash}", folder(shard))
+fn manifest_path(shard: ShardId, hash: Digest) -> String {
+    format!("{}/{MANIFEST_PREFIX}{hash}", folder(shard))
 }

@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, io};
 
 use halocline_core::{Digest, Result, ShardId};
-use halocline_platform::{Access, Share};
+use halocline_platform::{Access, Account, Priority, Share};
 
 use crate::{
-    Account, Brick, Entry, Store,
+    Brick, Store,
     condition::is_damaged,
-    shards::{DRAFT_PREFIX, PAGE_PREFIX, folder},
+    record::v1,
+    shards::{DRAFT_PREFIX, MANIFEST_PREFIX, folder},
 };
 
 /// A file of the store that is not known to be damaged, under the newest of its names.
@@ -27,8 +28,8 @@ impl StoredFile {
         format!("{}/{}", folder(self.shard), self.name)
     }
 
-    fn page_hash(&self) -> Option<Digest> {
-        self.name.strip_prefix(PAGE_PREFIX)?.parse().ok()
+    fn manifest_hash(&self) -> Option<Digest> {
+        self.name.strip_prefix(MANIFEST_PREFIX)?.parse().ok()
     }
 }
 
@@ -64,11 +65,11 @@ impl Store {
         Ok(())
     }
 
-    /// Begins to check a file. A page is checked at once. Any other file is opened as a brick, of
+    /// Begins to check a file. A manifest is checked at once. Any other file is opened as a brick, of
     /// which the caller must read the [own tiles](Brick::own_tiles), and then call [`Store::end_check`].
     pub fn begin_check(&self, file: &StoredFile, account: &Account) -> Result<Option<Brick>> {
         let (store, shard) = (self.clone(), file.shard);
-        let handle = match self.platform.disk.open(&file.path(), Access::Stream { is_bulk: true }) {
+        let handle = match self.platform.disk.open(&file.path(), Access::Stream(Priority::Large)) {
             Ok(handle) => handle,
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(cause) => {
@@ -76,9 +77,9 @@ impl Store {
                 return Err(cause.into());
             }
         };
-        if let Some(hash) = file.page_hash() {
-            // A page has one name and is read at every start, so its damage needs no record.
-            drop(self.page(shard, hash));
+        if let Some(hash) = file.manifest_hash() {
+            // A manifest has one name and is read at every start, so its damage needs no record.
+            drop(self.manifest(shard, hash));
             self.conditions.note_check(&*handle, self.platform.host.now_ms())?;
             return Ok(None);
         }
@@ -107,8 +108,8 @@ impl Store {
 
     /// Only a brick's index says which layers it uses. Opening it raises the alarm if one is damaged.
     fn open_each_brick(&self, shard: ShardId) {
-        let account = Account::new(Share { user: 0, job: u64::MAX, urgent: false });
-        for entry in self.names_in(shard).iter().filter_map(|name| Entry::from_file_name(name)) {
+        let account = Account::new(Share::outside_jobs(0));
+        for entry in self.names_in(shard).iter().filter_map(|name| v1::parse_file_name(name)) {
             if self.has(shard, entry) {
                 drop(self.brick(shard, entry, &account));
             }

@@ -1,7 +1,7 @@
 //! Bricks' totals, packed into one file a job so that a later job need not make them again.
 //!
 //! ```text
-//! stamp, then for each: key | length (u32) | hash of the key and the bytes' hash | bytes
+//! stamp | header | bytes | header | bytes | ...
 //! ```
 //!
 //! Totals can be recomputed, so these files are never synced, and any fault in one is just a miss.
@@ -11,28 +11,25 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Digest, JobId, Result};
-use halocline_kernels::tile;
-use halocline_platform::{Access, Disk};
+use halocline_core::{Counter, Digest, JobId, Result};
+use halocline_platform::{Access, Account, Disk};
 use parking_lot::Mutex;
 
-use crate::{Account, STAMP_BYTES, after_stamp, stamp};
+use crate::record::{FileKind, STAMP_BYTES, v1::TotalHeader};
 
 const ROOT: &str = "totals";
-const KIND: &[u8; 4] = b"HLtt";
-const HEADER_BYTES: usize = 36;
 
 /// Where one total is, and what it should hash to.
 #[derive(Clone, Copy)]
-struct Record {
+struct Location {
+    /// Where its bytes start in the file.
     offset: u64,
-    len: u32,
-    check: Digest,
+    header: TotalHeader,
 }
 
 #[derive(Default)]
 struct Index {
-    records: BTreeMap<(Digest, JobId), Record>,
+    records: BTreeMap<(Digest, JobId), Location>,
     /// Where each file's next record goes.
     ends: BTreeMap<JobId, u64>,
 }
@@ -64,32 +61,32 @@ impl Totals {
     /// The newest total with this key.
     pub fn get(&self, key: Digest) -> Option<Vec<u8>> {
         let jobs = (key, JobId(0))..=(key, JobId(u64::MAX));
-        let (&(_, job), &record) = self.index.lock().records.range(jobs).next_back()?;
-        let mut bytes = vec![0; record.len as usize];
-        self.disk.open(&path(job), Access::Read).ok()?.read_at(&mut bytes, record.offset).ok()?;
-        (check(key, &bytes) == record.check).then_some(bytes)
+        let (&(_, job), &location) = self.index.lock().records.range(jobs).next_back()?;
+        let mut bytes = vec![0; location.header.len as usize];
+        self.disk.open(&path(job), Access::Read).ok()?.read_at(&mut bytes, location.offset).ok()?;
+        (TotalHeader::of(key, &bytes) == location.header).then_some(bytes)
     }
 
     /// Stores a total for as long as the job's other work is kept.
     pub fn put(&self, job: JobId, key: Digest, bytes: &[u8], account: &Account) -> Result<()> {
-        let (len, check) = (bytes.len() as u32, check(key, bytes));
-        let mut record = [&stamp(KIND)[..], &key.0, &len.to_le_bytes(), &check.0, bytes].concat();
+        let header = TotalHeader::of(key, bytes);
+        let mut record = [&FileKind::Totals.stamp()[..], &header.encode(), bytes].concat();
         let start = {
             let mut index = self.index.lock();
             let end = index.ends.entry(job).or_default();
             match *end {
-                0 => account.add("files_created", 1),
+                0 => account.add(Counter::FilesCreated, 1),
                 _ => drop(record.drain(..STAMP_BYTES)),
             }
             std::mem::replace(end, *end + record.len() as u64)
         };
         self.disk.open(&path(job), Access::Write)?.write_at(&record, start)?;
-        account.add("bytes_written", record.len() as u64);
+        account.add(Counter::BytesWritten, record.len() as u64);
         let offset = start + (record.len() - bytes.len()) as u64;
         let mut index = self.index.lock();
         // The file may have been deleted and made again meanwhile, and must still be found.
-        index.ends.entry(job).or_insert(offset + u64::from(len));
-        index.records.insert((key, job), Record { offset, len, check });
+        index.ends.entry(job).or_insert(offset + u64::from(header.len));
+        index.records.insert((key, job), Location { offset, header });
         Ok(())
     }
 
@@ -113,27 +110,23 @@ impl Totals {
 impl Index {
     fn load(&mut self, disk: &dyn Disk, job: JobId) -> Result<()> {
         let file = disk.open(&path(job), Access::Read)?;
-        let (size, mut header) = (file.size()?, [0; HEADER_BYTES]);
-        file.read_at(&mut header[..STAMP_BYTES], 0)?;
-        after_stamp(KIND, &header)?;
+        let size = file.size()?;
+        let mut bytes = [0; TotalHeader::BYTES];
+        file.read_at(&mut bytes[..STAMP_BYTES], 0)?;
+        FileKind::Totals.after_stamp(&bytes)?;
         let mut end = STAMP_BYTES as u64;
         loop {
-            file.read_at(&mut header, end)?;
-            let digest = |at: usize| Digest(header[at..at + 16].try_into().expect("sixteen bytes"));
-            let len = u32::from_le_bytes(header[16..20].try_into().expect("four bytes"));
-            let offset = end + HEADER_BYTES as u64;
-            end = offset + u64::from(len);
-            if len == 0 || end > size {
+            file.read_at(&mut bytes, end)?;
+            let header = TotalHeader::decode(&bytes);
+            let offset = end + TotalHeader::BYTES as u64;
+            end = offset + u64::from(header.len);
+            if header.len == 0 || end > size {
                 return Ok(());
             }
-            self.records.insert((digest(0), job), Record { offset, len, check: digest(20) });
+            self.records.insert((header.key, job), Location { offset, header });
             self.ends.insert(job, end);
         }
     }
-}
-
-fn check(key: Digest, bytes: &[u8]) -> Digest {
-    Digest::of_value(&(key, tile::hash(bytes)))
 }
 
 fn path(job: JobId) -> String {

@@ -6,18 +6,18 @@ use std::sync::{
 };
 
 use halocline_core::{
-    BrickId, DType, Digest, JobId, Layout, Result, Schema, ShardId, StageId, Tiling,
+    BrickId, Counter, DType, Digest, JobId, Layout, Result, Schema, ShardId, StageId, Tiling,
 };
 use halocline_platform::{
-    Share,
+    Account, Share,
     sim::{Machine, Net},
 };
-use halocline_store::{Account, Buffer, Draft, Entry, Inheritance, Key, Page, Store, Totals};
+use halocline_store::{Buffer, Draft, Entry, Inheritance, Key, Manifest, Store, Totals};
 
 const KEY: Digest = Digest([7; 16]);
 
 fn account() -> Account {
-    Account::new(Share { user: 0, job: 0, urgent: false })
+    Account::new(Share::outside_jobs(0))
 }
 
 fn shard(job: u64) -> ShardId {
@@ -49,7 +49,11 @@ async fn write(store: &Store, shard: ShardId, tiling: &Tiling) -> Entry {
         });
         add.await.unwrap();
     }
-    draft.finish(Key { recipe: KEY, line: 1, brick: BrickId(5) }, Vec::new(), ()).await.unwrap().0
+    draft
+        .finish(Key { cache_key: KEY, lineage_key: 1, brick: BrickId(5) }, Vec::new(), ())
+        .await
+        .unwrap()
+        .0
 }
 
 /// Whether every tile reads back as it was written.
@@ -70,15 +74,15 @@ async fn a_sealed_shard_survives_a_power_cut_and_a_draft_does_not() {
         let (machine, tiling) = (Machine::new(&Net::new(seed), "a:1"), tiling(5000));
         let store = Store::open(machine.boot(), true, |_| {}).unwrap();
         let entry = write(&store, shard(1), &tiling).await;
-        let page = Page([(BrickId(0), entry)].into());
-        store.seal(shard(1), &page, &account()).await.unwrap();
+        let manifest = Manifest([(BrickId(0), entry)].into());
+        store.seal(shard(1), &manifest, &account()).await.unwrap();
         let draft =
             Draft::new(&store, shard(1), DType::UInt8, tiling.clone(), &account()).await.unwrap();
         machine.power_cut();
         drop(draft);
 
         let store = Store::open(machine.boot(), true, |_| {}).unwrap();
-        assert_eq!(store.page(shard(1), page.hash()).unwrap(), page);
+        assert_eq!(store.manifest(shard(1), manifest.hash()).unwrap(), manifest);
         assert_eq!(store.find(KEY), Some((entry, shard(1))));
         assert!(read(&store, shard(1), entry, &tiling).unwrap());
         assert_eq!(machine.drive().files().len(), 2);
@@ -86,19 +90,19 @@ async fn a_sealed_shard_survives_a_power_cut_and_a_draft_does_not() {
 }
 
 #[tokio::test]
-async fn a_page_of_one_brick_needs_no_file() {
+async fn a_manifest_of_one_brick_needs_no_file() {
     for seed in 0..8 {
         let machine = Machine::new(&Net::new(seed), "a:1");
         let store = Store::open(machine.boot(), true, |_| {}).unwrap();
-        let page = Page([(BrickId(5), write(&store, shard(1), &tiling(10)).await)].into());
+        let manifest = Manifest([(BrickId(5), write(&store, shard(1), &tiling(10)).await)].into());
         write(&store, shard(1), &tiling(20)).await;
-        store.seal(shard(1), &page, &account()).await.unwrap();
+        store.seal(shard(1), &manifest, &account()).await.unwrap();
         machine.power_cut();
 
         let store = Store::open(machine.boot(), true, |_| {}).unwrap();
         assert_eq!(machine.drive().files().len(), 2, "the brick and a stray one");
-        assert_eq!(store.page(shard(1), page.hash()).unwrap(), page);
-        assert!(store.page(shard(1), KEY).is_err());
+        assert_eq!(store.manifest(shard(1), manifest.hash()).unwrap(), manifest);
+        assert!(store.manifest(shard(1), KEY).is_err());
     }
 }
 
@@ -140,10 +144,10 @@ async fn a_brick_that_shares_tiles_is_whole_without_the_shards_before_it() {
         assert!(read(&store, shard(job), entry, &tiling).unwrap());
         assert!(machine.drive().files().len() as u32 <= changes.ilog2() + 1);
     }
-    assert!(writer.counts()["bytes_written"] < whole * u64::from(changes.ilog2()));
+    assert!(writer.count(Counter::BytesWritten) < whole * u64::from(changes.ilog2()));
 
     store.link(&store.brick(shard(changes), entry, &writer).unwrap(), shard(99), entry).unwrap();
-    store.seal(shard(99), &Page([(BrickId(0), entry)].into()), &writer).await.unwrap();
+    store.seal(shard(99), &Manifest([(BrickId(0), entry)].into()), &writer).await.unwrap();
     store.remove(shard(changes), account().share, || false).await.unwrap();
     machine.power_cut();
     let store = Store::open(machine.boot(), true, |_| {}).unwrap();

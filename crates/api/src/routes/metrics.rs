@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use axum::{extract::State, http::header, response::IntoResponse};
 use halocline_catalog::{NodeStatus, Status};
+use halocline_core::Counter;
 use halocline_engine::Vitals;
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
-        counter::{ConstCounter, Counter},
+        counter::{self, ConstCounter},
         family::Family,
         gauge::{ConstGauge, Gauge},
         info::Info,
@@ -25,14 +26,14 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 /// A scrape should give the node's own metrics even while the catalog has no majority.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The counts of jobs' work that are worth watching: a name in their stats, and its meaning.
-const JOB_COUNTS: [(&str, &str); 6] = [
-    ("bytes_read", "Bytes that jobs read from this node's disk"),
-    ("bytes_written", "Bytes that jobs wrote to this node's disk"),
-    ("bytes_sent", "Bytes that jobs moved between this node and others, at its asking"),
-    ("hedges", "Requests for a carry or halo that this node put to a second keeper"),
-    ("stand_ins", "Shards copied in a keeper's place, in jobs that this node ended"),
-    ("disagreements", "Times that nodes computed different values, in jobs that it ended"),
+/// The counts of jobs' work that are worth watching, and what each means.
+const JOB_COUNTS: [(Counter, &str); 6] = [
+    (Counter::BytesRead, "Bytes that jobs read from this node's disk"),
+    (Counter::BytesWritten, "Bytes that jobs wrote to this node's disk"),
+    (Counter::BytesSent, "Bytes that jobs moved between this node and others, at its asking"),
+    (Counter::Hedges, "Requests for a carry or halo that this node put to a second keeper"),
+    (Counter::Substitutes, "Shards copied in a keeper's place, in jobs that this node ended"),
+    (Counter::Disagreements, "Times that nodes computed different values, in jobs that it ended"),
 ];
 
 /// This node's metrics and, from the catalog's leader, the cluster's.
@@ -64,18 +65,19 @@ fn add_node(registry: &mut Registry, vitals: &Vitals) {
     gauge(registry, "disk_free_bytes", "Free space on its disk", vitals.free_bytes);
     gauge(registry, "disk_size_bytes", "The size of its disk", vitals.total_bytes);
     gauge(registry, "jobs_coordinated", "Jobs that it coordinates now", vitals.jobs_coordinated);
-    let total = |name: &str| vitals.totals.get(name).copied().unwrap_or(0);
-    for (name, help) in JOB_COUNTS {
-        registry.register(format!("job_{name}"), help, ConstCounter::new(total(name)));
+    let total = |counter| vitals.totals.get(counter);
+    for (counter, help) in JOB_COUNTS {
+        let name = format!("job_{}", counter.name());
+        registry.register(name, help, ConstCounter::new(total(counter)));
     }
     let help = "Shards that it found damaged or missing";
-    registry.register("damaged_shards", help, ConstCounter::new(total("damaged_shards")));
-    let ended = Family::<_, Counter>::default();
-    for state in ["committed", "failed", "cancelled"] {
-        ended.get_or_create(&[("state", state)]).inc_by(total(state));
+    registry.register("damaged_shards", help, ConstCounter::new(total(Counter::DamagedShards)));
+    let ended = Family::<_, counter::Counter>::default();
+    for state in [Counter::JobsCommitted, Counter::JobsFailed, Counter::JobsCancelled] {
+        ended.get_or_create(&[("state", state.name())]).inc_by(total(state));
     }
     registry.register("jobs_ended", "Jobs that ended while it coordinated them", ended);
-    let seconds = ConstCounter::new(total("job_ms") as f64 / 1e3);
+    let seconds = ConstCounter::new(total(Counter::JobMillis) as f64 / 1e3);
     registry.register("job_seconds", "The time from submission to end of those jobs", seconds);
 }
 

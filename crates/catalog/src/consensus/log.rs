@@ -198,7 +198,7 @@ async fn write(
             }
             records.append(&mut write.records);
         }
-        let _rush = workers.rush();
+        let _window = workers.open_window();
         let result;
         (file, result) = workers
             .io(move || {

@@ -6,33 +6,12 @@ use std::{
 };
 
 use halocline_catalog::{Stats, Submission};
-use halocline_core::{BrickId, NodeId, Region};
-use halocline_store::Account;
+use halocline_core::{BrickId, Counter, NodeId, Region};
+use halocline_platform::Account;
 use tokio::time::Instant;
 
 use super::timing::Times;
 use crate::wire::{Report, RunId, Sealed};
-
-/// The counts that every job's stats have, even at zero.
-const ALWAYS_COUNTED: [&str; 17] = [
-    "bytes_read",
-    "bytes_written",
-    "bytes_sent",
-    "carry_bytes_sent",
-    "halo_bytes_sent",
-    "copy_bytes_sent",
-    "totals_computed",
-    "totals_reused",
-    "messages",
-    "files_created",
-    "fsyncs",
-    "most_rounds",
-    "most_readers",
-    "hedges",
-    "stand_ins",
-    "cross_checks",
-    "disagreements",
-];
 
 pub struct Costs {
     /// The coordinator's own.
@@ -110,18 +89,17 @@ impl Costs {
     }
 
     fn stats(&self, job: &Submission, [computed, reused, bricks_reused]: [u64; 3]) -> Stats {
-        let (total, output) = (Account::new(self.account.share), &job.program.output);
-        total.merge(&self.account.counts());
+        let output = &job.program.output;
+        let mut total = self.account.counts();
         self.reports.values().for_each(|report| total.merge(&report.counts));
-        total.add("chunks_total", output.chunk_count());
-        total.add("chunks_computed", computed);
-        total.add("chunks_reused", reused);
-        total.add("bricks_total", job.layout.positions(&output.region).cells());
-        total.add("bricks_reused", bricks_reused);
-        ALWAYS_COUNTED.iter().for_each(|name| total.add(name, 0));
-        let mut counts = total.take();
+        total.add(Counter::ChunksTotal, output.chunk_count());
+        total.add(Counter::ChunksComputed, computed);
+        total.add(Counter::ChunksReused, reused);
+        total.add(Counter::BricksTotal, job.layout.positions(&output.region).cells());
+        total.add(Counter::BricksReused, bricks_reused);
+        let counts = total.to_stats();
 
-        let summarise = Duration::from_micros(counts.remove("summarise_us").unwrap_or(0));
+        let summarise = Duration::from_micros(total.get(Counter::SummariseMicros));
         let times = self.node_times();
         let phases = [
             ("locate", Some(self.located - self.started)),

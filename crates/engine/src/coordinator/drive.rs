@@ -8,13 +8,13 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halocline_catalog::Job;
-use halocline_core::{Digest, NodeId, Op, Peer, Stored};
+use halocline_core::{Counter, Digest, NodeId, Op, Peer, Stored};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{
     inspect::Look,
     job::{Conductor, Setback},
-    stages::Pages,
+    stages::Manifests,
     tally::{Finished, Halt, Tally},
 };
 use crate::{
@@ -26,8 +26,8 @@ use crate::{
 /// What the coordinator knows of its orders to one node.
 #[derive(Default)]
 struct Line {
-    /// See [`Setup::pages`].
-    pages: BTreeMap<(Stored, u32), Digest>,
+    /// See [`Setup::manifests`].
+    manifests: BTreeMap<(Stored, u32), Digest>,
     /// The revision of its last report. None if it needs the setup.
     seen: Option<u64>,
     /// Whether it has reported that it has done all that it was given.
@@ -56,7 +56,7 @@ impl Conductor {
         &mut self,
         run: RunId,
         spec: Spec,
-        pages: Pages,
+        manifests: Manifests,
     ) -> Result<BTreeMap<u32, Finished>, Setback> {
         let (submission, Spec { stage, layout, placement, .. }) = (&self.job.submission, &spec);
         let progress = Progress {
@@ -67,9 +67,9 @@ impl Conductor {
         };
         self.news.send_modify(|(old, _)| *old = progress);
         self.costs.times.begin(run);
-        let first_task = |shard| match self.brief.pages.get(&shard) {
+        let first_task = |shard| match self.brief.manifests.get(&shard) {
             _ if matches!(stage.op, Op::Formula(_) | Op::Patch { .. }) => ShardTask::Compute,
-            Some(page) => ShardTask::Gather(page.clone()),
+            Some(manifest) => ShardTask::Gather(manifest.clone()),
             None => ShardTask::Generate,
         };
         let shards = layout
@@ -83,8 +83,8 @@ impl Conductor {
             shards,
             Instant::now(),
         );
-        let line = |(node, pages)| (node, Line { pages, ..Line::default() });
-        let (lines, nodes) = (pages.into_iter().map(line).collect(), placement.nodes());
+        let line = |(node, manifests)| (node, Line { manifests, ..Line::default() });
+        let (lines, nodes) = (manifests.into_iter().map(line).collect(), placement.nodes());
         let mut driver = Driver {
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             orders: FuturesUnordered::new(),
@@ -98,7 +98,7 @@ impl Conductor {
         let ordered = driver.conductor.nodes.iter().map(|peer| peer.id);
         driver.conductor.absent = ordered.filter(|&id| driver.tally.has_been_absent(id)).collect();
         driver.conductor.tickets = driver.tally.last_ticket();
-        driver.conductor.costs.account.add("stand_ins", driver.tally.substitutes());
+        driver.conductor.costs.account.add(Counter::Substitutes, driver.tally.substitutes());
         let outvoted = driver.tally.outvoted();
         drop(driver);
         if let Err(Halt::Tied(what)) = &result {
@@ -239,7 +239,7 @@ impl Driver<'_> {
             line.serial += 1;
             // It answers at once to clear its name, or so as not to delay its squad's receipts.
             let is_prompt = self.tally.is_down(peer.id) || (is_busy && line.is_done);
-            let setup = || Setup { spec: Bytes::new(), pages: line.pages.clone() };
+            let setup = || Setup { spec: Bytes::new(), manifests: line.manifests.clone() };
             let order = Order {
                 run: self.run,
                 setup: line.seen.is_none().then(setup),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use halocline_core::{Peer, Result};
-use halocline_store::{Account, Counts};
+use halocline_core::{Counters, Peer, Result};
+use halocline_platform::Account;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -59,7 +59,7 @@ impl Coordinator {
         std::iter::once(of_relay).chain(std::iter::repeat_n(Heard::Nothing, count - 1)).collect()
     }
 
-    pub(crate) async fn relay(&self, call: Relay) -> Result<(Vec<Heard>, Counts)> {
+    pub(crate) async fn relay(&self, call: Relay) -> Result<(Vec<Heard>, Counters)> {
         let account = errand(0);
         Ok((self.pass_on(call, &account).await, account.take()))
     }

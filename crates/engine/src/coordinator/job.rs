@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_catalog::{Dispute, FinishedShard, Job, JobState, Member, Outcome, Stats, Verdict};
-use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored, error};
-use halocline_platform::Share;
-use halocline_store::Account;
+use halocline_core::{
+    BrickId, Counter, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored, error,
+};
+use halocline_platform::{Account, Priority, Share};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep},
@@ -65,7 +66,11 @@ impl Conductor {
         news: watch::Sender<News>,
         looks: mpsc::Receiver<Look>,
     ) -> Self {
-        let share = Share { user: user_number(&job.submission.user), job: job.id.0, urgent: true };
+        let share = Share {
+            user: user_number(&job.submission.user),
+            job: job.id.0,
+            priority: Priority::LargeAwaited,
+        };
         let costs = Costs::new(Account::new(share));
         Self {
             coordinator,
@@ -94,12 +99,12 @@ impl Conductor {
         let stage = StageId { job: self.job.id, index: 0 };
         let mut run = RunId { stage, attempt: self.job.scrutiny.attempt };
         loop {
-            let (spec, pages) = match self.spec(run).await {
+            let (spec, manifests) = match self.spec(run).await {
                 Ok(told) => told,
                 Err(error) => return self.fail(error, None).await,
             };
             self.has_unchecked = spec.policy.has_unchecked;
-            match self.drive(run, spec, pages).await {
+            match self.drive(run, spec, manifests).await {
                 Ok(shards) if run.stage.index < last => {
                     self.keep(run.stage, shards);
                     run.stage.index += 1;
@@ -122,7 +127,7 @@ impl Conductor {
                 }
                 Err(Setback::Failure(error, bricks)) => {
                     // Whatever one replica says of its own copy, an absent one may have a good one.
-                    if !matches!(error.kind, ErrorKind::Invalid | ErrorKind::Full) {
+                    if error.is_retryable() && error.kind != ErrorKind::Full {
                         // A restarted replica takes no orders until the catalog has let it rejoin.
                         if self.coordinator.local.catalog.steady_for() < timeouts::REJOIN {
                             continue;
@@ -153,13 +158,13 @@ impl Conductor {
 
     async fn commit(&self, shards: &BTreeMap<u32, Finished>) -> Verdict {
         let finished = |shard: &Finished| FinishedShard {
-            page: shard.sealed.page,
+            page: shard.sealed.manifest,
             stored_bytes: shard.sealed.stored_bytes,
             shared_bytes: shard.sealed.shared_bytes,
             receipts: shard.holders.iter().map(|&(_, receipt)| receipt).collect(),
         };
         // Reused bricks and substitutes' copies would hide how fast each node computes.
-        let is_fair_race = self.costs.account.count("stand_ins") == 0
+        let is_fair_race = self.costs.account.count(Counter::Substitutes) == 0
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, finished(shard))).collect(),
@@ -208,7 +213,7 @@ impl Conductor {
 
     /// Fails the job with these bricks of its output unfinished, or else all of them.
     async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Option<Box<Job>> {
-        let error = if self.brief.pages.is_empty() { error } else { lost_part(error) };
+        let error = if self.brief.manifests.is_empty() { error } else { lost_part(error) };
         let (job, output) = (&self.job.submission, &self.job.submission.program.output);
         let unfinished = match bricks {
             Some(bricks) => chunks_of(job, bricks),
@@ -236,7 +241,7 @@ impl Conductor {
     /// Stops the replicas, and lets them drop what they hold in memory. Any that is not told does so
     /// when its lease ends, which is soon enough after a quick commit.
     pub fn release(self, state: &JobState) {
-        let has_leftovers = self.costs.account.count("stand_ins") > 0;
+        let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
         let is_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
         if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
             return;

@@ -20,8 +20,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use edit::Edit;
 use halocline_catalog::{Job, JobState, Located};
-use halocline_core::{JobId, Op, Result, error};
-use halocline_store::Page;
+use halocline_core::{Counter, Counters, JobId, Op, Result, error};
+use halocline_store::Manifest;
 pub(crate) use job::lost_part;
 use parking_lot::Mutex;
 pub use submit::{Request, Work};
@@ -42,8 +42,8 @@ type News = (Progress, Option<Box<Job>>);
 /// What the node that took a request has in hand, and a successor would not.
 #[derive(Default)]
 pub struct Brief {
-    /// An upload's pages.
-    pub pages: BTreeMap<u32, Page>,
+    /// An upload's manifests.
+    pub manifests: BTreeMap<u32, Manifest>,
     /// Where the first source is, if that was asked while the job was being recorded.
     pub located: Option<Located>,
 }
@@ -111,10 +111,16 @@ impl Coordinator {
             other => (other.name(), None),
         };
         let ms = job.ended_ms.unwrap_or_default().saturating_sub(job.submitted_ms);
-        self.local.lifetime.add(state, 1);
-        self.local.lifetime.add("job_ms", ms);
-        for name in ["stand_ins", "disagreements"] {
-            self.local.lifetime.add(name, job.stats.counts.get(name).copied().unwrap_or(0));
+        let ending = match job.state {
+            JobState::Failed { .. } => Counter::JobsFailed,
+            JobState::Cancelled { .. } => Counter::JobsCancelled,
+            _ => Counter::JobsCommitted,
+        };
+        self.local.lifetime.add(ending, 1);
+        self.local.lifetime.add(Counter::JobMillis, ms);
+        let counts = Counters::from_stats(&job.stats.counts);
+        for counter in [Counter::Substitutes, Counter::Disagreements] {
+            self.local.lifetime.add(counter, counts.get(counter));
         }
         let (user, output, seconds) =
             (&job.submission.user, &job.submission.output, ms as f64 / 1e3);

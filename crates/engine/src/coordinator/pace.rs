@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use halocline_catalog::{FULL_PACE, Racks};
-use halocline_core::NodeId;
+use halocline_core::{Counter, NodeId};
 
 use crate::wire::Report;
 
@@ -25,8 +25,9 @@ pub fn measure<'a>(reports: impl Iterator<Item = (NodeId, &'a Report)>) -> Vec<(
     let timed: Vec<_> =
         timed.filter_map(|(id, report)| Some((id, report, report.finished_after?))).collect();
     let speed = |(_, report, time): &(_, &Report, Duration)| {
-        let bytes = ["bytes_read", "bytes_written"].map(|name| report.counts.get(name));
-        bytes.into_iter().flatten().sum::<u64>() as f64 / time.as_secs_f64()
+        let bytes =
+            report.counts.get(Counter::BytesRead) + report.counts.get(Counter::BytesWritten);
+        bytes as f64 / time.as_secs_f64()
     };
     let median = |value: &dyn Fn(&(NodeId, &Report, Duration)) -> f64| {
         let mut values: Vec<_> = timed.iter().map(value).collect();
@@ -130,7 +131,7 @@ mod tests {
         let measured = |scale: u64| {
             let report = |(bytes, ms): (u64, u64)| Report {
                 bricks_done: 10,
-                counts: [("bytes_read".into(), bytes)].into(),
+                counts: [(Counter::BytesRead, bytes)].into_iter().collect(),
                 finished_after: Some(Duration::from_millis(ms * scale)),
                 ..Report::default()
             };

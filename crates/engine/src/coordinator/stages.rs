@@ -12,8 +12,8 @@ use super::{
 };
 use crate::wire::{Base, Kept, Policy, ReuseCheck, RunId, Spec};
 
-/// For each node, the pages that it keeps of the arrays on a stage's grid.
-pub type Pages = BTreeMap<NodeId, BTreeMap<(Stored, u32), Digest>>;
+/// For each node, the manifests that it keeps of the arrays on a stage's grid.
+pub type Manifests = BTreeMap<NodeId, BTreeMap<(Stored, u32), Digest>>;
 
 /// The shards of one of a job's sources that it has any use for.
 pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
@@ -52,7 +52,7 @@ impl Conductor {
     pub(super) fn keep(&mut self, cells: StageId, shards: BTreeMap<u32, Finished>) {
         let replicas = |shard: Finished| shard.holders.into_iter().map(|(peer, _)| peer);
         let located = Located {
-            pages: shards.iter().map(|(&index, shard)| (index, shard.sealed.page)).collect(),
+            pages: shards.iter().map(|(&index, shard)| (index, shard.sealed.manifest)).collect(),
             placement: shards.into_iter().map(|(index, shard)| (index, replicas(shard))).collect(),
         };
         let (job, index) = (&self.job.submission, cells.index as usize);
@@ -62,7 +62,7 @@ impl Conductor {
     }
 
     /// What all nodes are told of a run, and what each is told apart.
-    pub(super) async fn spec(&self, run: RunId) -> Result<(Spec, Pages)> {
+    pub(super) async fn spec(&self, run: RunId) -> Result<(Spec, Manifests)> {
         let (job, index) = (&self.job.submission, run.stage.index as usize);
         let (stage, layout) = (job.program.stages[index].clone(), job.layout_of(index).clone());
         let (mut reads, mut tables, mut base) = (BTreeSet::new(), BTreeMap::new(), None);
@@ -80,7 +80,7 @@ impl Conductor {
                 // The base may have moved since the job was placed.
                 located =
                     insist(|| self.coordinator.local.catalog.locate(version.cells, None)).await?;
-                base = Some(Base { version: *version.clone(), pages: located.pages.clone() });
+                base = Some(Base { version: *version.clone(), manifests: located.pages.clone() });
                 reads.insert(Stored::Stage(index - 1));
                 homes.extend((version.layout == layout).then_some(&located.placement));
                 homes.extend(reads.iter().map(placement_of));
@@ -96,12 +96,12 @@ impl Conductor {
         let placement: Placement =
             layout.shards(&stage.extent()).into_iter().map(replicas).collect();
 
-        let mut pages = Pages::new();
+        let mut manifests = Manifests::new();
         for stored in &reads {
             let Located { pages: hashes, placement: held } = &self.arrays[stored].located;
-            for (&shard, &page) in hashes {
+            for (&shard, &manifest) in hashes {
                 for replica in held.keepers(shard) {
-                    pages.entry(replica.id).or_default().insert((*stored, shard), page);
+                    manifests.entry(replica.id).or_default().insert((*stored, shard), manifest);
                 }
             }
         }
@@ -121,6 +121,6 @@ impl Conductor {
             base,
             placement,
         };
-        Ok((spec, pages))
+        Ok((spec, manifests))
     }
 }

@@ -22,9 +22,8 @@ use std::{
 
 use futures::future::try_join;
 use halocline_catalog::{Catalog, Dispute, Sanction};
-use halocline_core::{Digest, ErrorKind, NodeId, Peer, Result, ensure, error};
-use halocline_platform::Host;
-use halocline_store::Account;
+use halocline_core::{Counter, Digest, ErrorKind, NodeId, Peer, Result, ensure, error};
+use halocline_platform::{Account, Host};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vote::{Ballot, Decision};
@@ -229,7 +228,7 @@ impl CrossCheck {
             self.account.merge(&opinion.counts);
             claim.witnesses.retain(|peer| peer.id != opinion.witness);
             if let Some(hash) = opinion.hash {
-                self.account.add("cross_checks", 1);
+                self.account.add(Counter::CrossChecks, 1);
                 return Ok(Some((opinion.witness, hash)));
             }
         }

@@ -9,7 +9,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{DType, Digest, Region, Result, ShardId, Tiling};
-use halocline_store::{Account, Buffer, Contents, Entry, Packer};
+use halocline_platform::Account;
+use halocline_store::{Buffer, Contents, Entry, Packer};
 use parking_lot::Mutex;
 
 use crate::{
@@ -77,9 +78,9 @@ impl Ingest {
         let steps = stream::iter((0..count).step_by(STEP_TILES)).map(step);
         let steps = steps.buffered(self.local.workers().cores() + 1);
         let parcels: Vec<Parcel> = TryStreamExt::try_concat(steps.map(|it: Result<_>| it)).await?;
-        let (tiles, witnesses, slabs) =
+        let (tiles, total_hashes, slabs) =
             (parcels.iter().map(|it| it.hash).collect(), vec![], vec![]);
-        Ok(Arrival { contents: Contents { dtype, tiling, tiles, witnesses, slabs }, parcels })
+        Ok(Arrival { contents: Contents { dtype, tiling, tiles, total_hashes, slabs }, parcels })
     }
 }
 

@@ -75,7 +75,7 @@ impl Ingest {
         let call = &Perform { user: user.to_owned(), chore };
         let ask = |peer: Peer| async move {
             match self.send_chore(&peer, call).await {
-                Err(cause) if cause.kind != ErrorKind::Unavailable => Err(cause),
+                Err(cause) if !is_unanswered(&cause) => Err(cause),
                 _ => Ok(()),
             }
         };
@@ -87,8 +87,7 @@ impl Ingest {
             self.local.peers.while_alive(peer, self.local.peers.send(peer, call.clone(), None));
         let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
         // Its list of locations, or its mounts, may differ from the others'.
-        let named =
-            |cause: Error| Error { message: format!("{cause} (on {})", peer.addr), ..cause };
+        let named = |cause: Error| cause.reworded(|it| format!("{it} (on {})", peer.addr));
         timeout(timeouts::CHORE, reply).await.map_err(late).and_then(|it| it.map_err(named))
     }
 
@@ -104,7 +103,7 @@ impl Ingest {
                 );
             let Some((index, peer)) = chosen else { break };
             outcome = self.send_chore(&peer, &call).await;
-            if !outcome.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
+            if !outcome.as_ref().is_err_and(is_unanswered) {
                 nodes.lock()[index].0 -= 1;
                 break;
             }
@@ -129,4 +128,9 @@ impl Ingest {
         self.local.platform.host.reached("chore.cells_read");
         self.outside.perform(chore.work, cells).await
     }
+}
+
+/// Whether the node failed, so that another may do better. An outage of the storage is final.
+fn is_unanswered(cause: &Error) -> bool {
+    cause.kind == ErrorKind::Unavailable && cause.is_retryable()
 }

@@ -12,7 +12,8 @@ use halocline_core::{
     BrickId, DType, Digest, JobId, Op, Packing, Peer, Placement, Region, Result, StageId, Tiling,
     copy_cells, ensure, error,
 };
-use halocline_store::{Account, Buffer, Entry, Key, Page};
+use halocline_platform::Account;
+use halocline_store::{Buffer, Entry, Key, Manifest};
 
 use crate::{
     coordinator::{Brief, lost_part},
@@ -134,7 +135,7 @@ impl Ingest {
         let account = errand(user_number(&job.submission.user));
         let cells = (schema.dtype, layout.tiling(&region));
         let arrival = Arc::new(self.receive((part, body), cells.clone(), &account).await?);
-        let key = Key::in_line(job.submission.lineage(0), part);
+        let key = Key::in_lineage(job.submission.lineage(0), part);
         let entry = Entry { key, hash: arrival.contents.hash() };
         self.arrivals.offer(shard, entry, &arrival);
 
@@ -182,13 +183,14 @@ impl Ingest {
             Invalid,
             "the upload has {parts} parts, and {given} hashes were given"
         );
-        let (mut pages, lineage) = (BTreeMap::<u32, Page>::new(), record.submission.lineage(0));
+        let (mut manifests, lineage) =
+            (BTreeMap::<u32, Manifest>::new(), record.submission.lineage(0));
         for (brick, hash) in layout.bricks(whole).zip(hashes) {
-            pages
+            manifests
                 .entry(layout.shard_of(brick))
                 .or_default()
                 .0
-                .insert(brick, Entry { key: Key::in_line(lineage, brick), hash });
+                .insert(brick, Entry { key: Key::in_lineage(lineage, brick), hash });
         }
         // A retry must not start the work again while an earlier try is still at it.
         if let Some(peer) = &record.coordinator {
@@ -202,7 +204,7 @@ impl Ingest {
         // No other node could take over without the hashes, so the client waits here for the end.
         let mut news = self
             .coordinator
-            .coordinate(self.local.catalog.claim(job).await?, Brief { pages, located: None });
+            .coordinate(self.local.catalog.claim(job).await?, Brief { manifests, located: None });
         let ended = news.wait_for(|(_, ended)| ended.is_some()).await;
         ended.map(drop).map_err(|_| error!(Unavailable, "another node has taken over upload {job}"))
     }

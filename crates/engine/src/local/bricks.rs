@@ -1,7 +1,8 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
-use halocline_store::{Account, Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, Size};
+use halocline_platform::Account;
+use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, Size};
 use tokio::sync::SemaphorePermit;
 
 use super::LocalNode;
@@ -31,8 +32,8 @@ pub trait Producer: Send + 'static {
         PRODUCER_BYTES
     }
 
-    /// See [`halocline_store::Contents::witnesses`].
-    fn witnesses(&self) -> Vec<Digest> {
+    /// See [`halocline_store::Contents::total_hashes`].
+    fn total_hashes(&self) -> Vec<Digest> {
         Vec::new()
     }
 }
@@ -77,7 +78,7 @@ impl Producer for TileByTile {
 }
 
 impl LocalNode {
-    /// Makes and syncs a brick. Gives its entry, its size and its witnesses.
+    /// Makes and syncs a brick. Gives its entry, its size and its total hashes.
     /// The `turn` is given up before the sync, which needs no core.
     pub(crate) async fn write_brick(
         &self,
@@ -106,10 +107,10 @@ impl LocalNode {
             });
             (producer, more) = step.await?;
         }
-        let witnesses = producer.witnesses();
+        let total_hashes = producer.total_hashes();
         drop(producer);
-        let (entry, size) = draft.finish(key, witnesses.clone(), (memory, turn)).await?;
-        Ok((entry, size, witnesses))
+        let (entry, size) = draft.finish(key, total_hashes.clone(), (memory, turn)).await?;
+        Ok((entry, size, total_hashes))
     }
 
     /// Advances some work that writes nothing to its end, a turn on a core at a time.

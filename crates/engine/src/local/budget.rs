@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
-use halocline_store::{Account, Activity};
+use halocline_platform::{Account, Activity};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::timeout,
@@ -113,7 +113,7 @@ impl Memory {
     /// Waits for room to read or write a brick.
     pub async fn buffers(&self, bytes: u64, account: &Account) -> impl Send + use<> {
         let _waiting = account.lap(Activity::Reserve);
-        let large = (!account.is_small).then(|| self.large_buffers.reserve(bytes));
+        let large = (!account.priority().is_small()).then(|| self.large_buffers.reserve(bytes));
         (OptionFuture::from(large).await, self.buffers.reserve(bytes).await)
     }
 }

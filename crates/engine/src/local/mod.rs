@@ -5,7 +5,6 @@ mod budget;
 mod lag;
 mod peers;
 mod settings;
-mod throttle;
 mod tiles;
 
 use std::{ops::Deref, sync::Arc};
@@ -14,11 +13,10 @@ pub use bricks::{PRODUCER_BYTES, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, DEPTHS, Memory, Reservation};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, Peer, Placement, ReplicaSet, Result, error};
-use halocline_platform::{Platform, Share, Workers};
-use halocline_store::{Account, Store, Totals};
+use halocline_platform::{Account, Platform, Share, Workers};
+use halocline_store::{Store, Totals};
 pub use peers::Peers;
 pub use settings::Settings;
-pub use throttle::Throttle;
 pub use tiles::*;
 
 /// A handle to the services of the node that this process runs.
@@ -94,5 +92,5 @@ pub fn user_number(user: &str) -> u64 {
 
 /// An account for a user's work that is no job's, such as a read.
 pub fn errand(user: u64) -> Account {
-    Account::new(Share { user, job: u64::MAX, urgent: false })
+    Account::new(Share::outside_jobs(user))
 }

@@ -9,17 +9,13 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
-use halocline_core::{NodeId, Peer, Result, error};
-use halocline_platform::{Channel, Network};
-use halocline_store::Account;
+use halocline_core::{Counter, NodeId, Peer, Result, error};
+use halocline_platform::{Account, Channel, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    local::{
-        Throttle,
-        lag::{LONE_FAULTS, Lag},
-    },
+    local::lag::{LONE_FAULTS, Lag},
     timeouts,
     wire::{Call, Message, Ping},
 };
@@ -84,9 +80,11 @@ impl Peers {
         let sent = request.len();
         let bytes = self.network.call(&peer.addr, channel, request).await?;
         if let Some(account) = account.filter(|_| peer.id != self.catalog.me().id) {
-            account.add("messages", 1);
-            account.add("bytes_sent", (sent + bytes.len()) as u64);
-            C::TRAFFIC.inspect(|name| account.add(name, bytes.len() as u64));
+            account.add(Counter::Messages, 1);
+            account.add(Counter::BytesSent, (sent + bytes.len()) as u64);
+            if let Some(counter) = C::TRAFFIC {
+                account.add(counter, bytes.len() as u64);
+            }
         }
         let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)??;
         let mut contacts = self.contacts.lock();
@@ -175,7 +173,7 @@ impl Peers {
                     Some(Err(error)) => drop(failure.get_or_insert(error)),
                     None => return Err(failure.unwrap_or_else(|| error!(Unavailable, "no other node has it"))),
                 },
-                () = overdue => account.add("hedges", 1),
+                () = overdue => account.add(Counter::Hedges, 1),
             }
         }
     }

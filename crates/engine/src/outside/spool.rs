@@ -73,7 +73,7 @@ impl Spool {
         let found =
             self.index.lock().tiles.get(&tile.start()).map(|it| (it.extent.clone(), it.hashes));
         let (extent, (hash, check)) =
-            found.ok_or_else(|| error!(Invalid, "that is no tile of the import"))?;
+            found.ok_or_else(|| error!(Internal, "that is no tile of the import"))?;
         let mut encoded = vec![0; (extent.end - extent.start) as usize];
         self.platform.disk.open(&self.path, Access::Read)?.read_at(&mut encoded, extent.start)?;
         ensure!(tile::hash(&encoded) == check, Corrupt, "a spooled tile failed its checksum");

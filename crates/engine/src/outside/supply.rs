@@ -10,11 +10,12 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    DType, Digest, Error, ErrorKind, Layout, NodeId, Packing, Peer, Region, Result, Stage,
+    Counter, DType, Digest, Error, ErrorKind, Layout, NodeId, Packing, Peer, Region, Result, Stage,
     copy_cells,
 };
 use halocline_kernels::tile;
-use halocline_store::{Account, Buffer};
+use halocline_platform::Account;
+use halocline_store::Buffer;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 
@@ -149,8 +150,8 @@ impl Supply {
             self.spool_load(&load, &reading, &spool).await?;
         }
         self.local.platform.host.reached("import.lot_read");
-        self.account.add("lots_read", 1);
-        self.account.add("cells_masked", masked.load(Ordering::Relaxed));
+        self.account.add(Counter::LotsRead, 1);
+        self.account.add(Counter::CellsMasked, masked.load(Ordering::Relaxed));
         self.make_room(spool.bytes());
         Ok(spool)
     }
@@ -165,8 +166,12 @@ impl Supply {
     /// Reads a grain for the replicas. Unpacking it is arithmetic that only this node does.
     async fn read_checked(&self, grain: Region, reading: &Reading) -> Result<(Region, Vec<u8>)> {
         let own = async {
-            self.read(&grain, reading).await.map_err(|cause| {
-                self.failure.get_or_init(|| Error { kind: ErrorKind::Invalid, ..cause }).clone()
+            self.read(&grain, reading).await.map_err(|mut cause| {
+                // A damaged file is the user's to replace. `Corrupt` would blame the cluster's disks.
+                if cause.kind == ErrorKind::Corrupt {
+                    cause.kind = ErrorKind::Invalid;
+                }
+                self.failure.get_or_init(|| cause.into_final()).clone()
             })
         };
         let claim = Claim {
@@ -191,7 +196,7 @@ impl Supply {
         let read = |grain: Region| self.read_checked(grain, reading);
         let grains = try_join_all(self.lots.grains(&load.region()).into_iter().map(read)).await?;
         let grains = Arc::new(grains);
-        self.account.add("bytes_decoded", self.bytes(&load.region()));
+        self.account.add(Counter::BytesDecoded, self.bytes(&load.region()));
 
         let (dtype, compress) = (self.dtype, self.local.settings.compress);
         let step = |tiles: Vec<Region>| {

@@ -12,7 +12,8 @@ use halocline_catalog::{Located, Version};
 use halocline_core::{
     BrickId, Canvas, Choice, DType, Digest, Region, Result, ensure, error, limits,
 };
-use halocline_store::{Account, Brick, Buffer};
+use halocline_platform::Account;
+use halocline_store::{Brick, Buffer};
 use tokio::time::timeout;
 
 use crate::{
@@ -173,12 +174,18 @@ impl<O: Output> Reading<'_, O> {
             .await
     }
 
-    async fn read_own(&self, page: Digest, brick: BrickId, tiles: Range<u64>) -> Result<O::Run> {
+    async fn read_own(
+        &self,
+        manifest: Digest,
+        brick: BrickId,
+        tiles: Range<u64>,
+    ) -> Result<O::Run> {
         let shard = self.version.cells.shard(self.version.layout.shard_of(brick));
         let (store, account) = (self.reader.local.store.clone(), self.account.clone());
         let (region, output) = (self.region.clone(), self.output.clone());
         let reading = self.reader.local.workers().compute(account.share, move || {
-            let mut brick = store.brick(shard, store.page(shard, page)?.entry(brick)?, &account)?;
+            let mut brick =
+                store.brick(shard, store.manifest(shard, manifest)?.entry(brick)?, &account)?;
             let tiling = &brick.contents().tiling;
             let part = tiling.region.intersect(&region).expect("the brick touches the region");
             let touched = tiling.touching(&part);
@@ -192,16 +199,16 @@ impl<O: Output> Reading<'_, O> {
     async fn fetch(&self, brick: BrickId, part: Region, tiles: Range<u64>) -> Result<O::Run> {
         let Self { reader, version, located, account, .. } = self;
         let index = version.layout.shard_of(brick);
-        let page = *located
+        let manifest = *located
             .pages
             .get(&index)
-            .ok_or_else(|| error!(Corrupt, "the manifest lacks shard {index}"))?;
+            .ok_or_else(|| error!(Corrupt, "the version lacks shard {index}"))?;
         // Read here if possible. Otherwise spread the readers of a popular brick over its replicas.
         let (replicas, me) = (reader.local.replicas(&located.placement, index), reader.local.me());
         let mut choice = Choice::turn(reader.local.platform.host.random());
         if replicas.members().contains(me) {
             if let Ok(Ok(run)) =
-                timeout(timeouts::SLOW_READ, self.read_own(page, brick, tiles.clone())).await
+                timeout(timeouts::SLOW_READ, self.read_own(manifest, brick, tiles.clone())).await
             {
                 return Ok(run);
             }
@@ -209,7 +216,7 @@ impl<O: Output> Reading<'_, O> {
         }
 
         let (shard, tiling) = (version.cells.shard(index), version.layout.tiling(&part));
-        let brick = Named::InPage { page, brick };
+        let brick = Named::InManifest { manifest, brick };
         let call =
             GetTiles { user: account.share.user, shard, brick, cells: part, tiles: tiles.clone() };
         let parcels = reader

@@ -60,10 +60,10 @@ impl Reader {
         let layout = &version.layout;
         let brick = layout.brick_at(&layout.positions(&hull(picks, &part)).start());
         let (index, user) = (layout.shard_of(brick), user_number(user));
-        let page = *(located.pages.get(&index))
-            .ok_or_else(|| error!(Corrupt, "the manifest lacks shard {index}"))?;
+        let manifest = *(located.pages.get(&index))
+            .ok_or_else(|| error!(Corrupt, "the version lacks shard {index}"))?;
         let picks = within(picks, &part).map(<[u64]>::to_vec).collect();
-        let call = GetSample { user, shard: version.cells.shard(index), page, brick, picks };
+        let call = GetSample { user, shard: version.cells.shard(index), manifest, brick, picks };
         let replicas = self.local.replicas(&located.placement, index);
         let replicas = replicas.choose(Choice::turn(layout.turn_of(brick)));
         let parcel =
@@ -74,10 +74,10 @@ impl Reader {
     }
 
     pub(crate) async fn serve_sample(&self, call: GetSample) -> Result<Parcel> {
-        let GetSample { user, shard, page, brick, picks } = call;
+        let GetSample { user, shard, manifest, brick, picks } = call;
         let (account, share) = (errand(user), errand(user).share);
         let opening = self.local.store.blocking(move |store| {
-            store.brick(shard, store.page(shard, page)?.entry(brick)?, &account)
+            store.brick(shard, store.manifest(shard, manifest)?.entry(brick)?, &account)
         });
         let mut picker = Picker::new(opening.await?, picks)?;
         for first in (0..picker.runs.count()).step_by(STEP_TILES as usize) {

@@ -2,17 +2,21 @@
 
 use bytes::Bytes;
 use halocline_core::{Result, ensure};
-use halocline_store::{Account, Buffer, Contents, Page};
+use halocline_platform::{Account, Before, Priority, Share};
+use halocline_store::{Buffer, Contents, Manifest};
 
 use super::Reader;
 use crate::{
-    local::{Throttle, errand},
-    wire::{GetContents, GetPage, GetShard, GetTiles, Named, Parcel, WholeShard},
+    local::errand,
+    wire::{GetContents, GetManifest, GetShard, GetTiles, Named, Parcel, WholeShard},
 };
 
 impl Reader {
-    pub(crate) async fn serve_page(&self, GetPage { shard, hash }: GetPage) -> Result<Page> {
-        self.local.store.blocking(move |store| store.page(shard, hash)).await
+    pub(crate) async fn serve_manifest(
+        &self,
+        GetManifest { shard, hash }: GetManifest,
+    ) -> Result<Manifest> {
+        self.local.store.blocking(move |store| store.manifest(shard, hash)).await
     }
 
     pub(crate) async fn serve_contents(
@@ -29,20 +33,22 @@ impl Reader {
         let GetTiles { user, shard, brick, cells, tiles } = call;
         // Only a copy knows a brick's entry.
         if matches!(brick, Named::Entry(_)) {
-            Throttle::pause(self.local.workers()).await;
+            self.local.workers().give_way(Priority::Large, Before::Copying).await;
         }
         let (store, account, compress) =
             (self.local.store.clone(), errand(user), self.local.settings.compress);
         let packing = self.local.workers().compute(account.share, move || {
             let entry = match brick {
                 Named::Entry(entry) => entry,
-                Named::InPage { page, brick } => store.page(shard, page)?.entry(brick)?,
+                Named::InManifest { manifest, brick } => {
+                    store.manifest(shard, manifest)?.entry(brick)?
+                }
             };
             let mut brick = store.brick(shard, entry, &account)?;
             let Contents { dtype, tiling, .. } = brick.contents().clone();
             ensure!(
                 tiling.region.contains(&cells),
-                Invalid,
+                Internal,
                 "the cells asked for are not in this brick"
             );
             let positions: Vec<_> = tiles.map(|tile| tiling.touching(&cells).point(tile)).collect();
@@ -67,11 +73,11 @@ impl Reader {
     }
 
     pub(crate) async fn serve_shard(&self, call: GetShard) -> Result<WholeShard> {
-        let GetShard { user, shard, page } = call;
-        let account = Account::small(errand(user).share);
+        let GetShard { user, shard, manifest } = call;
+        let account = Account::new(Share::outside_jobs(user).with(Priority::Small));
         let (store, reader) = (self.local.store.clone(), account.clone());
         let packing = account.compute(self.local.workers(), move || {
-            let (page, mut cells) = (store.page(shard, page)?, Buffer::default());
+            let (manifest, mut cells) = (store.manifest(shard, manifest)?, Buffer::default());
             let pack = |&entry| {
                 let mut brick = store.brick(shard, entry, &reader)?;
                 let contents = brick.contents().clone();
@@ -82,8 +88,8 @@ impl Reader {
                 let tiles = tiles.collect::<Result<_>>()?;
                 Ok((contents, tiles))
             };
-            let bricks = page.0.values().map(pack).collect::<Result<_>>()?;
-            Ok((page, bricks))
+            let bricks = manifest.0.values().map(pack).collect::<Result<_>>()?;
+            Ok((manifest, bricks))
         });
         packing.await
     }

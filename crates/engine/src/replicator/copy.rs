@@ -7,19 +7,19 @@ use std::ops::Range;
 
 use futures::{
     StreamExt, TryStreamExt,
-    future::OptionFuture,
     stream::{self, BoxStream},
 };
 use halocline_core::{Choice, Digest, Peer, ReplicaSet, Result, ShardId, ensure};
-use halocline_store::{Account, Buffer, Contents, Draft, Entry, Inheritance, Page};
+use halocline_platform::Account;
+use halocline_store::{Buffer, Contents, Draft, Entry, Inheritance, Manifest};
 
 use crate::{
     replicator::Replicator,
     timeouts,
-    wire::{BATCH_BYTES, GetContents, GetPage, GetTiles, Named, Parcel, batches},
+    wire::{BATCH_BYTES, GetContents, GetManifest, GetTiles, Named, Parcel, batches},
 };
 
-/// A copy asks for each batch in this many parts, so that it can be [paced](Throttle).
+/// A copy asks for each batch in this many parts, so that it can be [throttled](halocline_platform::Throttle).
 const PARTS: u64 = 4;
 
 /// The unbroken runs of wanted tiles in a batch, none longer than one of its `parts`.
@@ -31,22 +31,28 @@ fn runs_of(batch: Range<u64>, is_wanted: &[bool], parts: u64) -> Vec<Range<u64>>
 }
 
 impl Replicator {
-    /// A shard's page, from this node's disk or else from the others.
-    pub(crate) async fn fetch_page(
+    /// A shard's manifest, from this node's disk or else from the others.
+    pub(crate) async fn fetch_manifest(
         &self,
         shard: ShardId,
         hash: Digest,
         from: &[Peer],
         account: &Account,
-    ) -> Result<Page> {
-        let call = GetPage { shard, hash };
-        if let Ok(page) = self.local.store.blocking(move |store| store.find_page(shard, hash)).await
+    ) -> Result<Manifest> {
+        let call = GetManifest { shard, hash };
+        if let Ok(manifest) =
+            self.local.store.blocking(move |store| store.find_manifest(shard, hash)).await
         {
-            return Ok(page);
+            return Ok(manifest);
         }
-        let page = self.local.peers.any(from.to_vec(), &call, timeouts::SLOW_READ, account).await?;
-        ensure!(page.hash() == hash, Corrupt, "a page from another node failed its checksum");
-        Ok(page)
+        let manifest =
+            self.local.peers.any(from.to_vec(), &call, timeouts::SLOW_READ, account).await?;
+        ensure!(
+            manifest.hash() == hash,
+            Corrupt,
+            "a manifest from another node failed its checksum"
+        );
+        Ok(manifest)
     }
 
     /// Makes sure that this node has a brick, copying it if need be.
@@ -107,7 +113,7 @@ impl Replicator {
         for tile in inheritance.iter().flat_map(|inheritance| &inheritance.tiles) {
             is_wanted[contents.number(tile)] = false;
         }
-        let parts = if account.is_small { 1 } else { PARTS };
+        let parts = if account.priority().is_small() { 1 } else { PARTS };
         let runs = batches(&tiling, &tiling.region).flat_map(|it| runs_of(it, &is_wanted, parts));
         let runs: Vec<_> = runs.collect();
         let fetch = |tiles: Range<u64>| {
@@ -115,9 +121,8 @@ impl Replicator {
                 (account.share.user, Named::Entry(entry), tiling.region.clone());
             let call = GetTiles { user, shard, brick, cells, tiles };
             async move {
-                let turn = (!account.is_small)
-                    .then(|| self.local.peers.throttle.turn(self.local.workers()));
-                let _turn = OptionFuture::from(turn).await;
+                let _turn =
+                    self.local.peers.throttle.turn(self.local.workers(), account.priority()).await;
                 let parcels =
                     self.local.peers.any(from.clone(), &call, timeouts::SLOW_READ, account).await?;
                 Ok(call.tiles.zip(parcels).collect())
@@ -140,7 +145,7 @@ impl Replicator {
         // A copy waits on the network, so it takes its memory from the part that is allowed to.
         let _memory =
             self.local.memory.inputs.reserve(Draft::memory_bytes() + 2 * BATCH_BYTES).await;
-        let (tiling, witnesses) = (contents.tiling.clone(), contents.witnesses.clone());
+        let (tiling, total_hashes) = (contents.tiling.clone(), contents.total_hashes.clone());
         let mut draft =
             Draft::new(&self.local.store, shard, contents.dtype, tiling, account).await?;
         draft.set_slabs(contents.slabs.clone());
@@ -169,6 +174,6 @@ impl Replicator {
                 (checker, parcels) = step.await?;
             }
         }
-        draft.finish(entry.key, witnesses, ()).await.map(drop)
+        draft.finish(entry.key, total_hashes, ()).await.map(drop)
     }
 }

@@ -1,8 +1,9 @@
-//! Copying a small job's shard in one round trip, where its page, contents and tiles would take three.
+//! Copying a small job's shard in one round trip, where its manifest, contents and tiles would take three.
 
 use futures::{StreamExt, future::try_join_all, stream};
 use halocline_core::{Peer, Result, ShardId, ensure};
-use halocline_store::{Account, Page};
+use halocline_platform::Account;
+use halocline_store::Manifest;
 
 use crate::{
     replicator::Replicator,
@@ -14,7 +15,7 @@ use crate::{
 const SHARD_BYTES: u64 = 2 << 20;
 
 impl Replicator {
-    /// The page of a shard that others have finished. A small one's bricks are copied with it, if
+    /// The manifest of a shard that others have finished. A small one's bricks are copied with it, if
     /// some holder has them all. Any that are left must be [fetched](Replicator::fetch_brick).
     pub(crate) async fn fetch_shard(
         &self,
@@ -22,14 +23,14 @@ impl Replicator {
         sealed: &Sealed,
         from: &[Peer],
         account: &Account,
-    ) -> Result<Page> {
-        if account.is_small
+    ) -> Result<Manifest> {
+        if account.priority().is_small()
             && sealed.stored_bytes <= SHARD_BYTES
-            && let Ok(page) = self.copy_whole(shard, sealed, from, account).await
+            && let Ok(manifest) = self.copy_whole(shard, sealed, from, account).await
         {
-            return Ok(page);
+            return Ok(manifest);
         }
-        self.fetch_page(shard, sealed.page, from, account).await
+        self.fetch_manifest(shard, sealed.manifest, from, account).await
     }
 
     async fn copy_whole(
@@ -38,17 +39,20 @@ impl Replicator {
         sealed: &Sealed,
         from: &[Peer],
         account: &Account,
-    ) -> Result<Page> {
-        let call = GetShard { user: account.share.user, shard, page: sealed.page };
-        let (page, bricks) =
+    ) -> Result<Manifest> {
+        let call = GetShard { user: account.share.user, shard, manifest: sealed.manifest };
+        let (manifest, bricks) =
             self.local.peers.any(from.to_vec(), &call, timeouts::SLOW_READ, account).await?;
         ensure!(
-            page.hash() == sealed.page,
+            manifest.hash() == sealed.manifest,
             Corrupt,
-            "a page from another node failed its checksum"
+            "a manifest from another node failed its checksum"
         );
-        let lacking =
-            page.0.values().zip(bricks).filter(|(entry, _)| !self.local.store.has(shard, **entry));
+        let lacking = manifest
+            .0
+            .values()
+            .zip(bricks)
+            .filter(|(entry, _)| !self.local.store.has(shard, **entry));
         let copies = lacking.map(|(&entry, (contents, tiles))| async move {
             let is_whole = contents.hash() == entry.hash && tiles.len() == contents.tiles.len();
             ensure!(is_whole, Corrupt, "a brick from another node failed its checksum");
@@ -56,6 +60,6 @@ impl Replicator {
             self.write_copy(shard, entry, contents, None, arriving, account).await
         });
         try_join_all(copies).await?;
-        Ok(page)
+        Ok(manifest)
     }
 }

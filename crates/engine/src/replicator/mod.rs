@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use committed::Committed;
 use garbage::Sorted;
 use halocline_catalog::{Duties, Holdings, Inquiry, Standing};
-use halocline_core::{Result, ShardId, StageId};
+use halocline_core::{Counter, Result, ShardId, StageId};
 use parking_lot::Mutex;
 use repair::{Ledger, Left};
 use tokio::{
@@ -217,7 +217,7 @@ impl Replicator {
         for &shard in &hurt {
             tracing::warn!(?shard, "found damage, and will repair it");
             self.local.catalog.damaged(shard).await?;
-            self.local.lifetime.add("damaged_shards", 1);
+            self.local.lifetime.add(Counter::DamagedShards, 1);
         }
         self.alarms.damaged.lock().retain(|shard| !damaged.contains(shard));
 

@@ -92,14 +92,15 @@ impl Replicator {
     ) -> Result<bool> {
         // Only shards of the same number can share bricks. They are filled in turn, oldest first.
         let mut lanes = BTreeMap::<u32, Vec<_>>::new();
-        for &(shard, page) in group.shards.iter().filter(|(shard, _)| !ledger.whole.contains(shard))
+        for &(shard, manifest) in
+            group.shards.iter().filter(|(shard, _)| !ledger.whole.contains(shard))
         {
-            lanes.entry(shard.index).or_default().push((shard, page));
+            lanes.entry(shard.index).or_default().push((shard, manifest));
         }
         let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*ledger);
         let fill_lane = |lane: Vec<(ShardId, Digest)>| async move {
             let mut results = Vec::new();
-            for (shard, page) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
+            for (shard, manifest) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
                 let (is_suspect, sound) = (known.suspect.contains(&shard), &known.sound);
                 let restorer = Restorer {
                     replicator: self,
@@ -109,7 +110,7 @@ impl Replicator {
                     sound,
                     account,
                 };
-                results.push((shard, self.fill_shard(restorer, page, turns).await));
+                results.push((shard, self.fill_shard(restorer, manifest, turns).await));
             }
             results
         };
@@ -136,21 +137,22 @@ impl Replicator {
         turns: &Semaphore,
     ) -> Result<()> {
         let Restorer { shard, from, account, .. } = restorer;
-        let (page, restorer) = (self.fetch_page(shard, hash, from, account).await?, &restorer);
+        let (manifest, restorer) =
+            (self.fetch_manifest(shard, hash, from, account).await?, &restorer);
         let mend = |entry| async move {
             let _turn = turns.acquire().await;
             restorer.restore(entry).await
         };
         // One brick that nobody has must not keep the rest from being copied.
-        let bricks = stream::iter(page.0.values().copied()).map(mend).buffer_unordered(COPIERS);
+        let bricks = stream::iter(manifest.0.values().copied()).map(mend).buffer_unordered(COPIERS);
         let failures = bricks.collect::<Vec<_>>().await.into_iter().filter_map(Result::err);
         if let Some(error) = failures.fold(None, worse) {
             return Err(error);
         }
-        self.local.store.seal(shard, &page, account).await?;
+        self.local.store.seal(shard, &manifest, account).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered.
         let mut damaged = self.alarms.damaged.lock();
-        if page.0.values().all(|&entry| self.local.store.has(shard, entry)) {
+        if manifest.0.values().all(|&entry| self.local.store.has(shard, entry)) {
             damaged.remove(&shard);
         }
         Ok(())

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{ErrorKind, Peer, Result, ShardId};
-use halocline_store::{Account, Brick, Buffer, Contents, Entry, Inheritance};
+use halocline_platform::Account;
+use halocline_store::{Brick, Buffer, Contents, Entry, Inheritance};
 use parking_lot::Mutex;
 
 use crate::{local::PRODUCER_BYTES, replicator::Replicator};
@@ -89,7 +90,7 @@ impl Restorer<'_> {
 
     /// The tiles that the brick shares with the last of its line.
     async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
-        let (earlier, holder) = self.replicator.local.store.latest_in(entry.key.line)?;
+        let (earlier, holder) = self.replicator.local.store.latest_in(entry.key.lineage_key)?;
         let brick = self.open(holder, earlier).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {

@@ -133,18 +133,18 @@ impl Replicator {
                 continue;
             };
             let shards: Vec<_> = holdings.groups.into_iter().flat_map(|it| it.shards).collect();
-            for (place, &(shard, page)) in shards.iter().enumerate() {
+            for (place, &(shard, manifest)) in shards.iter().enumerate() {
                 sleep_until(start + round.mul_f64(place as f64 / shards.len() as f64)).await;
-                drop(self.open_each_brick(shard, page).await);
+                drop(self.open_each_brick(shard, manifest).await);
             }
             sleep_until(start + round).await;
         }
     }
 
     /// The store raises the alarm about whatever it cannot open.
-    async fn open_each_brick(&self, shard: ShardId, page: Digest) -> Result<()> {
+    async fn open_each_brick(&self, shard: ShardId, manifest: Digest) -> Result<()> {
         let opening = self.local.store.blocking(move |store| {
-            for entry in store.page(shard, page)?.0.into_values() {
+            for entry in store.manifest(shard, manifest)?.0.into_values() {
                 store.brick(shard, entry, &errand(REPAIR_USER))?;
             }
             Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, future::join_all, stream};
 use halocline_catalog::{Holdings, Version};
 use halocline_core::{BrickId, Digest, Peer, Result, ShardId};
-use halocline_store::Page;
+use halocline_store::Manifest;
 use serde::{Deserialize, Serialize};
 
 use super::REPAIR_USER;
@@ -35,7 +35,7 @@ impl Replicator {
         let check = |(index, bricks): (u32, Vec<BrickId>)| {
             let call = Check {
                 shard: version.cells.shard(index),
-                page: located.pages.get(&index).copied().unwrap_or_default(),
+                manifest: located.pages.get(&index).copied().unwrap_or_default(),
             };
             let replicas = located.placement.keepers(index);
             async move { (bricks.len() as u64, self.check_copies(call, replicas, bricks.len()).await) }
@@ -93,15 +93,15 @@ impl Replicator {
     }
 
     /// The shard's bricks that are sound here. The store raises the alarm about the others.
-    pub(crate) async fn check(&self, Check { shard, page }: Check) -> Result<Vec<BrickId>> {
-        let page = self
+    pub(crate) async fn check(&self, Check { shard, manifest }: Check) -> Result<Vec<BrickId>> {
+        let manifest = self
             .local
             .store
-            .blocking(move |store| store.page(shard, page))
+            .blocking(move |store| store.manifest(shard, manifest))
             .await
             .unwrap_or_default();
         let mut sound = Vec::new();
-        for (brick, entry) in page.0 {
+        for (brick, entry) in manifest.0 {
             sound.extend(
                 self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await.map(|_| brick),
             );
@@ -117,10 +117,10 @@ impl Replicator {
     ) -> BTreeSet<ShardId> {
         let mut damaged = alarms.clone();
         let kept = holdings.groups.iter().flat_map(|group| &group.shards);
-        for &(shard, page) in kept.filter(|(shard, _)| alarms.contains(shard)) {
+        for &(shard, manifest) in kept.filter(|(shard, _)| alarms.contains(shard)) {
             // An alarm from now on is a new one.
             self.alarms.damaged.lock().remove(&shard);
-            if self.is_sound(shard, page).await {
+            if self.is_sound(shard, manifest).await {
                 damaged.remove(&shard);
             } else {
                 self.alarms.damaged.lock().insert(shard);
@@ -130,10 +130,11 @@ impl Replicator {
     }
 
     /// A brick that has failed a read is no longer had, so real damage is seldom read again.
-    async fn is_sound(&self, shard: ShardId, page: Digest) -> bool {
-        let found = self.local.store.blocking(move |store| store.find_page(shard, page)).await;
-        let Ok(Page(bricks)) = found else { return false };
+    async fn is_sound(&self, shard: ShardId, manifest: Digest) -> bool {
+        let found =
+            self.local.store.blocking(move |store| store.find_manifest(shard, manifest)).await;
+        let Ok(Manifest(bricks)) = found else { return false };
         bricks.values().all(|&entry| self.local.store.has(shard, entry))
-            && self.check(Check { shard, page }).await.is_ok_and(|it| it.len() == bricks.len())
+            && self.check(Check { shard, manifest }).await.is_ok_and(|it| it.len() == bricks.len())
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use halocline_catalog::Version;
 use halocline_core::{BrickId, DType, Digest, Region, Result, TILE_CELLS, Tiling, ensure};
 use halocline_kernels::tile;
-use halocline_store::{Buffer, Contents, Entry, Page};
+use halocline_store::{Buffer, Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize};
 
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
@@ -21,8 +21,8 @@ pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u6
     (0..count).step_by(run as usize).map(move |first| first..count.min(first + run))
 }
 
-/// A page, and each of its bricks with all its tiles.
-pub type WholeShard = (Page, Vec<(Contents, Vec<Parcel>)>);
+/// A manifest, and each of its bricks with all its tiles.
+pub type WholeShard = (Manifest, Vec<(Contents, Vec<Parcel>)>);
 
 /// A piece of work that any node can do, any number of times.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub struct Chore {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Named {
     Entry(Entry),
-    InPage { page: Digest, brick: BrickId },
+    InManifest { manifest: Digest, brick: BrickId },
 }
 
 /// A box of cells, compressed for the network.

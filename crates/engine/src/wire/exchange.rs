@@ -3,9 +3,8 @@
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use halocline_core::{BrickId, DType, Digest, NodeId, Region, Result, Subtree};
+use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, Subtree};
 use halocline_kernels::tile;
-use halocline_store::Counts;
 use serde::{Deserialize, Serialize};
 
 use super::cells::encode;
@@ -82,7 +81,7 @@ pub struct Opinion {
     pub witness: NodeId,
     /// The hash of what it found. None if it could not compute that, as when its copy is damaged.
     pub hash: Option<Digest>,
-    pub counts: Counts,
+    pub counts: Counters,
 }
 
 /// A total or a carry.

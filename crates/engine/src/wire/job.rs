@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use halocline_catalog::{Located, Stats, Submission, Version};
 use halocline_core::{
-    BrickId, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
+    BrickId, Counters, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
 };
-use halocline_store::{Counts, Page, Spent};
+use halocline_platform::Spent;
+use halocline_store::Manifest;
 use serde::{Deserialize, Serialize};
 
 use super::Policy;
@@ -54,15 +55,15 @@ pub struct Kept {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Base {
     pub version: Version,
-    pub pages: BTreeMap<u32, Digest>,
+    pub manifests: BTreeMap<u32, Digest>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Setup {
     /// The [`Spec`], serialised once for all nodes.
     pub spec: Bytes,
-    /// The pages of each of [`Spec::reads`], for the shards that this node keeps.
-    pub pages: BTreeMap<(Stored, u32), Digest>,
+    /// The manifests of each of [`Spec::reads`], for the shards that this node keeps.
+    pub manifests: BTreeMap<(Stored, u32), Digest>,
 }
 
 /// The coordinator's fence, then a count. A higher ticket starts a failed task again.
@@ -76,7 +77,7 @@ pub enum ShardTask {
     /// By making it from nothing, which any node can do.
     Generate,
     /// By collecting these uploaded bricks from the shard's replicas.
-    Gather(Page),
+    Gather(Manifest),
     /// By copying it from nodes that have finished it.
     Copy { sealed: Sealed, from: Vec<Peer> },
 }
@@ -84,7 +85,7 @@ pub enum ShardTask {
 /// A shard that is whole and synced on some node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
-    pub page: Digest,
+    pub manifest: Digest,
     /// The proofs in its bricks' carries, less its own totals' proofs once for each brick that they
     /// reach. Over a stage this sums to zero, unless a total in the tree differs from its brick's.
     pub balance: u128,
@@ -109,7 +110,7 @@ pub struct Report {
     pub incarnation: u64,
     pub tasks: BTreeMap<u32, (Ticket, TaskState)>,
     pub bricks_done: u64,
-    pub counts: Counts,
+    pub counts: Counters,
     pub longest_wait: Duration,
     /// The time from its first order until it first had nothing left to do.
     pub finished_after: Option<Duration>,

@@ -10,9 +10,9 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use halocline_catalog::Job;
-use halocline_core::{BrickId, Digest, JobId, NodeId, Peer, Region, ShardId};
+use halocline_core::{BrickId, Counter, Counters, Digest, JobId, NodeId, Peer, Region, ShardId};
 use halocline_platform::Channel;
-use halocline_store::{Contents, Counts, Entry, Page};
+use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*};
@@ -20,12 +20,12 @@ pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*};
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const CHANNEL: Channel;
-    /// The count that its replies' bytes go to, besides `bytes_sent`.
-    const TRAFFIC: Option<&'static str>;
+    /// The counter that its replies' bytes are added to, besides [`Counter::BytesSent`].
+    const TRAFFIC: Option<Counter>;
 }
 
 macro_rules! calls {
-    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:literal)?;)*) => {
+    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:ident)?;)*) => {
         #[derive(Serialize, Deserialize)]
         pub enum Message { $($name($name)),* }
         $(
@@ -42,7 +42,7 @@ macro_rules! calls {
             impl Call for $name {
                 type Reply = $reply;
                 const CHANNEL: Channel = Channel::$channel;
-                const TRAFFIC: Option<&'static str> = [$(Some($traffic),)? None][0];
+                const TRAFFIC: Option<Counter> = [$(Some(Counter::$traffic),)? None][0];
             }
         )*
     };
@@ -71,7 +71,7 @@ calls! {
         orders: Vec<(Peer, Order)>,
         /// How long a node may be silent before it counts as down.
         max_wait: Duration,
-    } -> (Vec<Heard>, Counts);
+    } -> (Vec<Heard>, Counters);
 
     /// Tells a replica that a job has ended, and whether it may hold copies that were not committed.
     Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
@@ -83,11 +83,11 @@ calls! {
     Control Inspect { job: JobId, wants_chart: bool } -> Inspection;
 
     /// Asks for a total, a carry, or a reduction's results.
-    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedFace, Counts), "carry_bytes_sent";
+    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedFace, Counters), CarryBytesSent;
 
     /// Asks for cells at the edge of a brick of a stencil's input: the marks of all of them, and
     /// the values of any that lie in a `span` of time.
-    Bulk GetHalo { run: RunId, node: usize, brick: BrickId, cells: Region, span: Range<u64>, taker: NodeId } -> (Marks, Option<Parcel>, Counts), "halo_bytes_sent";
+    Bulk GetHalo { run: RunId, node: usize, brick: BrickId, cells: Region, span: Range<u64>, taker: NodeId } -> (Marks, Option<Parcel>, Counters), HaloBytesSent;
 
     /// Has a witness compute what the caller is about to give out.
     Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
@@ -96,29 +96,29 @@ calls! {
     Control GetDigest { question: Bytes } -> (NodeId, Digest);
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
-    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, "copy_bytes_sent";
+    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, CopyBytesSent;
 
     /// Asks for a brick's cells at every combination of `picks`.
-    Bulk GetSample { user: u64, shard: ShardId, page: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> Parcel;
+    Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> Parcel;
 
     Bulk GetContents { shard: ShardId, entry: Entry } -> Contents;
 
-    Bulk GetPage { shard: ShardId, hash: Digest } -> Page;
+    Bulk GetManifest { shard: ShardId, hash: Digest } -> Manifest;
 
     /// Asks for all of a small shard.
-    Bulk GetShard { user: u64, shard: ShardId, page: Digest } -> WholeShard, "copy_bytes_sent";
+    Bulk GetShard { user: u64, shard: ShardId, manifest: Digest } -> WholeShard, CopyBytesSent;
 
     /// Has a replica copy an uploaded brick.
     Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
 
     /// Asks for a tile of an import, for a replica, from a node that reads its files.
-    Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<Parcel>, "copy_bytes_sent";
+    Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<Parcel>, CopyBytesSent;
 
     /// Has a node do some work on files.
     Control Perform { user: String, chore: Chore } -> Bytes;
 
     /// Has a replica read its whole copy of a shard. The reply lists the bricks that are sound.
-    Control Check { shard: ShardId, page: Digest } -> Vec<BrickId>;
+    Control Check { shard: ShardId, manifest: Digest } -> Vec<BrickId>;
 
     /// Has a node test its hardware.
     Control RunTest { test: Test } -> Timing;

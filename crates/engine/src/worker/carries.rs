@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{BrickId, Column, Digest, Result, Scan};
+use halocline_core::{BrickId, Column, Counter, Digest, Result, Scan};
 use halocline_kernels::Scanner;
 
 use super::{run::Run, scan::hash, start::Goal, task::Supply, tree::Here};
@@ -95,7 +95,7 @@ impl Run {
                 if let Some(lanes) = self.reused_total(other_key).await {
                     return Ok(lanes);
                 }
-                self.exchange.add("totals_computed", 1);
+                self.exchange.add(Counter::TotalsComputed, 1);
             }
             let pass = task.open(&self.exchange).await?.start(Goal::Total, &self.exchange).await?;
             let (pass, ()) = self.summarise(role, pass, || (), cells, |(), _, _| ()).await?;

@@ -13,10 +13,11 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use halocline_core::{
-    Action, BrickId, DType, Digest, Node, Region, Result, Stencil, copy_cells, error,
+    Action, BrickId, Counter, Counters, DType, Digest, Node, Region, Result, Stencil, copy_cells,
+    error,
 };
 use halocline_kernels::tile;
-use halocline_store::{Buffer, Counts};
+use halocline_store::Buffer;
 
 use super::{
     run::Run,
@@ -85,7 +86,7 @@ impl Worker {
     pub(crate) async fn serve_halo(
         &self,
         GetHalo { run, node, brick, cells, span, taker }: GetHalo,
-    ) -> Result<(Marks, Option<Parcel>, Counts)> {
+    ) -> Result<(Marks, Option<Parcel>, Counters)> {
         let run = self.runs.find(run).await?;
         run.crosscheck.admit()?;
         let (question, bands) = run.rim_for(node, brick, &cells, &span)?;
@@ -109,7 +110,7 @@ impl Worker {
         });
         let (marks, parcel) = cutting
             .await
-            .ok_or_else(|| error!(Invalid, "the halo asked for is not on brick {brick}'s rim"))?;
+            .ok_or_else(|| error!(Internal, "the halo asked for is not on brick {brick}'s rim"))?;
         self.local.platform.host.reached("halo.before_send");
         Ok((marks, parcel, run.exchange.take()))
     }
@@ -119,7 +120,7 @@ impl Run {
     fn stencil(&self, node: usize) -> Result<(&Node, &Stencil)> {
         match self.formula.nodes.get(node) {
             Some(this @ Node { action: Action::Stencil(stencil), .. }) => Ok((this, stencil)),
-            _ => Err(error!(Invalid, "node {node} is not a stencil")),
+            _ => Err(error!(Internal, "node {node} is not a stencil")),
         }
     }
 
@@ -164,7 +165,7 @@ impl Run {
             let (marks, parcel, counts) =
                 self.local.peers.any(self.replicas(brick), &call, max_wait, &self.account).await?;
             self.account.merge(&counts);
-            self.account.add("most_rounds", 1);
+            self.account.add(Counter::MostRounds, 1);
             self.local.platform.host.reached("halo.received");
             let values = parcel.map(Values::Packed);
             Ok::<_, halocline_core::Error>(Halo { cells: call.cells, marks, values })

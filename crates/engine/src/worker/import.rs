@@ -26,7 +26,7 @@ const WITNESSES: usize = 4;
 impl Run {
     pub(super) async fn supply(&self) -> Result<&Supply> {
         let Op::Import { plan } = &self.stage.op else {
-            return Err(error!(Invalid, "job {} is not an import", self.id.stage.job));
+            return Err(error!(Internal, "job {} is not an import", self.id.stage.job));
         };
         let (local, account) = (self.local.clone(), self.account.clone());
         let (checks, nodes) = (self.crosscheck.clone(), || self.nodes_besides(&[], WITNESSES));
@@ -56,7 +56,7 @@ impl Run {
         ));
         let recipe = self.in_epoch(recipe);
         let _claim = self.claim(recipe).await;
-        let key = Key { recipe, brick, ..Key::default() };
+        let key = Key { cache_key: recipe, brick, ..Key::default() };
         let (entry, size, redone) = match self.reuse_brick(shard, key).await {
             Some((entry, size, _)) => (entry, size, Some(Vec::new())),
             None => {

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use halocline_core::{Action, Digest, Node, Region, Result, Scan, Stencil};
 use halocline_kernels::tile;
-use halocline_store::{Account, Brick, Contents, Store};
+use halocline_platform::Account;
+use halocline_store::{Brick, Contents, Store};
 
 use super::{
     carries::Carry,

@@ -13,7 +13,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use halocline_core::{ErrorKind, Result, error};
+use halocline_core::{Result, error};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -74,7 +74,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
             let made = made.unwrap_or_else(|| Err(stopped()));
             let bytes = match &made {
                 Ok(value) => Some(value.bytes()),
-                Err(cause) => (cause.kind == ErrorKind::Invalid).then_some(FAILURE_BYTES),
+                Err(cause) => (!cause.is_retryable()).then_some(FAILURE_BYTES),
             };
             shared.lock().settle(made_key, shelf, bytes, capacity);
             made
@@ -132,6 +132,6 @@ mod tests {
         get(0, Err(error!(Unavailable, "a replica is down"))).await.unwrap_err();
         assert_eq!(get(0, Ok(1)).await.unwrap(), 1);
         get(1, Err(error!(Invalid, "a cell does not fit"))).await.unwrap_err();
-        assert_eq!(get(1, Ok(1)).await.unwrap_err().kind, ErrorKind::Invalid);
+        assert_eq!(get(1, Ok(1)).await.unwrap_err().kind, halocline_core::ErrorKind::Invalid);
     }
 }

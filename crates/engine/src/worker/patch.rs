@@ -9,7 +9,7 @@ use std::{
 };
 
 use halocline_core::{BrickId, Region, Result, ShardId, Stored, Tiling, copy_cells, error};
-use halocline_store::{Brick, Buffer, Inheritance, Key, Packer, Page, Size};
+use halocline_store::{Brick, Buffer, Inheritance, Key, Manifest, Packer, Size};
 use tokio::sync::OnceCell;
 
 use super::{
@@ -20,15 +20,18 @@ use crate::{local::Producer, wire::Base};
 
 const NEW_CELLS: Stored = Stored::Stage(0);
 
-/// The version that a run patches, and its pages, each read when first needed.
+/// The version that a run patches, and its manifests, each read when first needed.
 pub struct Patched {
     base: Base,
-    pages: BTreeMap<u32, OnceCell<Page>>,
+    manifests: BTreeMap<u32, OnceCell<Manifest>>,
 }
 
 impl From<Base> for Patched {
     fn from(base: Base) -> Self {
-        Self { pages: base.pages.keys().map(|&shard| (shard, OnceCell::new())).collect(), base }
+        Self {
+            manifests: base.manifests.keys().map(|&shard| (shard, OnceCell::new())).collect(),
+            base,
+        }
     }
 }
 
@@ -40,7 +43,7 @@ impl Run {
         written: &Region,
     ) -> Result<Made> {
         let patched =
-            self.patched.as_ref().ok_or_else(|| error!(Invalid, "a patch needs a base"))?;
+            self.patched.as_ref().ok_or_else(|| error!(Internal, "a patch needs a base"))?;
         let base = &patched.base.version;
         let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
         let (new, is_shared) = (cells.intersect(written), base.layout == self.layout);
@@ -76,7 +79,7 @@ impl Run {
             .local
             .write_brick(
                 shard,
-                Key::in_line(self.lineage, brick),
+                Key::in_lineage(self.lineage, brick),
                 (dtype, tiling),
                 Box::new(splice),
                 &self.account,
@@ -102,15 +105,18 @@ impl Run {
 
     async fn base_brick(
         &self,
-        Patched { base, pages }: &Patched,
+        Patched { base, manifests }: &Patched,
         brick: BrickId,
     ) -> Result<Source> {
         let shard = base.version.cells.shard(self.layout.shard_of(brick));
-        let lacking = || error!(Corrupt, "the manifest lacks shard {}", shard.index);
-        let (&hash, page) =
-            base.pages.get(&shard.index).zip(pages.get(&shard.index)).ok_or_else(lacking)?;
-        let read = || self.local.store.blocking(move |store| store.page(shard, hash));
-        Ok(Source { shard, entry: page.get_or_try_init(read).await?.entry(brick)? })
+        let lacking = || error!(Corrupt, "the version lacks shard {}", shard.index);
+        let (&hash, manifest) = base
+            .manifests
+            .get(&shard.index)
+            .zip(manifests.get(&shard.index))
+            .ok_or_else(lacking)?;
+        let read = || self.local.store.blocking(move |store| store.manifest(shard, hash));
+        Ok(Source { shard, entry: manifest.get_or_try_init(read).await?.entry(brick)? })
     }
 }
 

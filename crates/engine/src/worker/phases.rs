@@ -1,7 +1,7 @@
 //! What each of a run's bricks is doing, for anyone who watches.
 
 use halocline_core::BrickId;
-use halocline_store::{Activity, Lap};
+use halocline_platform::{Activity, Lap};
 
 use super::run::Run;
 use crate::{

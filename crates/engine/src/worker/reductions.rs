@@ -8,7 +8,9 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use halocline_core::{Action, BrickId, Choice, Digest, Peer, Reduce, Region, Result, error};
+use halocline_core::{
+    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, error,
+};
 use halocline_kernels::{Reducer, Tally};
 use halocline_store::Buffer;
 use tokio::time::Instant;
@@ -143,7 +145,7 @@ impl Run {
             role == Role::Author && self.has_small_totals(node, reduce, cells.len(reduce.axis));
         let making = async {
             let _room = room;
-            self.exchange.add("totals_computed", is_stored.into());
+            self.exchange.add(Counter::TotalsComputed, is_stored.into());
             self.add_up(tree, reduce, vec![task], seed, role).await
         };
         let claim = self.claim_of(tree, Term::Brick(brick), Cost::Pass)?;
@@ -205,7 +207,7 @@ impl Run {
         role: Role,
     ) -> Result<Vec<Bytes>> {
         let Portion::Lanes { lanes: (first, last), groups } = portion else {
-            return Err(error!(Invalid, "only lanes have totals"));
+            return Err(error!(Internal, "only lanes have totals"));
         };
         let (axis, groups, brick) = (reduce.axis, groups.0..groups.1, tasks[0].brick);
         let (reducer, mut whole) = (self.reducer(node, reduce), self.cells_read(node, brick)?);
@@ -230,7 +232,7 @@ impl Run {
         let (tallies, totals) = Default::default();
         let adding = Adding { reducer, axis, whole, lanes, groups, seed, passes, tallies, totals };
         let added = self.local.in_steps(&self.exchange, bytes, adding, Adding::advance).await?;
-        self.exchange.add("summarise_us", started.elapsed().as_micros() as u64);
+        self.exchange.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
         Ok(added.totals.into_iter().map(|lane| self.computed("total", lane)).collect())
     }
 
@@ -253,7 +255,7 @@ impl Run {
     /// Turns a portion's total into its results.
     pub async fn conclude(&self, tree: Tree, reduce: &Reduce, total: Face) -> Result<Face> {
         let Portion::Lanes { lanes: (first, last), groups } = tree.portion else {
-            return Err(error!(Invalid, "only lanes have results"));
+            return Err(error!(Internal, "only lanes have results"));
         };
         let (node, axis) = (self.formula.nodes[tree.node].clone(), reduce.axis);
         let origin = node.domain.0[axis].start;

@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
-use halocline_core::{Action, BrickId, Column, Digest, Formula, Layout, Scan, Subtree, error};
+use halocline_core::{
+    Action, BrickId, Column, Counter, Digest, Formula, Layout, Scan, Subtree, error,
+};
 use halocline_store::Key;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -109,7 +111,7 @@ impl Run {
     pub async fn leg(self: &Arc<Self>, brick: BrickId) -> Option<Leg<'_>> {
         let relay = self.relay.as_ref()?;
         // A rerun finds most totals stored, and links most bricks.
-        self.forerunner(Key::in_line(self.lineage, brick).line).is_none().then_some(())?;
+        self.forerunner(Key::in_lineage(self.lineage, brick).lineage_key).is_none().then_some(())?;
         let (next, baton) = oneshot::channel();
         let column = self.column(relay.scans[0], brick).ok()?;
         if column.dependants() > 0 {
@@ -159,7 +161,7 @@ impl Run {
             let stopped = move |_| error!(Unavailable, "brick {brick} was not finished");
             let (run, lanes) = (self.clone(), lanes.clone().map(move |it| it.map_err(stopped)));
             let making = async move {
-                let lanes = lanes.inspect(|_| run.exchange.add("totals_computed", 1));
+                let lanes = lanes.inspect(|_| run.exchange.add(Counter::TotalsComputed, 1));
                 Ok(Answer::Face(confirmed(node, brick, run.total(key, lanes).await?)))
             };
             let question = Question::Face { tree, term: Term::Brick(brick), role: Role::Author };

@@ -12,8 +12,8 @@ use halocline_core::{
     BrickId, Choice, Digest, Formula, Layout, Node, Peer, Placement, Region, ReplicaSet, Result,
     ShardId, Stage, StageId, Stored, ensure, error,
 };
-use halocline_platform::Share;
-use halocline_store::{Account, Activity, Brick, Entry, Page, Stopwatch, Store};
+use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
+use halocline_store::{Brick, Entry, Manifest, Store};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
@@ -86,11 +86,11 @@ pub struct Run {
 
 struct Routes {
     placement: Placement,
-    /// The pages that this node keeps of what the stage reads, each read when first needed.
-    pages: BTreeMap<(Stored, u32), LazyPage>,
+    /// The manifests that this node keeps of what the stage reads, each read when first needed.
+    manifests: BTreeMap<(Stored, u32), LazyManifest>,
 }
 
-type LazyPage = (Digest, Arc<OnceCell<Page>>);
+type LazyManifest = (Digest, Arc<OnceCell<Manifest>>);
 
 /// A brick on this node's disk.
 #[derive(Clone, Copy)]
@@ -116,8 +116,11 @@ impl Run {
             epoch,
             policy,
         } = postcard::from_bytes(&setup.spec)?;
-        let pages =
-            setup.pages.into_iter().map(|(shard, hash)| (shard, (hash, Arc::default()))).collect();
+        let manifests = setup
+            .manifests
+            .into_iter()
+            .map(|(shard, hash)| (shard, (hash, Arc::default())))
+            .collect();
         let formula = stage.formula().cloned().unwrap_or_default();
         let depths = formula.depths();
         ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
@@ -127,13 +130,13 @@ impl Run {
             made.map(|(cells, dtype)| cells.cells() * dtype.size() as u64).fold(0, u64::max);
         let is_small = bytes.saturating_mul(local.catalog.copies().into())
             <= SMALL_BYTES * placement.nodes().len() as u64;
-        let account = if is_small { Account::small } else { Account::new };
-        let account = |urgent| account(Share { user, job: id.stage.job.0, urgent });
+        let priority = if is_small { Priority::Small } else { Priority::Large };
+        let account = |priority| Account::new(Share { user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
         let stopwatch = Stopwatch::new(cores);
         let copies = layout.positions(&stage.extent()).cells() * u64::from(local.catalog.copies());
         let nodes_a_copy = placement.nodes().len() as f64 / f64::from(local.catalog.copies());
-        let exchange = account(true).timed(&stopwatch, Activity::Summarise);
+        let exchange = account(priority.awaited()).timed(&stopwatch, Activity::Summarise);
         let (catalog, peers) = (local.catalog.clone(), local.peers.clone());
         let host = local.platform.host.clone();
         let crosscheck = CrossCheck::new(id, policy, catalog, peers, host, exchange.clone());
@@ -144,9 +147,9 @@ impl Run {
             relay: Relay::of(&formula, &layout, nodes_a_copy, cores),
             outlines: formula.nodes.iter().map(Node::outline).collect(),
             bricks_a_node: copies / placement.nodes().len().max(1) as u64,
-            routes: Mutex::new(Routes { placement, pages }),
+            routes: Mutex::new(Routes { placement, manifests }),
             bricks: OnceCell::new(),
-            account: account(false).timed(&stopwatch, Activity::Compute),
+            account: account(priority).timed(&stopwatch, Activity::Compute),
             exchange,
             apply_turns: Semaphore::new(cores + 2),
             summary_turns: Semaphore::new(cores + 1),
@@ -184,7 +187,7 @@ impl Run {
     pub fn reroute(&self, newer: &Self) {
         let (mut routes, mut newer) = (self.routes.lock(), newer.routes.lock());
         routes.placement = std::mem::take(&mut newer.placement);
-        routes.pages.append(&mut newer.pages);
+        routes.manifests.append(&mut newer.manifests);
     }
 
     /// Starts each task that is new, or that failed under an older ticket.
@@ -212,7 +215,7 @@ impl Run {
     }
 
     async fn perform(self: Arc<Self>, shard: u32, task: ShardTask) {
-        let _rush = self.account.is_small.then(|| self.local.workers().rush());
+        let _window = self.local.workers().window_for(self.account.priority());
         let state = self.make_shard(shard, task).await;
         self.news.send_modify(|news| {
             news.tasks.entry(shard).and_modify(|(_, held)| *held = state);
@@ -285,15 +288,17 @@ impl Run {
 
     pub async fn source(&self, stored: Stored, brick: BrickId) -> Result<Source> {
         let index = self.layout.shard_of(brick);
-        let kept =
-            self.reads.get(&stored).zip(self.routes.lock().pages.get(&(stored, index)).cloned());
-        let (stage, (hash, page)) =
+        let kept = self
+            .reads
+            .get(&stored)
+            .zip(self.routes.lock().manifests.get(&(stored, index)).cloned());
+        let (stage, (hash, manifest)) =
             kept.ok_or_else(|| error!(Unavailable, "this node does not keep brick {brick}"))?;
         let shard = stage.shard(index);
-        let page = page
-            .get_or_try_init(|| self.local.store.blocking(move |store| store.page(shard, hash)))
+        let manifest = manifest
+            .get_or_try_init(|| self.local.store.blocking(move |store| store.manifest(shard, hash)))
             .await?;
-        Ok(Source { shard, entry: page.entry(brick)? })
+        Ok(Source { shard, entry: manifest.entry(brick)? })
     }
 
     pub async fn open(self: &Arc<Self>, source: Source, account: &Account) -> Result<Brick> {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::BoxFuture;
-use halocline_core::{BrickId, Digest, Result, error};
+use halocline_core::{BrickId, Counter, Digest, Result, error};
 use tokio::{sync::watch, time::timeout};
 
 use super::{claims::Claims, halos::Rim, run::Run};
@@ -113,7 +113,7 @@ impl Run {
     ) -> Pending<Answer> {
         let key = ((self.id, question), question.level());
         let (answer, readers) = self.worker.runs.memo.get(key, &self.stop, make);
-        self.exchange.add("most_readers", readers);
+        self.exchange.add(Counter::MostReaders, readers);
         answer
     }
 }

@@ -1,13 +1,12 @@
-//! Making one shard: each of its bricks by reuse or by computing, and then its page.
+//! Making one shard: each of its bricks by reuse or by computing, and then its manifest.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, future::BoxFuture, stream};
-use halocline_core::{
-    Action, BrickId, Digest, Error, ErrorKind, Op, Peer, Region, Result, ShardId, error,
-};
+use halocline_core::{Action, BrickId, Digest, Error, Op, Peer, Region, Result, ShardId, error};
 use halocline_kernels::Generator;
-use halocline_store::{Activity, Entry, Key, Page, Size};
+use halocline_platform::Activity;
+use halocline_store::{Entry, Key, Manifest, Size};
 use tokio::time::Instant;
 
 use super::{
@@ -71,13 +70,15 @@ impl Run {
         let shard = self.id.stage.shard(index);
         let sealed = match task {
             ShardTask::Compute | ShardTask::Generate => self.compute_shard(shard).await,
-            ShardTask::Gather(page) => {
-                self.gather_shard(shard, &page, &self.replicas_of(index)).await
+            ShardTask::Gather(manifest) => {
+                self.gather_shard(shard, &manifest, &self.replicas_of(index)).await
             }
             ShardTask::Copy { sealed, from } => {
                 match self.worker.replicator.fetch_shard(shard, &sealed, &from, &self.account).await
                 {
-                    Ok(page) => self.gather_shard(shard, &page, &from).await.map(|_| sealed),
+                    Ok(manifest) => {
+                        self.gather_shard(shard, &manifest, &from).await.map(|_| sealed)
+                    }
                     Err(error) => Err(error.into()),
                 }
             }
@@ -110,12 +111,12 @@ impl Run {
     async fn gather_shard(
         &self,
         shard: ShardId,
-        page: &Page,
+        manifest: &Manifest,
         from: &[Peer],
     ) -> Result<Sealed, Shortfall> {
         let gather = |brick| -> BoxFuture<Result<Made>> {
             Box::pin(async move {
-                let (entry, _phase) = (page.entry(brick)?, self.enter(brick, Phase::Copying));
+                let (entry, _phase) = (manifest.entry(brick)?, self.enter(brick, Phase::Copying));
                 self.worker.replicator.fetch_brick(shard, entry, from, &self.account).await?;
                 let account = self.account.clone();
                 let size = self
@@ -130,7 +131,7 @@ impl Run {
                 })
             })
         };
-        self.seal(shard, page.0.keys().copied().collect(), 2, gather).await
+        self.seal(shard, manifest.0.keys().copied().collect(), 2, gather).await
     }
 
     /// Gets every brick that can be had, `window` at a time, and seals the shard if that is all.
@@ -141,21 +142,22 @@ impl Run {
         window: usize,
         get: impl Fn(BrickId) -> BoxFuture<'a, Result<Made>>,
     ) -> Result<Sealed, Shortfall> {
-        let (mut page, mut sealed, mut shortfall) = (Page::default(), Sealed::default(), None);
+        let (mut manifest, mut sealed, mut shortfall) =
+            (Manifest::default(), Sealed::default(), None);
         let mut results = stream::iter(bricks)
             .map(|brick| futures::FutureExt::map(get(brick), move |made| (brick, made)))
             .buffer_unordered(window);
         while let Some((brick, made)) = results.next().await {
             match made {
                 Ok(made) => {
-                    page.0.insert(brick, made.entry);
+                    manifest.0.insert(brick, made.entry);
                     sealed.balance = sealed.balance.wrapping_add(made.balance);
                     sealed.stored_bytes += made.size.stored;
                     sealed.shared_bytes += made.size.shared;
                     sealed.reused.extend(made.redone.is_some().then_some(brick));
                     sealed.redone.extend(made.redone.into_iter().flatten());
                 }
-                Err(error) if error.kind == ErrorKind::Invalid => return Err(error.into()),
+                Err(error) if !error.is_retryable() => return Err(error.into()),
                 Err(error) => shortfall.get_or_insert_with(|| Shortfall::from(error)).1.push(brick),
             }
         }
@@ -163,8 +165,8 @@ impl Run {
             return Err(shortfall);
         }
         let _sealing = self.stopwatch.lap(Activity::Write);
-        self.local.store.seal(shard, &page, &self.account).await?;
-        Ok(Sealed { page: page.hash(), ..sealed })
+        self.local.store.seal(shard, &manifest, &self.account).await?;
+        Ok(Sealed { manifest: manifest.hash(), ..sealed })
     }
 
     async fn list_bricks(
@@ -201,7 +203,7 @@ impl Run {
 
     async fn compute_brick(self: &Arc<Self>, shard: ShardId, brick: BrickId) -> Result<Made> {
         let cells = self.layout.clip(brick, &self.stage.output).expect("the brick is the output's");
-        let line = Key::in_line(self.lineage, brick).line;
+        let line = Key::in_lineage(self.lineage, brick).lineage_key;
         let root = Vec::from_iter(self.formula.nodes.len().checked_sub(1));
         let bytes = self.task_bytes(brick, &root);
         let leg = self.leg(brick).await;
@@ -219,8 +221,8 @@ impl Run {
         });
 
         let _claim = self.claim(key).await;
-        let key = Key { recipe: key, line, brick };
-        let ((entry, size, witnesses), redone) = match self.reuse_brick(shard, key).await {
+        let key = Key { cache_key: key, lineage_key: line, brick };
+        let ((entry, size, total_hashes), redone) = match self.reuse_brick(shard, key).await {
             Some(found) => (found, Some(Vec::new())),
             None => {
                 let Remainder { producer, cells: redone, promises } = match start {
@@ -243,7 +245,7 @@ impl Run {
         let term = |((node, incoming, dependants), total): ((_, u128, u64), _)| {
             incoming.wrapping_sub(proof(node, brick, total).wrapping_mul(dependants.into()))
         };
-        let balance = proofs.into_iter().zip(witnesses).map(term).fold(0, u128::wrapping_add);
+        let balance = proofs.into_iter().zip(total_hashes).map(term).fold(0, u128::wrapping_add);
         Ok(Made { entry, size, balance, redone })
     }
 
@@ -263,7 +265,7 @@ impl Run {
                 (self.key_of(cells, &keys), Start::From(task))
             }
             Op::Upload | Op::Import { .. } | Op::Patch { .. } => {
-                return Err(error!(Invalid, "an upload's cells must be sent"));
+                return Err(error!(Internal, "an upload's cells must be sent"));
             }
             Op::Generate { seed, time_axis, field } => {
                 let (shape, size) = (self.stage.output.shape(), self.stage.dtype.size());
@@ -282,18 +284,18 @@ impl Run {
         Ok(Recipe { key, start })
     }
 
-    /// Links in an earlier brick with this recipe. Gives its entry, size and witnesses.
+    /// Links in an earlier brick with this recipe. Gives its entry, size and total hashes.
     pub(super) async fn reuse_brick(
         &self,
         shard: ShardId,
         key: Key,
     ) -> Option<(Entry, Size, Vec<Digest>)> {
-        let (found, from) = self.local.store.find(key.recipe).filter(|_| self.reuse)?;
+        let (found, from) = self.local.store.find(key.cache_key).filter(|_| self.reuse)?;
         let (earlier, entry) = (Source { shard: from, entry: found }, Entry { key, ..found });
-        if !self.inspector.approves(self, earlier, key.line).await {
+        if !self.inspector.approves(self, earlier, key.lineage_key).await {
             return None;
         }
         let brick = self.link(earlier, shard, entry).await.ok()?;
-        Some((entry, Size::linked(brick.stored_bytes()), brick.contents().witnesses.clone()))
+        Some((entry, Size::linked(brick.stored_bytes()), brick.contents().total_hashes.clone()))
     }
 }

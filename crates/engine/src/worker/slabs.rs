@@ -111,7 +111,7 @@ impl Producer for Slabs {
         self.pass.memory_bytes()
     }
 
-    fn witnesses(&self) -> Vec<Digest> {
+    fn total_hashes(&self) -> Vec<Digest> {
         self.pass.scans().map(Lanes::witness).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use halocline_core::{Action, Region, Result, Tiling};
-use halocline_store::Account;
+use halocline_platform::Account;
 
 use super::{
     marks::Opened,

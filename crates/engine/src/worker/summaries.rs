@@ -1,7 +1,7 @@
 //! Passes whose results other bricks wait for, and the store of totals that spares them.
 
 use bytes::Bytes;
-use halocline_core::{Digest, Region, Result};
+use halocline_core::{Counter, Digest, Region, Result};
 use tokio::time::Instant;
 
 use super::{
@@ -43,7 +43,7 @@ impl Run {
             pass.advance(wanted, |position, tile| fold(state, position, tile))
         });
         let (pass, state, ..) = working.await?;
-        self.exchange.add("summarise_us", started.elapsed().as_micros() as u64);
+        self.exchange.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
         Ok((pass, state))
     }
 
@@ -64,7 +64,7 @@ impl Run {
 
     /// As [`Run::stored_total`], for one that the job's stats count.
     pub async fn reused_total(&self, key: Digest) -> Option<Vec<Bytes>> {
-        self.stored_total(key).await.inspect(|_| self.exchange.add("totals_reused", 1))
+        self.stored_total(key).await.inspect(|_| self.exchange.add(Counter::TotalsReused, 1))
     }
 
     pub async fn stored_total(&self, key: Digest) -> Option<Vec<Bytes>> {

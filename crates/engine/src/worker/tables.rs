@@ -14,7 +14,8 @@ use halocline_core::{
     BrickId, Choice, DType, Digest, Gather, Index, Layout, Node, Region, Result, Stored, Table,
     Tiling, copy_cells, ensure, error,
 };
-use halocline_store::{Account, Brick, Buffer};
+use halocline_platform::Account;
+use halocline_store::{Brick, Buffer};
 
 use super::{
     run::Run,
@@ -53,7 +54,7 @@ enum Tiles {
 
 impl Run {
     fn table(&self, stored: Stored) -> Result<&Kept> {
-        self.tables.get(&stored).ok_or_else(|| error!(Invalid, "the order lacks {stored:?}"))
+        self.tables.get(&stored).ok_or_else(|| error!(Internal, "the order lacks {stored:?}"))
     }
 
     /// A hash that stands for what some cells take of a table.
@@ -65,8 +66,8 @@ impl Run {
             }
             Table::Stored(stored) => {
                 let Kept { layout, located, .. } = self.table(*stored)?;
-                let pages = layout.shards(&taken).into_iter().map(|it| located.pages.get(&it));
-                Digest::of_value(&pages.collect::<Vec<_>>())
+                let manifests = layout.shards(&taken).into_iter().map(|it| located.pages.get(&it));
+                Digest::of_value(&manifests.collect::<Vec<_>>())
             }
         };
         Ok(Digest::of_value(&(taken, gather.lookups(cells), table)))
@@ -123,8 +124,8 @@ impl Run {
     ) -> Result<(BrickId, Piece)> {
         let (local, index) = (&self.local, layout.shard_of(brick));
         let [part, stored] = [taken, region].map(|it| layout.clip(brick, it));
-        let lacking = || error!(Invalid, "the table lacks brick {brick}");
-        let ((mut part, stored), &page) =
+        let lacking = || error!(Internal, "the table lacks brick {brick}");
+        let ((mut part, stored), &manifest) =
             part.zip(stored).zip(located.pages.get(&index)).ok_or_else(lacking)?;
         // Whole tiles of groups make the same piece for a year with a leap day and one without.
         let stored = layout.tiling(&stored);
@@ -139,7 +140,7 @@ impl Run {
         if replicas.all().contains(local.me()) {
             let account = account.clone();
             let opening = local.store.blocking(move |store| {
-                let entry = store.find_page(shard, page)?.entry(brick)?;
+                let entry = store.find_manifest(shard, manifest)?.entry(brick)?;
                 ensure!(store.has(shard, entry), Unavailable, "this copy is missing or damaged");
                 store.brick(shard, entry, &account)
             });
@@ -153,7 +154,7 @@ impl Run {
         let fetching = async move {
             let fetch = |tiles: Range<u64>| async {
                 let count = tiles.end - tiles.start;
-                let (user, brick) = (account.share.user, Named::InPage { page, brick });
+                let (user, brick) = (account.share.user, Named::InManifest { manifest, brick });
                 let call = GetTiles { user, shard, brick, cells: part.clone(), tiles };
                 let parcels = run
                     .local

@@ -92,7 +92,8 @@ impl Run {
         goals: &[usize],
         is_lazy: bool,
     ) -> Result<Task> {
-        let is_lazy = is_lazy || self.forerunner(Key::in_line(self.lineage, brick).line).is_some();
+        let is_lazy =
+            is_lazy || self.forerunner(Key::in_lineage(self.lineage, brick).lineage_key).is_some();
         let supply = |node: usize| async move {
             let cells = self.cells_made(node, brick)?;
             let supply = match &self.formula.nodes[node].action {
@@ -178,5 +179,5 @@ impl Run {
 }
 
 fn unused(brick: BrickId) -> halocline_core::Error {
-    error!(Invalid, "the job does not read brick {brick}")
+    error!(Internal, "the job does not read brick {brick}")
 }

@@ -12,10 +12,10 @@ use futures::{
     future::{BoxFuture, OptionFuture, join},
 };
 use halocline_core::{
-    Action, BrickId, Column, DType, Digest, Fold, Peer, Reduce, Result, Scan, ScanKind, Subtree,
-    error,
+    Action, BrickId, Column, Counter, Counters, DType, Digest, Fold, Peer, Reduce, Result, Scan,
+    ScanKind, Subtree, error,
 };
-use halocline_store::{Account, Counts};
+use halocline_platform::Account;
 use tokio::time::timeout;
 
 use super::{
@@ -81,7 +81,7 @@ impl Worker {
     pub(crate) async fn serve_face(
         &self,
         GetFace { run, tree, term }: GetFace,
-    ) -> Result<(PackedFace, Counts)> {
+    ) -> Result<(PackedFace, Counters)> {
         let run = self.runs.find(run).await?;
         let face = run.give_out(tree, term).await?;
         let (dtype, compress) = (run.face_dtype(tree.node, term), self.local.settings.compress);
@@ -116,7 +116,7 @@ impl Run {
     pub fn column(&self, node: usize, through: BrickId) -> Result<Column<'_>> {
         let this = self.formula.nodes.get(node);
         let column = this.and_then(|this| Column::of(&self.layout, this, &this.reads(), through));
-        column.ok_or_else(|| error!(Invalid, "node {node} has no tree"))
+        column.ok_or_else(|| error!(Internal, "node {node} has no tree"))
     }
 
     /// Gets two terms at once. Those of the block `here` are evaluated on this node.
@@ -165,7 +165,7 @@ impl Run {
         account.merge(&counts);
         let dtype = self.face_dtype(tree.node, term);
         let face = self.exchange.compute(self.local.workers(), move || face.unpack(dtype)).await?;
-        account.add("most_rounds", face.rounds + 1);
+        account.add(Counter::MostRounds, face.rounds + 1);
         Ok(Face { rounds: face.rounds + 1, ..face })
     }
 
@@ -266,7 +266,7 @@ impl Run {
         }
         match self.ask_both(tree, operands(&column, term), here, &self.exchange).await? {
             [Some(earlier), Some(later)] => Ok(self.combine(tree.node, earlier, later).await),
-            _ => Err(error!(Invalid, "{term:?} is not a sum of two terms")),
+            _ => Err(error!(Internal, "{term:?} is not a sum of two terms")),
         }
     }
 

@@ -6,7 +6,7 @@
 use std::{fs, io, ops::Range, path::PathBuf, sync::Arc};
 
 use super::workers::Threads;
-use crate::{File, Stat};
+use crate::{File, Priority, Stat};
 
 pub(super) struct Cached {
     pub file: fs::File,
@@ -37,7 +37,7 @@ impl File for Cached {
             Ok(())
         };
         // It is only a hint, so a failure does not matter.
-        self.workers.read_ahead(Box::new(move || drop(load())));
+        self.workers.read_ahead(Priority::Large, Box::new(move || drop(load())));
         true
     }
 

@@ -90,8 +90,8 @@ impl Disk for Folder {
             Access::Read => Arc::new(Cached { file: open()?, path, workers: self.workers.clone() }),
             Access::Write => Arc::new(open()?),
             Access::Direct | Access::DirectRead => Arc::new(direct(open()?)?),
-            Access::Stream { is_bulk } => {
-                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone(), is_bulk))
+            Access::Stream(priority) => {
+                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone(), priority))
             }
         })
     }

@@ -18,16 +18,17 @@ impl<T> FairQueue<T> {
 
     pub fn push(&mut self, share: Share, task: T) {
         let tasks = self.0.join(share.user).join(share.job);
-        if share.urgent { &mut tasks.urgent } else { &mut tasks.other }.push_back(task);
+        if share.priority.is_awaited() {
+            tasks.awaited.push_back((share, task));
+        } else {
+            tasks.other.push_back((share, task));
+        }
     }
 
     /// The next task. Its time must be [charged](Self::charge) when it ends.
     pub fn pop(&mut self) -> Option<(Share, T)> {
-        let (user, jobs) = self.0.choose()?;
-        let (job, tasks) = jobs.choose()?;
-        let urgent = !tasks.urgent.is_empty();
-        let task = if urgent { &mut tasks.urgent } else { &mut tasks.other }.pop_front()?;
-        Some((Share { user, job, urgent }, task))
+        let tasks = self.0.choose()?.choose()?;
+        tasks.awaited.pop_front().or_else(|| tasks.other.pop_front())
     }
 
     pub fn charge(&mut self, share: Share, time: Duration) {
@@ -35,14 +36,15 @@ impl<T> FairQueue<T> {
     }
 }
 
+/// One job's tasks. Those that other nodes are waiting for go first.
 struct Tasks<T> {
-    urgent: VecDeque<T>,
-    other: VecDeque<T>,
+    awaited: VecDeque<(Share, T)>,
+    other: VecDeque<(Share, T)>,
 }
 
 impl<T> Default for Tasks<T> {
     fn default() -> Self {
-        Self { urgent: VecDeque::new(), other: VecDeque::new() }
+        Self { awaited: VecDeque::new(), other: VecDeque::new() }
     }
 }
 
@@ -83,13 +85,13 @@ impl<Q: Default> Level<Q> {
         &mut claimant.queue
     }
 
-    fn choose(&mut self) -> Option<(u64, &mut Q)> {
+    fn choose(&mut self) -> Option<&mut Q> {
         let waiting = self.claimants.iter_mut().filter(|claimant| claimant.waiting > 0);
         let chosen = waiting.min_by_key(|claimant| claimant.used)?;
         self.clock = chosen.used;
         chosen.waiting -= 1;
         chosen.running += 1;
-        Some((chosen.id, &mut chosen.queue))
+        Some(&mut chosen.queue)
     }
 
     fn charge(&mut self, id: u64, time: Duration, within: impl FnOnce(&mut Q)) {
@@ -107,12 +109,13 @@ impl<Q: Default> Level<Q> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Priority::{Large, LargeAwaited};
 
     /// Each task is a name and its length in milliseconds.
     type Queue = FairQueue<(char, u64)>;
 
     fn add(queue: &mut Queue, user: u64, job: u64, task: (char, u64), count: usize) {
-        (0..count).for_each(|_| queue.push(Share { user, job, urgent: false }, task));
+        (0..count).for_each(|_| queue.push(Share { user, job, priority: Large }, task));
     }
 
     fn run(queue: &mut Queue, count: usize) -> String {
@@ -156,10 +159,12 @@ mod tests {
     }
 
     #[test]
-    fn urgent_tasks_lead_their_job_and_nothing_is_remembered_at_rest() {
+    fn awaited_tasks_lead_their_job_and_nothing_is_remembered_at_rest() {
         let mut queue = Queue::new();
-        for (name, urgent) in [('a', false), ('B', true), ('c', false), ('D', true)] {
-            queue.push(Share { user: 1, job: 1, urgent }, (name, 1));
+        for (name, priority) in
+            [('a', Large), ('B', LargeAwaited), ('c', Large), ('D', LargeAwaited)]
+        {
+            queue.push(Share { user: 1, job: 1, priority }, (name, 1));
         }
         assert_eq!(run(&mut queue, 4), "BDac");
         assert!(queue.0.claimants.is_empty());

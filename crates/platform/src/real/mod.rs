@@ -4,7 +4,7 @@ mod cached;
 mod disk;
 mod fair;
 mod stream;
-mod traffic;
+mod windows;
 mod workers;
 
 use std::{
@@ -19,7 +19,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 
-use crate::{Host, Network, Platform, Usage};
+use crate::{Host, Network, Platform, Usage, named::NamedDisk};
 
 /// The unit in which Linux counts a process's reads from disk.
 const SECTOR_BYTES: u64 = 512;
@@ -29,10 +29,10 @@ const SECTOR_BYTES: u64 = 512;
 /// The folder is made if need be, and stays locked against other nodes while its disk is in use.
 pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result<Platform> {
     let folder = disk::Locked::new(dir)?;
-    let workers = Arc::new(workers::Threads::new(threads, traffic::Traffic::new(&folder.root)?));
+    let workers = Arc::new(workers::Threads::new(threads, windows::Windows::new(&folder.root)?));
     Ok(Platform {
         host: Arc::new(System),
-        disk: Arc::new(folder.disk(workers.clone())),
+        disk: Arc::new(NamedDisk(Arc::new(folder.disk(workers.clone())))),
         network,
         workers,
     })

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::workers::Threads;
-use crate::{DIRECT_ALIGN, File, Stat, Workers};
+use crate::{DIRECT_ALIGN, File, Priority, Stat};
 
 /// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
@@ -31,14 +31,19 @@ pub(super) struct Stream {
     cached: fs::File,
     direct: Arc<fs::File>,
     workers: Arc<Threads>,
-    is_bulk: bool,
+    priority: Priority,
     /// Each with the number of its bytes that are still to be read.
     blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
 }
 
 impl Stream {
-    pub fn new(cached: fs::File, direct: fs::File, workers: Arc<Threads>, is_bulk: bool) -> Self {
-        Self { cached, direct: Arc::new(direct), workers, is_bulk, blocks: Mutex::default() }
+    pub fn new(
+        cached: fs::File,
+        direct: fs::File,
+        workers: Arc<Threads>,
+        priority: Priority,
+    ) -> Self {
+        Self { cached, direct: Arc::new(direct), workers, priority, blocks: Mutex::default() }
     }
 
     fn take(&self, wanted: Range<u64>) -> Option<Arc<Block>> {
@@ -87,7 +92,7 @@ impl File for Stream {
         let read = Box::new(move || {
             block.bytes.get_or_init(|| read_aligned(&file, &block.range));
         });
-        if self.is_bulk { self.workers.read_ahead(read) } else { self.workers.spawn_io(read) }
+        self.workers.read_ahead(self.priority, read);
     }
 
     fn stat(&self) -> io::Result<Stat> {

@@ -11,8 +11,8 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{fair::FairQueue, traffic::Traffic};
-use crate::{Rush, Share, Task, Workers};
+use super::{fair::FairQueue, windows::Windows};
+use crate::{Priority, PriorityWindow, Share, Task, Workers};
 
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -20,40 +20,52 @@ const IDLE: Duration = Duration::from_secs(10);
 const NICENESS: i32 = 5;
 
 /// With one share for all, a fair queue is first in, first out.
-const IO_SHARE: Share = Share { user: 0, job: 0, urgent: false };
+const IO_SHARE: Share = Share::outside_jobs(0);
 
 pub(super) struct Threads {
+    /// Computes for large jobs.
     compute: Arc<Pool>,
-    /// Not niced, so the kernel lets a small job interrupt a large one, and shares about 3 to 1.
+    /// Computes for small jobs. These threads are not niced, so the kernel lets them interrupt the
+    /// others, and gives them about three quarters of a contended core.
     small: Arc<Pool>,
     io: Arc<Pool>,
+    /// Writes and deletes for large work.
     bulk: Arc<Pool>,
+    /// Reads ahead for large work.
     ahead: Arc<Pool>,
-    traffic: Arc<Traffic>,
+    windows: Arc<Windows>,
 }
 
 impl Threads {
-    pub fn new(cores: usize, traffic: Traffic) -> Self {
+    pub fn new(cores: usize, windows: Windows) -> Self {
         // Only Linux gives each thread a priority of its own.
         let base = rustix::process::getpriority_process(None).ok();
-        let priority = base.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
+        let niceness = base.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
         // Enough to keep a disk busy, and few enough that its queue soon drains.
         let writes = (cores / 4).clamp(2, 8);
         Self {
-            compute: Pool::new("compute", cores.max(1), priority),
+            compute: Pool::new("compute", cores.max(1), niceness),
             small: Pool::new("small", cores.max(1), None),
             // A machine may run a thousand small nodes, and allow 32,768 threads in all.
             io: Pool::new("io", (8 * cores).clamp(12, 128), None),
             bulk: Pool::new("bulk", writes, None),
             ahead: Pool::new("ahead", 3 * writes, None),
-            traffic: Arc::new(traffic),
+            windows: Arc::new(windows),
         }
     }
 
-    /// Queues a read of bytes that a large job will soon need.
-    pub fn read_ahead(&self, read: Task) {
-        let traffic = self.traffic.clone();
-        self.ahead.spawn(IO_SHARE, Box::new(move || traffic.after_rush(read)));
+    /// Queues a read of bytes that a job will soon need.
+    pub fn read_ahead(&self, priority: Priority, read: Task) {
+        self.spawn_at_disk(&self.ahead, IO_SHARE.with(priority), read);
+    }
+
+    /// Starts a small job's disk task at once. Any other queues in `pool`, and gives way to windows.
+    fn spawn_at_disk(&self, pool: &Arc<Pool>, share: Share, task: Task) {
+        if share.priority.is_small() {
+            return self.spawn_io(task);
+        }
+        let windows = self.windows.clone();
+        pool.spawn(share, Box::new(move || windows.run_disk_task(task)));
     }
 
     /// Lets another task have the core while a computing one waits.
@@ -75,39 +87,35 @@ impl Workers for Threads {
     }
 
     fn spawn_compute(&self, share: Share, task: Task) {
-        self.compute.spawn(share, task);
-    }
-
-    fn spawn_small(&self, share: Share, task: Task) {
-        self.small.spawn(share, task);
+        let pool = if share.priority.is_small() { &self.small } else { &self.compute };
+        pool.spawn(share, task);
     }
 
     fn spawn_io(&self, task: Task) {
         self.io.spawn(IO_SHARE, task);
     }
 
-    fn spawn_bulk(&self, share: Share, task: Task) {
-        let traffic = self.traffic.clone();
-        self.bulk.spawn(share, Box::new(move || traffic.after_rush(task)));
+    fn spawn_disk(&self, share: Share, task: Task) {
+        self.spawn_at_disk(&self.bulk, share, task);
     }
 
-    fn rush(&self) -> Rush {
-        Box::new(self.traffic.rush().ok())
+    fn open_window(&self) -> PriorityWindow {
+        Box::new(self.windows.open().ok())
     }
 
-    fn since_rush(&self) -> Duration {
-        self.traffic.since_rush()
+    fn since_window(&self) -> Duration {
+        self.windows.since_last()
     }
 
-    fn patience(&self) -> Option<Duration> {
-        self.traffic.patience_for_reads()
+    fn disk_task_time(&self) -> Duration {
+        self.windows.disk_task_time()
     }
 }
 
 struct Pool {
     name: &'static str,
     most: usize,
-    priority: Option<i32>,
+    niceness: Option<i32>,
     state: Mutex<State>,
     wake: Condvar,
 }
@@ -121,9 +129,9 @@ struct State {
 }
 
 impl Pool {
-    fn new(name: &'static str, most: usize, priority: Option<i32>) -> Arc<Self> {
+    fn new(name: &'static str, most: usize, niceness: Option<i32>) -> Arc<Self> {
         let state = Mutex::new(State { queue: FairQueue::new(), threads: 0, running: 0, lent: 0 });
-        let pool = Arc::new(Self { name, most, priority, state, wake: Condvar::new() });
+        let pool = Arc::new(Self { name, most, niceness, state, wake: Condvar::new() });
         pool.grow(&mut pool.state.lock()).expect("a node cannot start without its first threads");
         pool
     }
@@ -152,9 +160,9 @@ impl Pool {
     }
 
     fn work(self: &Arc<Self>) {
-        if let Some(priority) = self.priority {
+        if let Some(niceness) = self.niceness {
             // Where this is forbidden, pings are merely slower under load.
-            _ = rustix::process::setpriority_process(None, priority);
+            _ = rustix::process::setpriority_process(None, niceness);
         }
         let mut state = self.state.lock();
         let mut expired = false;
@@ -190,7 +198,7 @@ mod tests {
     #[tokio::test]
     async fn a_task_that_waits_for_the_disk_does_not_hold_the_only_core() {
         let dir = tempfile::tempdir().unwrap();
-        let threads = Arc::new(Threads::new(1, Traffic::new(dir.path()).unwrap()));
+        let threads = Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
         let (workers, (sender, receiver)) = (threads.clone() as Arc<dyn Workers>, mpsc::channel());
         let waiting = workers.compute(IO_SHARE, move || threads.lend_core(|| receiver.recv()));
         workers.compute(IO_SHARE, move || sender.send(7)).await.unwrap();
@@ -201,10 +209,10 @@ mod tests {
     async fn a_small_job_does_not_wait_for_a_large_ones_turn_to_end() {
         let dir = tempfile::tempdir().unwrap();
         let workers: Arc<dyn Workers> =
-            Arc::new(Threads::new(1, Traffic::new(dir.path()).unwrap()));
+            Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
         let (sender, receiver) = mpsc::channel();
         let large = workers.compute(IO_SHARE, move || receiver.recv());
-        workers.small(IO_SHARE, move || sender.send(7)).await.unwrap();
+        workers.compute(IO_SHARE.with(Priority::Small), move || sender.send(7)).await.unwrap();
         assert_eq!(large.await, Ok(7));
     }
 }

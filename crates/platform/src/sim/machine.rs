@@ -76,7 +76,7 @@ impl Machine {
         let host = Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() });
         Platform {
             host: host.clone(),
-            disk: self.drive.mount_on(Some(host)),
+            disk: Arc::new(crate::named::NamedDisk(self.drive.mount_on(Some(host)))),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
             workers: Arc::new(SimWorkers { rng, delay: self.work_delay, life }),
         }

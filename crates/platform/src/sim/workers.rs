@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::up_to;
-use crate::{Rush, Share, Task, Workers};
+use crate::{PriorityWindow, Share, Task, Workers};
 
 pub(super) struct SimWorkers {
     pub rng: Mutex<Rng>,
@@ -25,24 +25,21 @@ impl Workers for SimWorkers {
         self.spawn_io(task);
     }
 
-    fn spawn_small(&self, _: Share, task: Task) {
+    fn spawn_disk(&self, _: Share, task: Task) {
         self.spawn_io(task);
     }
 
-    fn spawn_bulk(&self, _: Share, task: Task) {
-        self.spawn_io(task);
-    }
-
-    fn rush(&self) -> Rush {
+    fn open_window(&self) -> PriorityWindow {
         Box::new(())
     }
 
-    fn since_rush(&self) -> Duration {
+    /// The answer is random, so that the simulator meets every way of throttling a copy.
+    fn since_window(&self) -> Duration {
         Duration::from_millis([0, 100, 100_000][self.rng.lock().usize(..3)])
     }
 
-    fn patience(&self) -> Option<Duration> {
-        None
+    fn disk_task_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn spawn_io(&self, task: Task) {

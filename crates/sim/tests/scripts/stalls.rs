@@ -93,7 +93,11 @@ fn keepers_that_were_asked_for_bricks_too_soon_find_no_damage() {
             cluster.sleep(10 * SECOND).await;
             for node in 0..7 {
                 let vitals = cluster.ask(node, async |engine| engine.vitals().await).await.unwrap();
-                assert_eq!(vitals.totals.get("damaged_shards"), None, "seed {seed}, node {node}");
+                assert_eq!(
+                    vitals.totals.get(halocline_core::Counter::DamagedShards),
+                    0,
+                    "seed {seed}, node {node}"
+                );
             }
         });
     }

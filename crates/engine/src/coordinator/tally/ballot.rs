@@ -17,13 +17,13 @@ use crate::{
 /// All that replicas must agree on about a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outline {
-    page: Digest,
+    manifest: Digest,
     balance: u128,
 }
 
 impl Outline {
     pub fn of(sealed: &Sealed) -> Self {
-        Self { page: sealed.page, balance: sealed.balance }
+        Self { manifest: sealed.manifest, balance: sealed.balance }
     }
 }
 
@@ -60,7 +60,9 @@ impl Tally {
         let shard = &self.shards[&index];
         let decision = match &shard.first_task {
             // An upload's client gave the hashes of its bricks.
-            ShardTask::Gather(page) => Decision::Agreed(Outline { page: page.hash(), balance: 0 }),
+            ShardTask::Gather(manifest) => {
+                Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 })
+            }
             _ => shard.ballot.decide(&self.suspects, self.expects_vote(index)),
         };
         self.shard(index).decision = decision;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use halocline_catalog::Receipt;
-use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer};
+use halocline_core::{BrickId, Counter, Error, NodeId, Peer};
 use tokio::time::Instant;
 
 use self::ballot::Outline;
@@ -193,7 +193,7 @@ impl Tally {
     /// A report replaces all that the node said before, so receipts always cite its present incarnation.
     pub fn report(&mut self, id: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
         let node = self.nodes.get_mut(&id).expect("the node had an order");
-        let bytes_written = report.counts.get("bytes_written").copied().unwrap_or(0);
+        let bytes_written = report.counts.get(Counter::BytesWritten);
         if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
             self.last_progress = now;
         }
@@ -216,7 +216,7 @@ impl Tally {
                         shard.ballot.cast(id, Outline::of(sealed));
                     }
                 }
-                TaskState::Failed { error, .. } if error.kind == ErrorKind::Invalid => {
+                TaskState::Failed { error, .. } if !error.is_retryable() => {
                     refusal = Some(error.clone())
                 }
                 TaskState::Failed { error, unfinished } if attempt.state != state => {

@@ -1,0 +1,83 @@
+//! Whom work is done for, and what it has cost.
+
+use std::sync::Arc;
+
+use halocline_core::{Counter, Counters};
+use parking_lot::Mutex;
+
+use crate::{Activity, Lap, Priority, Share, Stopwatch, Workers};
+
+/// A share of the node's time, and the costs that are charged to it. Clones count together.
+#[derive(Clone, Debug)]
+pub struct Account {
+    /// Whose work it is, and how soon it should run.
+    pub share: Share,
+    /// What times the work, and the activity that its turns on a core count as.
+    timer: Option<(Stopwatch, Activity)>,
+    counters: Arc<Mutex<Counters>>,
+}
+
+impl Account {
+    /// An account with nothing counted.
+    pub fn new(share: Share) -> Self {
+        Self { share, timer: None, counters: Arc::default() }
+    }
+
+    /// The class of its work.
+    pub fn priority(&self) -> Priority {
+        self.share.priority
+    }
+
+    /// This account, with its turns on a core timed as `activity`.
+    pub fn timed(self, stopwatch: &Stopwatch, activity: Activity) -> Self {
+        Self { timer: Some((stopwatch.clone(), activity)), ..self }
+    }
+
+    /// Starts an activity, if the work is timed.
+    pub fn lap(&self, activity: Activity) -> Option<Lap> {
+        self.timer.as_ref().map(|(stopwatch, _)| stopwatch.lap(activity))
+    }
+
+    /// Queues `work` for a turn on a core at once, and gives a future of its result.
+    pub fn compute<T, F>(
+        &self,
+        workers: &dyn Workers,
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (queued, timer) = (self.lap(Activity::Queue), self.timer.clone());
+        workers.compute(self.share, move || {
+            let _working = timer.map(|(stopwatch, activity)| stopwatch.lap(activity));
+            drop(queued);
+            work()
+        })
+    }
+
+    /// Raises a sum by this amount, or a peak to it.
+    pub fn add(&self, counter: Counter, amount: u64) {
+        self.counters.lock().add(counter, amount);
+    }
+
+    /// Adds what was counted elsewhere.
+    pub fn merge(&self, counters: &Counters) {
+        self.counters.lock().merge(counters);
+    }
+
+    /// One count so far.
+    pub fn count(&self, counter: Counter) -> u64 {
+        self.counters.lock().get(counter)
+    }
+
+    /// All the counts so far.
+    pub fn counts(&self) -> Counters {
+        self.counters.lock().clone()
+    }
+
+    /// Hands over the counts so far, and starts again from zero.
+    pub fn take(&self) -> Counters {
+        std::mem::take(&mut self.counters.lock())
+    }
+}

@@ -1,0 +1,136 @@
+//! A disk whose errors name the path that failed, as the operating system's do not.
+//!
+//! Paths are relative to the node's folder, so a message does not show users the machine's layout.
+
+use std::{fmt, io, ops::Range, sync::Arc};
+
+use crate::{Access, Disk, File, Space, Stat};
+
+/// The failure of one operation on one path.
+#[derive(Debug)]
+struct PathError {
+    verb: &'static str,
+    path: String,
+    cause: io::Error,
+}
+
+impl fmt::Display for PathError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let path = if self.path.is_empty() { "the node's folder" } else { &self.path };
+        write!(f, "cannot {} {path}: {}", self.verb, self.cause)
+    }
+}
+
+impl std::error::Error for PathError {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        Some(&self.cause)
+    }
+}
+
+/// Adds the operation and its path to an error, and keeps its kind.
+fn named<T>(verb: &'static str, path: impl fmt::Display, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|cause| {
+        io::Error::new(cause.kind(), PathError { verb, path: path.to_string(), cause })
+    })
+}
+
+pub(crate) struct NamedDisk(pub Arc<dyn Disk>);
+
+impl Disk for NamedDisk {
+    fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let file = named("open", path, self.0.open(path, access))?;
+        Ok(Arc::new(NamedFile { file, path: path.to_owned() }))
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        named("create", path, self.0.create_dir(path))
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        named("list", path, self.0.list(path))
+    }
+
+    fn stat(&self, path: &str) -> io::Result<Stat> {
+        named("look at", path, self.0.stat(path))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        named("rename", format_args!("{from} to {to}"), self.0.rename(from, to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        named("link", format_args!("{from} to {to}"), self.0.link(from, to))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        named("remove", path, self.0.remove_file(path))
+    }
+
+    fn remove_dir(&self, path: &str) -> io::Result<()> {
+        named("remove", path, self.0.remove_dir(path))
+    }
+
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        named("sync", path, self.0.sync_dir(path))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        named("measure", "", self.0.space())
+    }
+
+    fn device(&self) -> io::Result<u64> {
+        named("look at", "", self.0.device())
+    }
+}
+
+struct NamedFile {
+    file: Arc<dyn File>,
+    /// The name under which it was opened.
+    path: String,
+}
+
+impl File for NamedFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        named("read", &self.path, self.file.read_at(buffer, offset))
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        named("write", &self.path, self.file.write_at(bytes, offset))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        named("sync", &self.path, self.file.sync())
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        named("sync", &self.path, self.file.sync_all())
+    }
+
+    fn stat(&self) -> io::Result<Stat> {
+        named("look at", &self.path, self.file.stat())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        named("look at", &self.path, self.file.size())
+    }
+
+    fn set_modified(&self, time_ms: u64) -> io::Result<()> {
+        named("set the time of", &self.path, self.file.set_modified(time_ms))
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        named("resize", &self.path, self.file.resize(size))
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        self.file.prefetch(bytes);
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        named("drop the cached bytes of", &self.path, self.file.evict())
+    }
+
+    fn preload(&self) -> bool {
+        self.file.preload()
+    }
+}

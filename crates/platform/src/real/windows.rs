@@ -1,0 +1,139 @@
+//! Priority windows on a real disk.
+//!
+//! Nodes with sibling folders share a disk, so a window must show in all their processes. It is an
+//! advisory read lock on their parent folder, over the bytes numbered by the coming milliseconds.
+//! Such a lock blocks nobody, writes nothing, ends with its process, and lapses if the process is
+//! stopped.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use nix::{
+    fcntl::{FcntlArg, fcntl},
+    libc,
+};
+use parking_lot::Mutex;
+
+use super::System;
+use crate::{
+    Before, Host,
+    priority::{LONGEST_WINDOW, pauses},
+};
+
+pub(super) struct Windows {
+    folder: PathBuf,
+    /// The same folder, for looking at its locks.
+    handle: File,
+    /// A moving average of how long large work's disk tasks take.
+    usual: Mutex<Duration>,
+    /// When this node last opened a window.
+    opened: Mutex<Option<Instant>>,
+}
+
+impl Windows {
+    /// The windows on the disk that holds a node's folder.
+    pub fn new(root: &Path) -> io::Result<Self> {
+        let device = root.metadata()?.dev();
+        let is_shared = |parent: &&Path| {
+            File::open(parent).and_then(|it| it.metadata()).is_ok_and(|it| it.dev() == device)
+        };
+        let folder = root.parent().filter(is_shared).unwrap_or(root).to_owned();
+        let (usual, opened) = Default::default();
+        Ok(Self { handle: File::open(&folder)?, folder, usual, opened })
+    }
+
+    /// Opens a window, which lasts until the file is closed. A failure costs only speed.
+    pub fn open(&self) -> io::Result<File> {
+        *self.opened.lock() = Some(Instant::now());
+        let file = File::open(&self.folder)?;
+        fcntl(
+            &file,
+            FcntlArg::F_OFD_SETLK(&from_now(libc::F_RDLCK, LONGEST_WINDOW.as_millis() as i64)),
+        )?;
+        Ok(file)
+    }
+
+    fn is_open(&self) -> bool {
+        let mut lock = from_now(libc::F_WRLCK, 1);
+        let asked = fcntl(&self.handle, FcntlArg::F_OFD_GETLK(&mut lock));
+        asked.is_ok() && i32::from(lock.l_type) != libc::F_UNLCK
+    }
+
+    /// See [`Workers::since_window`](crate::Workers::since_window).
+    pub fn since_last(&self) -> Duration {
+        if self.is_open() {
+            return Duration::ZERO;
+        }
+        self.opened.lock().map_or(Duration::MAX, |began| began.elapsed())
+    }
+
+    /// See [`Workers::disk_task_time`](crate::Workers::disk_task_time).
+    pub fn disk_task_time(&self) -> Duration {
+        *self.usual.lock()
+    }
+
+    /// Gives way to any window, runs a large job's disk task, and notes how long that took.
+    pub fn run_disk_task(&self, work: impl FnOnce()) {
+        pauses(Before::DiskTask, self.disk_task_time(), || self.is_open()).for_each(thread::sleep);
+        let start = Instant::now();
+        work();
+        let mut usual = self.usual.lock();
+        *usual = (*usual * 31 + start.elapsed()) / 32;
+    }
+}
+
+fn from_now(kind: i32, ms: i64) -> libc::flock {
+    libc::flock {
+        l_type: kind as i16,
+        l_whence: libc::SEEK_SET as i16,
+        l_start: System.now_ms() as i64,
+        l_len: ms,
+        l_pid: 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(parent: &Path, name: &str) -> Windows {
+        std::fs::create_dir_all(parent.join(name)).unwrap();
+        Windows::new(&parent.join(name)).unwrap()
+    }
+
+    #[test]
+    fn a_window_shows_to_siblings_alone_and_lapses() {
+        let dir = tempfile::tempdir().unwrap();
+        let [a, b, stranger] = ["one/a", "one/b", "two/c"].map(|name| node(dir.path(), name));
+        // A busy machine may let a window lapse before it is seen.
+        assert!((0..100).any(|_| a.open().is_ok_and(|_window| a.is_open() && b.is_open())));
+        assert!(!b.is_open());
+
+        let _window = a.open().unwrap();
+        assert!(!stranger.is_open());
+        thread::sleep(LONGEST_WINDOW + Duration::from_millis(1));
+        assert!(!b.is_open());
+    }
+
+    #[test]
+    fn large_work_goes_on_under_an_endless_window() {
+        let dir = tempfile::tempdir().unwrap();
+        let windows = node(dir.path(), "a");
+        let endless = File::open(dir.path()).unwrap();
+        fcntl(&endless, FcntlArg::F_OFD_SETLK(&from_now(libc::F_RDLCK, 1 << 40))).unwrap();
+        let mut done = 0;
+        for _ in 0..10 {
+            windows.run_disk_task(|| {
+                thread::sleep(Duration::from_micros(500));
+                done += 1;
+            });
+        }
+        assert!(done == 10 && windows.is_open());
+    }
+}
