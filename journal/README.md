@@ -9,6 +9,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | Decision | Chosen |
 |---|---|
 | [Protecting an output](protection.md) | Three keepers each compute it |
+| [A node that miscalculates](miscalculation.md) | A witness repeats what one node computes, and an epoch voids kept work |
+| [The shape of the engine](engine-shape.md) | Five parts over one shared node, with imports one way |
 | [A fourth copy](fourth-copy.md) | No |
 | [Slow nodes](pace.md) | They get less of a new array |
 | [Orders to many nodes](squads.md) | Through at most 32 relays |
