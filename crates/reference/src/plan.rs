@@ -262,7 +262,8 @@ impl<'a> Plan<'a> {
             let (axis, of_cell) = (groups.axis, &groups.of_cell);
             require(axis == array.axis(dim)?, "the groups must lie along the sum")?;
             let runs = of_cell.chunk_by(|a, b| a == b).count();
-            require(runs == groups.labels.len(), "each group must be one run")?;
+            let with_cells = groups.labels.iter().filter(|label| of_cell.contains(label)).count();
+            require(runs == with_cells, "each group must be one run")?;
             for (place, reset) in resets.iter_mut().enumerate() {
                 let x = array.index(place)[axis] as usize;
                 let earlier = if *reverse { x + 1 } else { x.wrapping_sub(1) };
