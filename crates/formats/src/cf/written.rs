@@ -39,7 +39,7 @@ const PERIODS: [&str; 4] = [
     r"(?<year>[+-]?\d{1,6}) [-/] (?<month>\d\d?)",
     r"(?<year>\d{4}) [-/\s] (?<month>[a-z]{3,9})",
     r"(?<month>[a-z]{3,9}) [-/\s] (?<year>\d{4})",
-    r"(?<year>\d{1,4})",
+    r"(?<year>-?\d{1,4})",
 ];
 
 /// A time of day, cut short anywhere, and a zone. The zone is ahead of UTC unless it has a minus.
