@@ -1,5 +1,6 @@
 """Over HTTP, in saved plans and on the command line, a field takes effect or is refused."""
 
+import hmac
 import json
 from pathlib import Path
 from typing import Any
@@ -45,12 +46,21 @@ def test_a_min_count_that_integers_meet(client: halocline.Client, name: str) -> 
     assert (months.values == due.groupby("time.month").sum()).all()
 
 
+def rescue_token(cluster: Cluster) -> str:
+    """The token that `halocline recover` derives from the cluster's keys."""
+    secrets = json.loads((cluster.dir / "secrets" / "secrets.json").read_text())
+    secret = hmac.digest(bytes.fromhex(secrets["signing_key"]), b"halocline rescue token", "sha256")
+    return f"{cluster.file['token'].rpartition('_')[0]}_{secret.hex()}"
+
+
 def test_every_route_refuses_a_field_that_it_lacks(cluster: Cluster) -> None:
-    http = Http(cluster.file["url"], cluster.file["token"])
-    paths = http.ok("GET", "/v1/openapi.json")["paths"]
+    administrator = Http(cluster.file["url"], cluster.file["token"])
+    rescuer = Http(cluster.file["url"], rescue_token(cluster))
+    paths = administrator.ok("GET", "/v1/openapi.json")["paths"]
     private = [(m, p, it) for p in paths for m, it in paths[p].items() if "security" not in it]
     assert len(private) > 30
     for method, path, operation in private:
+        http = rescuer if path.startswith("/v1/recovery") else administrator
         # Each path names something that does not exist, so that nothing can come of it.
         target = path.format(name=fresh(), id=10**9, part=0, node="127.0.0.1:1")
         status, answer = http(method.upper(), f"{target}?colour=red")
