@@ -56,6 +56,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Dates](dates.md) | One reading, in the cluster; empty periods are filled in after the reduction |
 | [xarray](xarray.md) | An engine, pinned to one version |
 | [Monitoring](monitoring.md) | Bricks are reported only while watched, and keepers sample pictures |
+| [One client for Rust and Python](one-client.md) | A PyO3 extension makes every call |
+| [Proving a node](proving-nodes.md) | TLS on loopback too, and a constrained certificate for browsers |
 | [Revoking tokens, and limits](access.md) | Every node holds the tokens under a lease, which a revocation outwaits |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
