@@ -4,11 +4,6 @@ use bytes::Bytes;
 use halocline_core::{Result, error};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{
-    link::wire::{Envelope, Reply, Request},
-    state::State,
-};
-
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     rmp_serde::to_vec_named(value).expect("plain data always serialises").into()
 }
@@ -16,11 +11,4 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     rmp_serde::from_slice(bytes)
         .map_err(|cause| error!(Corrupt, "malformed catalog record: {cause}"))
-}
-
-/// Whether some bytes are a message, a reply or a snapshot's state. It is for fuzzing.
-pub fn parses_as_record(bytes: &[u8]) -> bool {
-    decode::<Envelope<Request>>(bytes).is_ok()
-        | decode::<Reply>(bytes).is_ok()
-        | decode::<State>(bytes).is_ok()
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use halocline_core::{Digest, Result, ensure};
+use serde::{Deserialize, Serialize};
 
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
@@ -71,4 +72,24 @@ impl Config {
 /// The voters that the catalog must have before it records anything for users.
 pub(crate) fn least_voters(copies: u32) -> usize {
     if copies == 1 { 1 } else { VOTERS }
+}
+
+/// What is fixed when a cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cluster {
+    pub id: u64,
+    pub copies: u32,
+}
+
+impl Cluster {
+    pub fn check(self, config: &Config) -> Result<()> {
+        let (fixed, given) = (self.copies, config.copies);
+        ensure!(
+            fixed == given,
+            Invalid,
+            "this node was started with --copies {given}, but its cluster was founded with \
+             {fixed}; start it with --copies {fixed}"
+        );
+        Ok(())
+    }
 }

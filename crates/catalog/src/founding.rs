@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use halocline_core::{Result, error};
 use tokio::time::sleep;
 
-use crate::{link::Cluster, node::Node};
+use crate::{config::Cluster, node::Node};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);

@@ -14,7 +14,6 @@
 //! | `recovery` | Rebuilding the catalog when most of its voters are lost |
 
 mod access;
-mod cache;
 mod catalog;
 mod codec;
 mod config;
@@ -24,12 +23,11 @@ mod founding;
 mod leader;
 mod link;
 mod listing;
-mod members;
 mod model;
 mod node;
 mod racks;
+mod raft;
 mod recovery;
-mod rounds;
 mod scrutiny;
 mod sites;
 mod space;
@@ -38,12 +36,11 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod timing;
-mod tokens;
+mod view;
+mod wire;
 
 pub use access::{FIRST_USER, Share, ShareFilter, ShareKey, Token};
 pub use catalog::Catalog;
-#[doc(hidden)]
-pub use codec::parses_as_record;
 pub use config::Config;
 pub use files::FORMAT;
 pub use listing::{JobFilter, Listing};
@@ -57,3 +54,5 @@ pub use status::{
     Backlog, Badge, FULL_PACE, NodeStatus, Outlook, Phase, Spread, Status, USUAL_PACE,
 };
 pub use timing::{NodeTime, Timing};
+#[doc(hidden)]
+pub use wire::parses_as_record;

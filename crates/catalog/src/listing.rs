@@ -47,13 +47,13 @@ pub struct JobFilter {
 }
 
 impl JobFilter {
-    pub(crate) fn apply<'a>(&self, jobs: impl Iterator<Item = &'a Arc<Job>>) -> Vec<&'a Arc<Job>> {
+    pub(crate) fn apply<'a>(&self, jobs: impl Iterator<Item = &'a Arc<Job>>) -> Vec<Arc<Job>> {
         let passes = |job: &&Arc<Job>| {
             self.before.is_none_or(|before| job.id.0 < before)
                 && self.user.as_ref().is_none_or(|user| job.submission.user == *user)
                 && self.state.as_ref().is_none_or(|state| job.state.name() == state)
         };
-        jobs.filter(passes).take(self.limit).collect()
+        jobs.filter(passes).take(self.limit).cloned().collect()
     }
 }
 

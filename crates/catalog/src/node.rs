@@ -20,11 +20,10 @@ use crate::{
     link::{
         Link, PATIENCE,
         pace::{QUICK_BEAT, beat_interval, grace},
-        wire::{Beat, Envelope, Errand, Orders, Refusal, Reply, Request},
     },
-    members::Members,
-    state::Change,
-    tokens::Tokens,
+    state::change,
+    view::View,
+    wire::{Beat, Envelope, Orders, Recipient, Refusal, Reply, Request},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -45,8 +44,7 @@ pub(crate) struct Upkeep {
 pub(crate) struct Node {
     pub link: Arc<Link>,
     pub seat: Arc<Seat>,
-    pub members: Members,
-    pub tokens: Tokens,
+    pub view: View,
     pub duties: watch::Sender<Option<Duties>>,
     /// Set if the cluster will not have this node.
     pub refusal: SetOnce<Error>,
@@ -73,8 +71,7 @@ impl Node {
         let node = Arc::new(Self {
             link: link.clone(),
             seat: seat.clone(),
-            members: Members::default(),
-            tokens: Tokens::new(link.config.admin_token_hash),
+            view: View::new(link.clone()),
             duties: watch::Sender::default(),
             refusal: SetOnce::new(),
             contact: Mutex::default(),
@@ -92,9 +89,9 @@ impl Node {
         tasks.spawn(node.clone().belong());
         tasks.spawn(node.clone().keep_in_touch());
         let leader = node.clone();
-        tasks.spawn(
-            async move { leader.office.run(&leader.link, &leader.seat, &leader.members).await },
-        );
+        tasks.spawn(async move {
+            leader.office.run(&leader.link, &leader.seat, &leader.view.members).await
+        });
         Ok((node, tasks))
     }
 
@@ -108,8 +105,8 @@ impl Node {
         Envelope { from, to, request }: Envelope<Request>,
     ) -> Result<Bytes, Refusal> {
         let link = &self.link;
-        let is_for_me =
-            to.is_some() && to == link.cluster.get().map(|cluster| (cluster.id, link.me.id));
+        let me = link.cluster.get().map(|it| Recipient { cluster: it.id, node: link.me.id });
+        let is_for_me = to.is_some() && to == me;
         let body = match request {
             Request::Hello(greeting) => {
                 link.hear(&greeting);
@@ -151,8 +148,7 @@ impl Node {
         loop {
             let (peer, copies) = (link.me.clone(), link.config.copies);
             let badge = Badge { rack: link.config.rack.clone(), release: RELEASE.into() };
-            let change = Change::Register { peer, attempt, copies, badge };
-            match link.ask(Errand::Write(change), PATIENCE).await {
+            match link.write(change::Register { peer, attempt, copies, badge }).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,
             }
@@ -162,14 +158,14 @@ impl Node {
     async fn beat_while(&self, incarnation: u64) {
         let (mut patience, mut unanswered) = (PATIENCE, 0);
         loop {
-            let beat = Errand::Beat(self.beat(unanswered >= DEAF_AFTER_BEATS));
+            let beat = self.beat(unanswered >= DEAF_AFTER_BEATS);
             let asked = Instant::now();
-            let Ok(orders) = self.link.ask::<Orders>(beat, patience).await else {
+            let Ok(orders) = self.link.beat(beat, patience).await else {
                 (patience, unanswered) = (PATIENCE.min(2 * patience), unanswered + 1);
                 continue;
             };
             unanswered = 0;
-            self.tokens.hear(asked, orders.token_stamp, None);
+            self.view.tokens.hear(asked, orders.token_stamp, None);
             let since = self.steady_since().unwrap_or_else(Instant::now);
             *self.contact.lock() = Some((since, Instant::now()));
             let Orders { established, pause, .. } = orders;
@@ -191,7 +187,7 @@ impl Node {
     }
 
     pub fn steady_since(&self) -> Option<Instant> {
-        let gap = BREAK + beat_interval(self.members.list().len());
+        let gap = BREAK + beat_interval(self.view.members.list().len());
         let contact = self.contact.lock().filter(|(_, last)| last.elapsed() < gap);
         contact.map(|(since, _)| since)
     }
@@ -200,7 +196,7 @@ impl Node {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
         let upkeep = *self.upkeep.lock();
         Beat {
-            roster_stamp: self.members.stamp(),
+            roster_stamp: self.view.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
                 && !self.link.is_relayed(),
             cramped: voter.is_some_and(|voter| voter.is_cramped()),
@@ -216,10 +212,10 @@ impl Node {
     }
 
     fn obey(&self, Orders { roster, seats, position, .. }: Orders) {
-        let changed = roster.update.stamp != self.members.stamp();
-        self.members.update(roster);
+        let changed = roster.update.stamp != self.view.members.stamp();
+        self.view.members.update(roster);
         if changed {
-            let members = self.members.list();
+            let members = self.view.members.list();
             self.link.learn_members(members.iter().map(|it| it.peer.addr.clone()).collect());
         }
         if seats.iter().all(|seat| seat.id != self.link.me.id) {

@@ -18,14 +18,18 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, stream};
 use halocline_core::{Error, JobId, NodeId, Peer, Result, ensure, error};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     codec::encode,
-    consensus::{Position, Report, peer},
-    link::{PATIENCE, generation::generation_of, wire::Request},
+    link::PATIENCE,
     node::Node,
+    raft::{Position, generation_of, peer},
+    wire::{
+        Report, Request,
+        recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild, RecoveryCall},
+    },
 };
 
 const INSPECTIONS_AT_ONCE: usize = 256;
@@ -64,33 +68,6 @@ pub struct Salvage {
     pub unkept: Vec<String>,
     /// The number of such arrays.
     pub unkept_count: u64,
-}
-
-/// What the node that runs a recovery asks of the others.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Order {
-    /// Answered with a [`Finding`].
-    Inspect,
-    /// Answered with a [`Salvage`].
-    Assess {
-        survivors: BTreeSet<NodeId>,
-    },
-    Fence {
-        generation: u64,
-    },
-    Rebuild {
-        generation: u64,
-        survivors: BTreeSet<NodeId>,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-struct Finding {
-    peer: Peer,
-    generation: u64,
-    /// Whether a leader has answered its heartbeats in the last few seconds.
-    has_leader: bool,
-    log: Option<Report>,
 }
 
 /// What all the nodes that answered have said.
@@ -152,7 +129,7 @@ impl Node {
             silent_voters: census.silent_voters(),
             known_missing: missing
                 .map_or(0, |(seen, last)| seen.index.saturating_sub(last.index).max(1)),
-            salvage: self.order(source, Order::Assess { survivors: survivors.clone() }).await?,
+            salvage: self.order(source, Assess { survivors: survivors.clone() }).await?,
         };
         let Some(lost) = lost else { return Ok(recovery) };
         check_lost(lost, &recovery.silent_voters)?;
@@ -161,8 +138,8 @@ impl Node {
         let rank = newest.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
         let generation = census.generation() + 1 + rank as u64;
         let peers = census.findings.values().map(|finding| &finding.peer);
-        try_join_all(peers.map(|peer| self.order::<()>(peer, Order::Fence { generation }))).await?;
-        let () = self.order(source, Order::Rebuild { generation, survivors }).await?;
+        try_join_all(peers.map(|peer| self.order(peer, Fence { generation }))).await?;
+        self.order(source, Rebuild { generation, survivors }).await?;
         Ok(recovery)
     }
 
@@ -209,7 +186,7 @@ impl Node {
         greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
         let inspect = |peer: Peer| async move {
-            let finding = timeout(INSPECTION_TIME, self.order::<Finding>(&peer, Order::Inspect));
+            let finding = timeout(INSPECTION_TIME, self.order(&peer, Inspect {}));
             Some((peer.id, finding.await.ok()?.ok()?))
         };
         let peers = BTreeSet::from_iter(greetings.into_iter().map(|greeting| greeting.from));
@@ -217,8 +194,9 @@ impl Node {
         Census { findings: findings.filter_map(std::future::ready).collect().await, seen }
     }
 
-    async fn order<T: DeserializeOwned>(&self, to: &Peer, order: Order) -> Result<T> {
-        let answer = timeout(STEP_TIME, self.link.send(to, &Request::Recovery(order))).await;
+    async fn order<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
+        let request = Request::Recovery(call.into());
+        let answer = timeout(STEP_TIME, self.link.send(to, &request)).await;
         let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
         answer.and_then(|answer| Ok(answer?)).map_err(|cause: Error| {
             error!(Unavailable, "the recovery stopped at {} ({cause}); run it again", to.addr)
@@ -226,25 +204,30 @@ impl Node {
     }
 
     pub async fn carry_out(&self, order: Order) -> Result<Bytes> {
-        let link = &self.link;
+        let (link, seat) = (&self.link, &self.seat);
         Ok(match order {
-            Order::Inspect => {
+            Order::Inspect(call) => {
                 let (peer, generation) = (link.me.clone(), link.generation());
                 let has_leader = self.steady_since().is_some();
-                encode(&Finding { peer, generation, has_leader, log: self.seat.report().await })
+                reply(&call, Finding { peer, generation, has_leader, log: seat.report().await })
             }
-            Order::Assess { survivors } => {
-                encode(&self.seat.taken().await.salvage(&survivors).await)
+            Order::Assess(call) => reply(&call, seat.taken().await.salvage(&call.survivors).await),
+            Order::Fence(call) => {
+                link.hear_generation(call.generation);
+                link.save_memory().await?;
+                reply(&call, ())
             }
-            Order::Fence { generation } => {
-                link.hear_generation(generation);
-                encode(&link.save_memory().await?)
-            }
-            Order::Rebuild { generation, survivors } => {
-                encode(&self.seat.rebuild(generation, &survivors).await?)
+            Order::Rebuild(call) => {
+                seat.rebuild(call.generation, &call.survivors).await?;
+                reply(&call, ())
             }
         })
     }
+}
+
+/// Encodes the answer to a call. The compiler checks that it has the type that the caller expects.
+fn reply<C: RecoveryCall>(_: &C, answer: C::Reply) -> Bytes {
+    encode(&answer)
 }
 
 /// A voter that is only cut off looks like one that is lost, so the operator must vouch for each.

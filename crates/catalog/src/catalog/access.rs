@@ -3,25 +3,23 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Digest, Result, error};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Share, ShareFilter, ShareKey, Token, User, Version,
-    link::wire::Query,
-    state::{AccessChange, AccessQuery, Change},
-    tokens::LEASES_END,
+    Share, ShareFilter, ShareKey, Token, User, Version, state::AccessChange, view::LEASES_END,
+    wire::read,
 };
 
 impl Catalog {
     /// The holder of the token with this [`Digest::of`]. It is refused by every node from the moment
     /// that [`revoke_tokens`](Self::revoke_tokens) returns.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
-        let tokens = &self.0.node.tokens;
+        let tokens = &self.view().tokens;
         if let Some(user) = tokens.leased(hash) {
             return Ok(user);
         }
-        self.refresh_tokens().await?;
+        self.view().refresh_tokens().await?;
         tokens.user(hash).ok_or_else(|| {
             error!(
                 Unauthenticated,
@@ -32,7 +30,7 @@ impl Catalog {
 
     /// As [`authenticate`](Self::authenticate), but a node that is cut off goes by what it last knew.
     pub async fn recognise(&self, hash: Digest) -> Result<User> {
-        match self.0.node.tokens.undisputed(hash) {
+        match self.view().tokens.undisputed(hash) {
             Some(user) => Ok(user),
             None => self.authenticate(hash).await,
         }
@@ -40,52 +38,43 @@ impl Catalog {
 
     /// The tokens that have not been revoked, oldest first.
     pub async fn tokens(&self) -> Result<Vec<Token>> {
-        self.refresh_tokens().await?;
-        let mut tokens = self.0.node.tokens.all();
+        self.view().refresh_tokens().await?;
+        let mut tokens = self.view().tokens.all();
         tokens.sort_by_key(|token| token.created_ms);
         Ok(tokens)
     }
 
-    /// Callers share it, so a flood of unknown tokens costs the leader one question at a time.
-    async fn refresh_tokens(&self) -> Result<()> {
-        let (tokens, asked) = (&self.0.node.tokens, Instant::now());
-        let read = self.read(Query::Access(AccessQuery::Tokens { known: tokens.stamp() }));
-        let refresh = async { read.await.map(|(stamp, all)| tokens.hear(asked, stamp, all)) };
-        self.0.refreshing.share((), refresh).await
-    }
-
     /// Lets the token with this hash stand for a user, unless the token `by` has been revoked.
     pub async fn add_token(&self, hash: Digest, user: User, by: Digest) -> Result<()> {
-        self.write(Change::Access(AccessChange::AddToken { hash, user, by })).await
+        self.write(AccessChange::AddToken { hash, user, by }).await
     }
 
     /// Ends these tokens and their shares, and waits until no node can still believe in them.
     /// `Conflict` if no administrator's token would be left.
     pub async fn revoke_tokens(&self, hashes: BTreeSet<Digest>, by: Digest) -> Result<()> {
         let first = self.0.node.link.config.admin_token_hash;
-        let () =
-            self.write(Change::Access(AccessChange::RevokeTokens { hashes, first, by })).await?;
+        self.write(AccessChange::RevokeTokens { hashes, first, by }).await?;
         sleep(LEASES_END).await;
         Ok(())
     }
 
     /// Records a share.
     pub async fn share(&self, share: Share) -> Result<()> {
-        self.write(Change::Access(AccessChange::Share(share))).await
+        self.write(AccessChange::Share(share)).await
     }
 
     /// A share's user and version. `Gone` if either has expired, or the share has been revoked.
     pub async fn shared(&self, key: ShareKey) -> Result<(String, Version)> {
-        self.0.sharing.share(key, self.read(Query::Access(AccessQuery::Shared(key)))).await
+        self.view().shared(key).await.map(|shared| (shared.user, shared.version))
     }
 
     /// The [clock](Self::clock_ms), and the shares that a filter picks, the soonest to expire first.
     pub async fn shares(&self, filter: ShareFilter) -> Result<(u64, Vec<Share>)> {
-        self.read(Query::Access(AccessQuery::Shares(filter))).await
+        self.read(read::Shares { filter }).await.map(|list| (list.clock_ms, list.shares))
     }
 
     /// Ends these shares on every node at once.
     pub async fn revoke_shares(&self, keys: Vec<ShareKey>) -> Result<()> {
-        self.write(Change::Access(AccessChange::RevokeShares(keys))).await
+        self.write(AccessChange::RevokeShares(keys)).await
     }
 }

@@ -6,13 +6,7 @@ use halocline_core::{NodeId, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{
-    Outlook,
-    link::{
-        PATIENCE,
-        wire::{Errand, Orders, Query},
-    },
-};
+use crate::{Outlook, link::PATIENCE, wire::read};
 
 const POLL: Duration = Duration::from_millis(20);
 /// An heir that has not been elected by now will not be, and the voters choose for themselves.
@@ -21,7 +15,7 @@ const SUCCESSION_TIME: Duration = Duration::from_secs(1);
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
     pub async fn outlook(&self, nodes: Vec<String>) -> Result<Outlook> {
-        self.read(Query::Outlook { nodes }).await
+        self.read(read::Outlook { nodes }).await
     }
 
     /// Greets every node that is thought alive, and gives those that have died or restarted since
@@ -58,7 +52,7 @@ impl Catalog {
             };
             timeout(SUCCESSION_TIME, succession).await.ok();
         }
-        let farewell = || node.link.ask::<Orders>(Errand::Beat(node.beat(false)), PATIENCE);
+        let farewell = || node.link.beat(node.beat(false), PATIENCE);
         while farewell().await.is_ok_and(|it| it.duties.is_some_and(|it| !it.jobs.is_empty())) {
             sleep(POLL).await;
         }

@@ -6,7 +6,7 @@ use halocline_core::{Result, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Inquiry, Recovery, config::VOTERS, state::Change, tokens::LEASES_END};
+use crate::{Inquiry, Recovery, config::VOTERS, state::change, view::LEASES_END};
 
 /// The shards of an inventory that go into one entry of the log.
 const SHARDS_A_WRITE: usize = 4096;
@@ -44,7 +44,7 @@ impl Catalog {
     pub async fn end_restore(&self) -> Result<()> {
         let link = &self.0.node.link;
         let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
-        let () = self.write(Change::Restored { attempt, first }).await?;
+        self.write(change::Restored { attempt, first }).await?;
         sleep(LEASES_END).await;
         Ok(())
     }
@@ -61,7 +61,7 @@ impl Catalog {
         loop {
             let shards = unknown.split_off(unknown.len().saturating_sub(SHARDS_A_WRITE));
             let is_last = unknown.is_empty();
-            let () = self.write(Change::Inventory { node, incarnation, shards, is_last }).await?;
+            self.write(change::Inventory { node, incarnation, shards, is_last }).await?;
             if is_last {
                 return Ok(());
             }

@@ -1,11 +1,11 @@
 //! Reporting nodes that compute different values.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{NodeId, Result};
 
 use super::Catalog;
-use crate::{Dispute, Job, state::Change};
+use crate::{Dispute, Job, state::change};
 
 impl Catalog {
     /// Whether a node is a member that the leader had heard from, as of the last heartbeat.
@@ -19,13 +19,13 @@ impl Catalog {
     /// Records a dispute, and gives its job as it then stands. The job may have a raised fence, if it
     /// must start again, or have failed.
     pub async fn dispute(&self, dispute: Dispute) -> Result<Job> {
-        let silent = self.0.node.members.silent();
-        self.write(Change::Dispute { dispute, silent }).await
+        let silent = self.view().members.silent();
+        self.write(change::Dispute { dispute, silent }).await.map(Arc::unwrap_or_clone)
     }
 
     /// Records that these nodes lost a vote over a request that has no job yet.
     pub async fn name_suspects(&self, outvoted: BTreeSet<NodeId>) -> Result<()> {
-        let silent = self.0.node.members.silent();
-        self.write(Change::NameSuspects { outvoted, silent }).await
+        let silent = self.view().members.silent();
+        self.write(change::NameSuspects { outvoted, silent }).await
     }
 }

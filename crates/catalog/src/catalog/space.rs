@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use halocline_core::{Digest, JobId, Result};
+use halocline_core::{JobId, Result};
 use tokio::time::Instant;
 
 use super::Catalog;
 use crate::{
     Act, Acted, NameUsage, Pruned, Pruning, Usage, User,
-    link::wire::Query,
-    state::{Change, check_submitter},
+    state::{change, check_submitter},
+    wire::read,
 };
 
 impl Catalog {
     /// Does something in a user's name. The same request again gets the first answer.
     pub async fn act(&self, request_id: &str, user: &User, act: Act) -> Result<Acted> {
-        self.write(Change::Act { request_id: request_id.into(), user: user.clone(), act }).await
+        self.write(change::Act { request_id: request_id.into(), user: user.clone(), act }).await
     }
 
     /// See [`Act::Remove`].
@@ -31,17 +31,17 @@ impl Catalog {
 
     /// What [`Act::Prune`] would drop.
     pub async fn rehearse(&self, user: &User, pruning: Pruning) -> Result<Pruned> {
-        self.read(Query::Rehearse { user: user.clone(), pruning }).await
+        self.read(read::Rehearse { user: user.clone(), pruning }).await
     }
 
     /// The cluster's space, and each user's.
     pub async fn usage(&self) -> Result<Usage> {
-        self.read(Query::Usage).await
+        self.read(read::Usage {}).await
     }
 
     /// One name's space.
     pub async fn usage_of(&self, name: &str) -> Result<NameUsage> {
-        self.read(Query::UsageOf { name: name.into() }).await
+        self.read(read::UsageOf { name: name.into() }).await
     }
 
     /// The space of some names after this one, in order, and whether others follow.
@@ -50,7 +50,7 @@ impl Catalog {
         owner: Option<String>,
         after: String,
     ) -> Result<(Vec<NameUsage>, bool)> {
-        self.read(Query::UsageByName { owner, after }).await
+        self.read(read::UsageByName { owner, after }).await.map(|page| (page.names, page.has_more))
     }
 
     /// As [`Job::check_user`](crate::Job::check_user), but asking only once for each job.
@@ -58,13 +58,7 @@ impl Catalog {
         if user.admin {
             return Ok(());
         }
-        let (submitters, key) = (&self.0.submitters, Digest::of_value(&job));
-        let submitter = match submitters.get(key) {
-            Some(submitter) => submitter,
-            None => self.job(job).await?.submission.user,
-        };
-        submitters.insert(key, submitter.clone(), 1);
-        check_submitter(job, &submitter, user)
+        check_submitter(job, &self.view().submitter(job).await?, user)
     }
 
     /// Tells the leader whether repair is failing here for lack of room. If so, it moves the groups

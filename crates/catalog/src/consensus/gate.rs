@@ -2,8 +2,10 @@
 
 use parking_lot::Mutex;
 
-use super::{Message, Position};
-use crate::link::wire::Refusal;
+use crate::{
+    raft::Position,
+    wire::{Message, Refusal},
+};
 
 #[derive(Clone, Copy, Default)]
 enum Opening {

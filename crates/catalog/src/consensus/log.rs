@@ -24,8 +24,11 @@ use tokio::{
     task::JoinHandle,
 };
 
-use super::{Entry, Position, Types, Vote, log_file::LogFile};
-use crate::codec::{decode, encode};
+use super::log_file::LogFile;
+use crate::{
+    codec::{decode, encode},
+    raft::{Entry, Position, Types, Vote},
+};
 
 const QUEUED_WRITES: usize = 256;
 /// Roughly the most that one message to a follower carries.

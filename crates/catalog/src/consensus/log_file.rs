@@ -5,8 +5,8 @@
 
 use std::{
     io::{
-        self,
         ErrorKind::{QuotaExceeded, StorageFull},
+        {self},
     },
     sync::Arc,
 };

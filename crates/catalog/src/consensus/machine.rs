@@ -9,21 +9,20 @@ use halocline_platform::Platform;
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
     storage::{EntryResponder, RaftStateMachine},
-    type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf},
+    type_config::alias::{SnapshotOf, StoredMembershipOf},
 };
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Position, Types};
 use crate::{
     codec::{decode, encode},
     files,
+    raft::{Entry, Meta, Position, Types},
     state::{Applied, State},
 };
 
 pub(super) const NAME: &str = "snapshot";
 
-pub(super) type Meta = SnapshotMetaOf<Types>;
 pub(super) type Snapshot = SnapshotOf<Types, Bytes>;
 
 /// The catalog as of one position in the log.

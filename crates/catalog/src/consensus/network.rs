@@ -9,23 +9,18 @@ use openraft::{
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
-        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-        TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tokio::{select, time::timeout};
 
-use super::{
-    Position, Types, Vote,
-    gate::Gate,
-    machine::{Meta, Snapshot},
-    peer,
-};
-use crate::link::{
-    Link,
-    generation::generation_of,
-    wire::{Refusal, Request},
+use super::{gate::Gate, machine::Snapshot};
+use crate::{
+    link::Link,
+    raft::{Types, Vote, peer},
+    wire::{Message, Refusal, Rejected, Request, SnapshotPart},
 };
 
 /// How long a message without entries may take.
@@ -34,75 +29,6 @@ const LONGEST_WRITE: Duration = Duration::from_secs(16);
 const PART_BYTES: usize = 2 << 20;
 /// The last part's answer waits until the whole snapshot is installed.
 const PART_TIME: Duration = Duration::from_secs(30);
-
-/// What one seated node sends another.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Message {
-    Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    Snapshot(SnapshotPart),
-    /// From a leader that is about to stop: elect this voter now.
-    Transfer(TransferLeaderRequest<Types>),
-    /// From a voter that has restarted: report, after taking up this term if one is given.
-    Survey {
-        fence: Option<u64>,
-    },
-}
-
-impl Message {
-    /// The generation of its sender, unless it only asks for a report.
-    pub(super) fn generation(&self) -> Option<u64> {
-        let term = match self {
-            Self::Append(append) => append.vote.leader_id.term,
-            Self::PreVote(ask) | Self::Vote(ask) => ask.vote.leader_id.term,
-            Self::Snapshot(part) => part.vote.leader_id.term,
-            Self::Transfer(ask) => ask.from_leader().leader_id.term,
-            Self::Survey { fence } => (*fence)?,
-        };
-        Some(generation_of(term))
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SnapshotPart {
-    pub(super) vote: Vote,
-    pub(super) meta: Meta,
-    /// The hash of the whole snapshot, which also tells one transfer from another.
-    pub(super) hash: Digest,
-    pub(super) offset: usize,
-    pub(super) bytes: Bytes,
-    pub(super) last: bool,
-}
-
-/// The wire form of [`AppendError`], which has none of its own.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Rejected {
-    Conflict(Position, Option<Vec<Position>>),
-    HigherVote(Vote),
-}
-
-impl From<AppendError<Types>> for Rejected {
-    fn from(error: AppendError<Types>) -> Self {
-        match error {
-            AppendError::Conflict { log_id, hint } => {
-                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-            AppendError::HigherVote(vote) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<Rejected> for AppendError<Types> {
-    fn from(rejected: Rejected) -> Self {
-        match rejected {
-            Rejected::Conflict(log_id, hint) => {
-                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
-            }
-            Rejected::HigherVote(vote) => Self::HigherVote(vote),
-        }
-    }
-}
 
 pub(super) struct Dialer {
     pub link: Arc<Link>,

@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{NodeId, Result};
 use openraft::{BasicNode, LogIdOptionExt, StoredMembership, vote::leader_id_adv::LeaderId};
 
-use super::{Membership, Position, Replica, Voter};
-use crate::{Salvage, link::generation::first_term_of};
+use super::{Replica, Voter};
+use crate::{
+    Salvage,
+    raft::{Membership, Position, first_term_of},
+};
 
 impl Voter {
     /// The catalog as of the end of this node's log. The last entries may never have been committed,

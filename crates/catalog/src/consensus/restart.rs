@@ -16,14 +16,11 @@ use futures::future::join_all;
 use halocline_core::{NodeId, Peer, Result, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
-    Message, Position, Vote, Voter,
-    network::MESSAGE_TIME,
-    survey::{Report, Survey},
-};
+use super::{Voter, network::MESSAGE_TIME, survey::Survey};
 use crate::{
     config::VOTERS,
-    link::wire::{Errand, Request},
+    raft::{Position, Vote},
+    wire::{Message, Report, Request},
 };
 
 /// How long to wait for silent voters before counting them as the faults.
@@ -67,7 +64,7 @@ impl Voter {
         }
         let known = self.link.leader();
         if known.is_some()
-            && let Ok(barrier) = self.link.ask::<Position>(Errand::Barrier, 2 * MESSAGE_TIME).await
+            && let Ok(barrier) = self.link.barrier(2 * MESSAGE_TIME).await
         {
             self.take_up(Vote { leader_id: barrier.leader_id, committed: false }).await?;
             return Ok(Some(barrier));

@@ -11,13 +11,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Message, Position, Report, Voter, log_file, machine, network::MESSAGE_TIME};
+use super::{Voter, log_file, machine, network::MESSAGE_TIME};
 use crate::{
     files,
-    link::{
-        Link,
-        wire::{Errand, Leader, Refusal},
-    },
+    link::Link,
+    raft::Position,
+    wire::{Leader, Message, Refusal, Report},
 };
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -195,7 +194,7 @@ impl Seat {
     /// Gives up damaged files once a leader has shown that the catalog lives without them. That is
     /// no worse than an old disk, which every start allows for.
     async fn start_afresh(&self, damage: Error) -> Result<()> {
-        let barrier = self.link.ask::<Position>(Errand::Barrier, 2 * MESSAGE_TIME).await;
+        let barrier = self.link.barrier(2 * MESSAGE_TIME).await;
         barrier.map_err(|_| damage)?;
         tracing::warn!("this node's copy of the catalog is damaged, and will be fetched again");
         self.erase().await

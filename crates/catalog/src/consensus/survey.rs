@@ -3,18 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{NodeId, Peer, Result, ensure, error};
-use serde::{Deserialize, Serialize};
 
-use super::{Membership, Position, peer};
-use crate::link::{generation::generation_of, wire::Greeting};
-
-/// One node's answer.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub term: u64,
-    pub last: Option<Position>,
-    pub membership: Membership,
-}
+use crate::{
+    raft::{Membership, Position, generation_of, peer},
+    wire::{Greeting, Report},
+};
 
 /// One round of answers.
 #[derive(Default)]

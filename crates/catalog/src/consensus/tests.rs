@@ -9,8 +9,11 @@ use openraft::{
     testing::log::{StoreBuilder, Suite},
 };
 
-use super::{Runtime, Types, log::Log, log_file::LogFile, machine::Machine};
-use crate::files::FOLDER;
+use super::{log::Log, log_file::LogFile, machine::Machine};
+use crate::{
+    files::FOLDER,
+    raft::{Runtime, Types},
+};
 
 struct Fresh;
 

@@ -17,16 +17,17 @@ use tokio::{
 };
 
 use super::{
-    Membership, Message, Position, Replica, Runtime, Types, Vote,
+    Replica,
     gate::Gate,
     log::Log,
     machine::{Machine, Snapshot},
-    network::{Dialer, Rejected, SnapshotPart},
-    survey::Report,
+    network::Dialer,
 };
 use crate::{
     codec::encode,
-    link::{Link, generation::generation_of, pace::settling_time, wire::Refusal},
+    link::{Link, pace::settling_time},
+    raft::{Membership, Position, Runtime, Types, Vote, generation_of},
+    wire::{Message, Refusal, Rejected, Report, SnapshotPart},
 };
 
 /// The log grows by this much, or by half a snapshot if that is more, between snapshots.

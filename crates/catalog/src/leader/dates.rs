@@ -14,8 +14,8 @@ use halocline_core::NodeId;
 use super::desk::Desk;
 use crate::{
     Share, ShareKey,
-    link::wire::Refusal,
     state::{AccessChange, Change},
+    wire::Refusal,
 };
 
 /// How long a new leader waits to hear the voters' dates, before it goes on without them.

@@ -10,15 +10,12 @@ use tokio::time::Instant;
 
 use super::{dates::Dates, liveness::Liveness};
 use crate::{
-    Listing, Outcome,
+    Outcome,
     codec::encode,
     consensus::{Replica, Voter},
-    link::{
-        Link,
-        wire::{Errand, Query, Refusal, Roster},
-    },
-    listing::PAGE_VERSIONS,
-    state::{AccessChange, AccessQuery, Applied, Change, Command, State},
+    link::Link,
+    state::{AccessChange, Applied, Change, Command, State},
+    wire::{Errand, Refusal, Roster, WrittenAndRead, read::Query},
 };
 
 pub(super) struct Desk {
@@ -63,19 +60,16 @@ impl Desk {
             Errand::Read(query) => {
                 self.confirm(ReadPolicy::ReadIndex).await?;
                 match query {
-                    Query::Access(AccessQuery::Shared(key)) => {
-                        self.expire_shares(Some(key)).await?
-                    }
-                    Query::Access(AccessQuery::Shares(_)) => self.expire_shares(None).await?,
+                    Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
+                    Query::Shares(_) => self.expire_shares(None).await?,
                     _ => {}
                 }
                 Ok(self.read(from.id, query)?)
             }
             // The write has just proved that this node leads, so the read need not ask the voters.
-            Errand::WriteAndRead(change, query) => self
-                .accept(change)
-                .await
-                .map(|applied| encode(&(applied, self.read(from.id, query).ok()))),
+            Errand::WriteAndRead(change, query) => self.accept(change).await.map(|written| {
+                encode(&WrittenAndRead { written, read: self.read(from.id, query).ok() })
+            }),
         };
         self.link.witness(self.voter.replica().applied);
         answer
@@ -87,22 +81,23 @@ impl Desk {
     }
 
     async fn accept(&self, mut change: Change) -> Result<Applied, Refusal> {
-        if !matches!(change, Change::Register { .. }) && !self.is_open(&self.voter.replica()) {
+        if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.replica()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
-        if matches!(change, Change::Submit { .. } | Change::PutLabels { .. }) {
+        if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
             let replica = self.voter.replica();
             self.check_voters(&replica)?;
             self.check_room(&replica)?;
         }
-        if let Change::Submit { disks, .. } = &mut change {
-            let (known, is_whole) = self.disks(&self.voter.replica().state);
-            *disks = is_whole.then_some(known);
+        if let Change::Submit(submit) = &mut change {
+            let disks = self.disks(&self.voter.replica().state);
+            submit.disks = disks.is_whole.then_some(disks.known);
         }
         if let Change::Access(AccessChange::Share(share)) = &mut change {
             self.date_share(share)?;
         }
-        let commits = matches!(change, Change::Finish { outcome: Outcome::Commit { .. }, .. });
+        let commits =
+            matches!(&change, Change::Finish(it) if matches!(it.outcome, Outcome::Commit { .. }));
         let mark = |step| commits.then(|| self.link.platform.host.reached(step));
         mark("catalog.before_commit");
         let applied = self.write(change).await?;
@@ -158,48 +153,5 @@ impl Desk {
     pub fn roster(&self, state: &State, since: u64) -> Roster {
         let silent = self.liveness.lock().silent().iter().copied().collect();
         Roster { update: state.roster_since(since), silent }
-    }
-
-    fn read(&self, node: NodeId, query: Query) -> Result<Bytes> {
-        let replica = self.voter.replica();
-        let state = &replica.state;
-        Ok(match query {
-            Query::Roster { since } => encode(&self.roster(state, since)),
-            Query::Sites { since, recipe } => {
-                let paces = state.active_nodes().map(|(id, _)| (id, state.pace(id)));
-                let last_try = recipe.and_then(|recipe| state.last_try(recipe));
-                let is_unknown = |id| id != self.link.me.id && self.liveness.lock().is_unknown(id);
-                let is_unsure = state.active_nodes().any(|(id, _)| is_unknown(id));
-                encode(&(is_unsure, self.roster(state, since), paces.collect::<Vec<_>>(), last_try))
-            }
-            Query::Usage => encode(&state.usage(self.disks(state).0)),
-            Query::UsageOf { name } => encode(&state.usage_of(&name, self.clock_ms())?),
-            Query::UsageByName { owner, after } => {
-                let mut names = state.usage_by_name(owner.as_deref(), &after, self.clock_ms());
-                let page = Vec::from_iter(names.by_ref().take(PAGE_VERSIONS));
-                encode(&(page, names.next().is_some()))
-            }
-            Query::Rehearse { user, pruning } => encode(&state.rehearse(&user, &pruning)?),
-            Query::Clock => encode(&self.clock_ms()),
-            Query::Ready => encode(&self.is_ready(&replica)),
-            Query::Outlook { nodes } => encode(&self.outlook(&replica, &nodes)?),
-            Query::Status => encode(&self.status(&replica)),
-            Query::Access(query) => {
-                state.read_access(query, self.link.config.admin_token_hash, self.clock_ms())?
-            }
-            Query::Open { name, number } => encode(state.open(&name, number)?),
-            Query::Locate { cells, shards } => encode(&state.locate(cells, shards.as_deref())?),
-            Query::List { after } => encode(&Listing::first_of(state.list(&after))),
-            Query::Versions { name, after } => {
-                encode(&Listing::first_of(state.versions(&name, after)))
-            }
-            Query::LabelPiece(hash) => encode(state.label_piece(hash)?),
-            Query::Job(id) => encode(state.job(id)?),
-            Query::Jobs(filter) => encode(&filter.apply(state.jobs())),
-            Query::Node { name } => encode(&state.find_node(&name)?),
-            Query::Holdings(inquiry) => {
-                encode(&state.holdings(node, &inquiry, self.liveness.lock().silent()))
-            }
-        })
     }
 }

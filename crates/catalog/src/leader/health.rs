@@ -7,6 +7,13 @@ use halocline_core::NodeId;
 use super::desk::Desk;
 use crate::{Course, Disks, NodeStatus, Status, consensus::Replica, state::State};
 
+/// The disks that new data can go to.
+pub(super) struct MeasuredDisks {
+    pub known: Disks,
+    /// Whether every node that is not silent has reported its disk.
+    pub is_whole: bool,
+}
+
 impl Desk {
     pub fn is_ready(&self, replica: &Replica) -> bool {
         let open = self.is_established(replica) && self.check_room(replica).is_ok();
@@ -15,8 +22,7 @@ impl Desk {
         open && live.nth(self.link.config.copies as usize - 1).is_some()
     }
 
-    /// The disks that new data can go to, and whether all that are not silent have been measured.
-    pub fn disks(&self, state: &State) -> (Disks, bool) {
+    pub fn disks(&self, state: &State) -> MeasuredDisks {
         let liveness = self.liveness.lock();
         let (mut disks, mut volumes, mut is_whole) = (Disks::default(), BTreeSet::new(), true);
         for (id, _) in state.active_nodes().filter(|(_, node)| node.course == Course::Stay) {
@@ -29,7 +35,7 @@ impl Desk {
                 None => is_whole &= liveness.silent().contains(&id),
             }
         }
-        (disks, is_whole && !volumes.is_empty())
+        MeasuredDisks { known: disks, is_whole: is_whole && !volumes.is_empty() }
     }
 
     pub fn status(&self, replica: &Replica) -> Status {

@@ -11,8 +11,8 @@ use std::{
 
 use halocline_core::NodeId;
 
-use crate::link::{
-    pace::{beat_interval, grace},
+use crate::{
+    link::pace::{beat_interval, grace},
     wire::Beat,
 };
 

@@ -5,6 +5,7 @@ mod desk;
 mod health;
 mod liveness;
 mod parting;
+mod reads;
 mod regroup;
 mod roll_call;
 mod steward;
@@ -21,11 +22,9 @@ use tokio::{select, time::sleep};
 
 use crate::{
     consensus::{Seat, Voter},
-    link::{
-        Link,
-        wire::{Errand, Leader, Refusal},
-    },
-    members::Members,
+    link::Link,
+    view::Members,
+    wire::{Errand, Leader, Refusal},
 };
 
 /// Has a desk for as long as this node leads.

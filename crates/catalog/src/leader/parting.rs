@@ -12,7 +12,7 @@ impl Desk {
     /// What would be left if the nodes with these ids or addresses stopped now.
     pub fn outlook(&self, replica: &Replica, names: &[String]) -> Result<Outlook> {
         let (state, liveness) = (&replica.state, self.liveness.lock());
-        let named = names.iter().map(|name| Ok(state.find_node(name)?.0));
+        let named = names.iter().map(|name| state.find_node(name));
         let named = named.collect::<Result<BTreeSet<_>>>()?;
         let active = || state.active_nodes().map(|(id, _)| id);
         let is_up = |id: &NodeId| !named.contains(id) && liveness.live(*id).is_some();

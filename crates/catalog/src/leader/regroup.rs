@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Course,
     consensus::Replica,
-    state::{Change, Step},
+    state::{Change, Step, change},
 };
 
 /// A node that is being removed goes once another has its seat.
@@ -29,9 +29,9 @@ pub(super) fn retirements(
             state.course(id) == Course::Remove && replica.membership.get_node(&id.0).is_none();
         if is_silent && (is_leaving || liveness.pulse(id).silence >= dead_after) {
             tracing::warn!(node = %id, addr = state.peer(id).addr, "retiring a silent node");
-            return Some(Change::Retire { node: id, incarnation });
+            return Some(Change::from(change::Retire { node: id, incarnation }));
         }
-        (is_leaving && !state.is_needed(id)).then_some(Change::Dismiss { node: id })
+        (is_leaving && !state.is_needed(id)).then_some(Change::from(change::Dismiss { node: id }))
     };
     liveness.silent().union(state.draining()).filter_map(retire).collect()
 }
@@ -52,7 +52,7 @@ impl Desk {
             let targets = targets.collect();
             (steps, targets)
         };
-        if !steps.is_empty() && self.write(Change::Regroup(steps)).await.is_ok() {
+        if !steps.is_empty() && self.write(change::Regroup(steps).into()).await.is_ok() {
             // One that is slow to answer must not hold up the steward.
             timeout(TICK, self.link.greet_all(targets)).await.ok();
         }

@@ -18,11 +18,10 @@ use tokio::{
 use super::{desk::Desk, liveness::TICK};
 use crate::{
     Course,
-    consensus::{Replica, peer},
-    link::{
-        pace::{QUICK_BEAT, beat_interval},
-        wire::{Beat, Orders, Refusal},
-    },
+    consensus::Replica,
+    link::pace::{QUICK_BEAT, beat_interval},
+    raft::peer,
+    wire::{Beat, Orders, Refusal},
 };
 
 const RETIRED_INTERVAL: Duration = Duration::from_secs(5);

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Config, Job,
-    state::{Applied, Change, Retention, State},
+    state::{Applied, Change, Retention, State, change},
 };
 
 /// Ticks between the rounds that look at every group and deadline.
@@ -72,7 +72,7 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
             loads.iter_mut().min_by_key(|(id, load)| (Some(**id) == last, **load))?;
         *load += 1;
         tracing::info!(job = %job.id, %node, "handing a job to a new coordinator");
-        Some(Change::Assign { job: job.id, fence: job.fence, node })
+        Some(Change::from(change::Assign { job: job.id, fence: job.fence, node }))
     };
     orphans.into_iter().filter_map(hand_on).collect()
 }

@@ -11,7 +11,7 @@ use openraft::{BasicNode, ChangeMembers, RaftMetrics, async_runtime::WatchReceiv
 use tokio::time::sleep;
 
 use super::{desk::Desk, liveness::TICK};
-use crate::{Racks, config::VOTERS, consensus::Types};
+use crate::{Racks, config::VOTERS, raft::Types};
 
 /// How long a voter may be away before it is replaced. No array data moves, so this can be short.
 const LOST_AFTER: Duration = Duration::from_secs(10);

@@ -12,11 +12,8 @@ use halocline_platform::Channel;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::{
-    Link, PATIENCE,
-    pace::grace,
-    wire::{Greeting, Refusal, Request},
-};
+use super::{Link, PATIENCE, pace::grace};
+use crate::wire::{Greeting, Recipient, Refusal, Request};
 
 impl Link {
     pub fn is_relayed(&self) -> bool {
@@ -38,7 +35,8 @@ impl Link {
         request: &Request,
     ) -> Result<T, Refusal> {
         let Some(via) = via else { return self.send(leader, request).await };
-        let envelope = self.seal(Some((self.cluster.wait().await.id, leader.id)), request);
+        let to = Recipient { cluster: self.cluster.wait().await.id, node: leader.id };
+        let envelope = self.seal(Some(to), request);
         self.exchange(via, self.seal(None, &Request::Relay(envelope))).await
     }
 

@@ -6,16 +6,7 @@
 //! leader of an earlier one, or answers its voters.
 
 use super::Link;
-
-const TERM_BITS: u32 = 48;
-
-pub(crate) fn generation_of(term: u64) -> u64 {
-    term >> TERM_BITS
-}
-
-pub(crate) fn first_term_of(generation: u64) -> u64 {
-    generation << TERM_BITS
-}
+use crate::raft::generation_of;
 
 impl Link {
     /// The newest generation that this node has heard of. A new cluster's is 0.

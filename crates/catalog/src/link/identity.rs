@@ -2,34 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{NodeId, Result, ensure};
+use halocline_core::{NodeId, Result};
 use halocline_platform::Platform;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, consensus::Position, files};
+use crate::{config::Cluster, files, raft::Position};
 
 const IDENTITY: &str = "identity";
 const MEMORY: &str = "memory";
-
-/// What is fixed when a cluster is founded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cluster {
-    pub id: u64,
-    pub copies: u32,
-}
-
-impl Cluster {
-    pub fn check(self, config: &Config) -> Result<()> {
-        let (fixed, given) = (self.copies, config.copies);
-        ensure!(
-            fixed == given,
-            Invalid,
-            "this node was started with --copies {given}, but its cluster was founded with \
-             {fixed}; start it with --copies {fixed}"
-        );
-        Ok(())
-    }
-}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Identity {

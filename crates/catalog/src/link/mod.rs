@@ -1,11 +1,11 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
+mod calls;
 mod detour;
-pub(crate) mod generation;
+mod generation;
 mod identity;
 pub(crate) mod pace;
 mod route;
-pub(crate) mod wire;
 
 use std::{
     collections::BTreeSet,
@@ -15,11 +15,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use generation::generation_of;
 use halocline_core::{Error, NodeId, Peer, Result, error};
 use halocline_platform::{Channel, Platform};
 use identity::Identity;
-pub(crate) use identity::{Cluster, Memory};
+pub(crate) use identity::Memory;
 use parking_lot::Mutex;
 pub(crate) use route::PATIENCE;
 use serde::de::DeserializeOwned;
@@ -27,13 +26,13 @@ use tokio::{
     sync::{Notify, SetOnce, watch},
     time::{Instant, timeout},
 };
-use wire::{Envelope, Greeting, Leader, Refusal, Reply, Request};
 
 use crate::{
     Config,
     codec::{decode, encode},
-    config::VOTERS,
-    consensus::Position,
+    config::{Cluster, VOTERS},
+    raft::{Position, generation_of},
+    wire::{Envelope, Greeting, Leader, Recipient, Refusal, Reply, Request},
 };
 
 /// How long a greeting may take. The first one to a node includes a handshake.
@@ -235,10 +234,14 @@ impl Link {
         request: &Request,
     ) -> Result<T, Refusal> {
         let cluster = self.cluster.wait().await;
-        self.exchange(&to.addr, self.seal(Some((cluster.id, to.id)), request)).await
+        self.exchange(
+            &to.addr,
+            self.seal(Some(Recipient { cluster: cluster.id, node: to.id }), request),
+        )
+        .await
     }
 
-    fn seal(&self, to: Option<(u64, NodeId)>, request: &Request) -> Bytes {
+    fn seal(&self, to: Option<Recipient>, request: &Request) -> Bytes {
         encode(&Envelope { from: self.me.clone(), to, request })
     }
 

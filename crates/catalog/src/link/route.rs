@@ -14,10 +14,9 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{
-    Link,
-    generation::generation_of,
-    pace,
+use super::{Link, pace};
+use crate::{
+    raft::generation_of,
     wire::{Errand, Leader, Refusal, Request},
 };
 
@@ -67,7 +66,11 @@ impl Link {
     }
 
     /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
-    pub async fn ask<T: DeserializeOwned>(&self, errand: Errand, patience: Duration) -> Result<T> {
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        errand: Errand,
+        patience: Duration,
+    ) -> Result<T> {
         let (request, deadline) = (Request::Leader(errand), Instant::now() + patience);
         let (mut leaders, mut detours) = (self.leaders(), self.detour.subscribe());
         let (mut allowed, mut cause) = (FIRST_ATTEMPT, "it has no leader".to_owned());

@@ -5,12 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use halocline_core::{Digest, ErrorKind, Result, check_name, ensure, error, limits};
 use serde::{Deserialize, Serialize};
 
 use super::{State, recent::Recent};
-use crate::{FIRST_USER, Share, ShareFilter, ShareKey, Token, User, Version, codec::encode};
+use crate::{FIRST_USER, Share, ShareFilter, ShareKey, Token, User, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Access {
@@ -44,16 +43,6 @@ pub(crate) enum AccessChange {
     Expire {
         date_ms: u64,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum AccessQuery {
-    /// Answered with the stamp and, unless that is `known`, every token.
-    Tokens { known: u64 },
-    /// Answered with the clock, and the shares that have not expired.
-    Shares(ShareFilter),
-    /// Answered with the share's user and its version.
-    Shared(ShareKey),
 }
 
 impl Access {
@@ -172,23 +161,19 @@ impl State {
         }
     }
 
-    /// A share works for as long as it is on record, so the expired ones must be removed first.
-    pub fn read_access(&self, query: AccessQuery, first: Digest, clock_ms: u64) -> Result<Bytes> {
-        let access = &self.access;
-        Ok(match query {
-            AccessQuery::Tokens { known } => {
-                let tokens = (known != access.stamp).then(|| Vec::from_iter(access.tokens(first)));
-                encode(&(access.stamp, tokens))
-            }
-            AccessQuery::Shares(filter) => {
-                let picked = access.shares.values().filter(|it| filter.picks(it));
-                encode(&(clock_ms, Vec::from_iter(picked)))
-            }
-            AccessQuery::Shared(key) => encode(&self.shared(key, clock_ms)?),
-        })
+    /// The tokens that have not been revoked. `first` is the hash of the first administrator's.
+    pub fn tokens(&self, first: Digest) -> Vec<Token> {
+        self.access.tokens(first).map(Arc::unwrap_or_clone).collect()
     }
 
-    fn shared(&self, key: ShareKey, clock_ms: u64) -> Result<(&str, &Version)> {
+    /// The shares on record that a filter picks. The caller must remove the expired ones first.
+    pub fn find_shares(&self, filter: &ShareFilter) -> Vec<Share> {
+        let picked = self.access.shares.values().filter(|share| filter.picks(share));
+        picked.map(|share| Share::clone(share)).collect()
+    }
+
+    /// A share's user and version. The caller must remove the share first if it has expired.
+    pub fn shared(&self, key: ShareKey, clock_ms: u64) -> Result<(&str, &Version)> {
         let how = if key.expires_ms <= clock_ms { "expired" } else { "been revoked, or expired" };
         let ended = || error!(Gone, "this URL has {how}; get a new one with `halocline url`");
         let share = self.access.shares.get(&key).ok_or_else(ended)?;

@@ -8,14 +8,14 @@ use super::State;
 use crate::{Course, Phase, Standing, config::least_voters};
 
 impl State {
-    /// The node with this id or address, and the stamp under which to set its course.
-    pub fn find_node(&self, name: &str) -> Result<(NodeId, u64)> {
+    /// The node with this id or address.
+    pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let named = self.nodes().filter(|(id, node)| id.to_string() == name || node.addr == name);
         let newest = named.max_by_key(|(_, node)| (!node.retired, node.incarnation));
         let (id, _) = newest.ok_or_else(|| {
             error!(NotFound, "there is no node {name:?}; `halocline status` lists them")
         })?;
-        Ok((id, self.roster_stamp))
+        Ok(id)
     }
 
     pub(super) fn steer(

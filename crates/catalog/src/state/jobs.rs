@@ -15,9 +15,28 @@ const MOST_RUNNING: usize = 10_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Running {
     pub since_ms: u64,
-    /// The coordinator, as it was when it got the job.
-    holder: Option<(NodeId, u64)>,
+    holder: Option<Holder>,
     pub reservation: Reservation,
+}
+
+/// A job's coordinator, in the incarnation in which it got the job. It is stored as a pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(NodeId, u64)", into = "(NodeId, u64)")]
+pub(super) struct Holder {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+impl From<(NodeId, u64)> for Holder {
+    fn from((node, incarnation): (NodeId, u64)) -> Self {
+        Self { node, incarnation }
+    }
+}
+
+impl From<Holder> for (NodeId, u64) {
+    fn from(holder: Holder) -> Self {
+        (holder.node, holder.incarnation)
+    }
 }
 
 /// What an ended job left that another could reuse.
@@ -98,18 +117,18 @@ impl State {
     pub(super) fn submit(
         &mut self,
         submission: Submission,
-        (node, incarnation): (NodeId, u64),
+        coordinator: Holder,
         disks: Option<Disks>,
         wall_ms: u64,
     ) -> Result<Arc<Job>> {
         if let Some(first) = self.outcome(submission.request()) {
             return first;
         }
-        self.admit(&submission, node)?;
+        self.admit(&submission, coordinator.node)?;
         let reservation = self.reserve(&submission, disks)?;
         self.last_job += 1;
         let id = JobId(self.last_job);
-        let holder = (!submission.is_upload()).then_some((node, incarnation));
+        let holder = (!submission.is_upload()).then_some(coordinator);
         self.labels.hold(&submission.pieces());
         self.submissions.insert(submission.request(), id);
         self.running.insert(id, Running { since_ms: self.clock_ms, holder, reservation });
@@ -118,7 +137,7 @@ impl State {
             submission,
             submitted_ms: wall_ms,
             ended_ms: None,
-            coordinator: holder.map(|_| self.peer(node)),
+            coordinator: holder.map(|holder| self.peer(holder.node)),
             fence: 1,
             scrutiny: self.scrutiny(),
             state: JobState::Running,
@@ -156,7 +175,7 @@ impl State {
     pub(super) fn assign(&mut self, id: JobId, fence: u64, node: NodeId) -> Result<Arc<Job>> {
         if self.job(id)?.fence == fence && self.running.contains_key(&id) {
             self.check_active(node)?;
-            let holder = self.incarnation(node).map(|incarnation| (node, incarnation));
+            let holder = self.incarnation(node).map(|incarnation| Holder { node, incarnation });
             self.running.entry(id).and_modify(|running| running.holder = holder);
             let coordinator = Some(self.peer(node));
             let job = self.job_mut(id);
@@ -246,8 +265,8 @@ impl State {
     pub fn coordinated(&self) -> impl Iterator<Item = (&Job, Option<NodeId>)> {
         let jobs = self.running.iter().map(|(id, running)| {
             let holder =
-                running.holder.filter(|&(node, then)| self.incarnation(node) == Some(then));
-            (self.jobs[id].as_ref(), holder.map(|(node, _)| node))
+                running.holder.filter(|it| self.incarnation(it.node) == Some(it.incarnation));
+            (self.jobs[id].as_ref(), holder.map(|holder| holder.node))
         });
         jobs.filter(|(job, _)| !job.submission.is_upload())
     }
@@ -255,7 +274,8 @@ impl State {
     /// None for a node that must register again.
     pub fn duties(&self, node: NodeId) -> Option<Duties> {
         let incarnation = self.incarnation(node)?;
-        let held = self.running.iter().filter(|(_, job)| job.holder == Some((node, incarnation)));
+        let holder = Some(Holder { node, incarnation });
+        let held = self.running.iter().filter(|(_, job)| job.holder == holder);
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
         let owes_inventory = self.owes_inventory(node);
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);

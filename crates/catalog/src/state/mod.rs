@@ -7,6 +7,7 @@
 mod access;
 mod acts;
 mod backlog;
+pub(crate) mod change;
 mod command;
 mod commit;
 mod courses;
@@ -37,8 +38,9 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use access::{AccessChange, AccessQuery};
-pub(crate) use command::{Applied, Change, Command};
+pub(crate) use access::AccessChange;
+pub(crate) use change::{Change, Write};
+pub(crate) use command::{Applied, Command};
 use halocline_core::{Digest, Error, JobId, NodeId, Result, StageId};
 pub(crate) use moves::Step;
 pub(crate) use nodes::RosterUpdate;
@@ -108,56 +110,7 @@ pub(crate) struct State {
 impl State {
     pub fn apply(&mut self, Command { wall_ms, clock_ms, change }: Command) -> Result<Applied> {
         self.clock_ms = self.clock_ms.max(clock_ms);
-        match change {
-            Change::Register { peer, attempt, copies, badge } => {
-                let (id, incarnation) = (peer.id, self.register(peer, attempt, copies)?);
-                self.node_mut(id).badge = badge;
-                return Ok(Applied::Incarnation(incarnation));
-            }
-            Change::Submit { submission, node, incarnation, disks } => {
-                let coordinator = (node, incarnation);
-                return self.submit(*submission, coordinator, disks, wall_ms).map(Applied::Job);
-            }
-            Change::Refuse { user, request_id, error } => {
-                return self.refuse(&user, &request_id, error).map(Applied::Job);
-            }
-            Change::Assign { job, fence, node } => {
-                return self.assign(job, fence, node).map(Applied::Job);
-            }
-            Change::Finish { job, fence, outcome, stats } => {
-                return self.finish(job, fence, outcome, stats, wall_ms).map(Applied::Verdict);
-            }
-            Change::Dispute { dispute, silent } => {
-                let job = dispute.job;
-                self.dispute(dispute, &silent, wall_ms);
-                return self.job(job).cloned().map(Applied::Job);
-            }
-            Change::NameSuspects { outvoted, silent } => self.name_suspects(&outvoted, &silent),
-            Change::Cancel { job, user } => {
-                return self.cancel(job, &user, wall_ms).map(Applied::Job);
-            }
-            Change::Act { request_id, user, act } => {
-                return self.act_once(&request_id, &user, act, wall_ms).map(Applied::Acted);
-            }
-            Change::Access(change) => self.access.apply(change, self.clock_ms, wall_ms)?,
-            Change::PutLabels { piece } => self.labels.put(piece, self.clock_ms),
-            Change::Retire { node, incarnation } => self.retire(node, incarnation),
-            Change::Steer { node, course, stamp, silent } => {
-                self.steer(node, course, stamp, &silent)?;
-            }
-            Change::Dismiss { node } => self.dismiss(node),
-            Change::Regroup(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
-            Change::Filled { node, groups } => {
-                groups.into_iter().for_each(|(group, epoch)| self.filled(node, group, epoch));
-            }
-            Change::Damaged { node, shard } => self.damaged(node, shard),
-            Change::Inventory { node, incarnation, shards, is_last } => {
-                self.take_inventory((node, incarnation), shards, is_last);
-            }
-            Change::Restored { attempt, first } => self.restored(attempt, first),
-            Change::Tidy(retention) => self.tidy(retention, wall_ms),
-        }
-        Ok(Applied::Done)
+        change.apply(self, wall_ms)
     }
 
     pub fn clock_ms(&self) -> u64 {

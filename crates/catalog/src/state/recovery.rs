@@ -135,7 +135,8 @@ impl State {
     /// copies, and it keeps them until each group has all its own.
     pub(super) fn take_inventory(
         &mut self,
-        (node, incarnation): (NodeId, u64),
+        node: NodeId,
+        incarnation: u64,
         shards: Vec<ShardId>,
         is_last: bool,
     ) {

@@ -4,7 +4,13 @@ use halocline_core::{NodeId, Peer};
 use halocline_platform::Space;
 
 use super::{Change, State};
-use crate::{HeldGroup, Standing, Standing::*, link::wire::Roster, members::Members, state::Step};
+use crate::{
+    HeldGroup, Standing,
+    Standing::*,
+    state::{Step, change},
+    view::Members,
+    wire::Roster,
+};
 
 impl State {
     pub(super) fn held(&self, node: u64) -> Vec<HeldGroup> {
@@ -17,7 +23,7 @@ impl State {
 
     pub(super) fn filling_done(&self, node: u64) -> Change {
         let groups = self.held(node).iter().map(|group| (group.id, group.epoch)).collect();
-        Change::Filled { node: NodeId(node), groups }
+        change::Filled { node: NodeId(node), groups }.into()
     }
 
     /// One of the steward's rounds, a minute on, with these nodes silent.
@@ -32,7 +38,7 @@ impl State {
 
     pub(super) fn lose(&mut self, id: u64) {
         let node = NodeId(id);
-        self.run(Change::Retire { node, incarnation: self.incarnation(node).unwrap() }).unwrap();
+        self.run(change::Retire { node, incarnation: self.incarnation(node).unwrap() }).unwrap();
     }
 }
 
@@ -52,7 +58,7 @@ fn shards_with_the_same_keepers_share_a_group() {
 fn a_check_made_before_a_restart_or_damage_settles_nothing() {
     let mut state = State::with_nodes(3);
     let shard = state.create("a", &[[1, 2, 3]]).cells.shard(0);
-    state.run(Change::Damaged { node: NodeId(2), shard }).unwrap();
+    state.run(change::Damaged { node: NodeId(2), shard }).unwrap();
     let stale = state.filling_done(2);
     state.start_node(2, 2);
     state.run(stale).unwrap();
@@ -64,14 +70,14 @@ fn a_check_made_before_a_restart_or_damage_settles_nothing() {
 #[test]
 fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
     let mut state = State::with_nodes(3);
-    let register = Change::Register {
+    let register = change::Register {
         peer: state.peer(NodeId(1)),
         attempt: 99,
         copies: 3,
         badge: <_>::default(),
     };
     let first = state.run(register.clone());
-    state.run(Change::Retire { node: NodeId(1), incarnation: 1 }).unwrap();
+    state.run(change::Retire { node: NodeId(1), incarnation: 1 }).unwrap();
     assert_eq!((state.run(register), state.active_nodes().count()), (first, 3));
 }
 

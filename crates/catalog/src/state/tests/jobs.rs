@@ -4,10 +4,10 @@ use halocline_core::{
     Action, ErrorKind::*, JobId, Node, NodeId, Placement, Region, Scan, ScanKind,
 };
 
-use super::{Change, State, kind};
+use super::{FIRST_NODE, State, kind};
 use crate::{
     Input, JobState, Submission, Verdict,
-    state::HISTORY,
+    state::{HISTORY, change},
     tests::fixtures::{commit, committed, creation, derivation, ended, upload, user},
 };
 
@@ -37,7 +37,7 @@ fn large_records_push_out_only_each_other_and_their_requests_stay_answered() {
         ..derivation(&id.to_string(), &source, "b")
     };
     let mut submit = |id| {
-        let job = state.submit(large(id), (NodeId(1), 1), None, 0)?;
+        let job = state.submit(large(id), FIRST_NODE, None, 0)?;
         state.cancel(job.id, &user("ann"), 0)
     };
     let jobs = Vec::from_iter((0..9).map(|id| submit(id).unwrap()));
@@ -51,7 +51,7 @@ fn large_records_push_out_only_each_other_and_their_requests_stay_answered() {
 fn a_request_keeps_whichever_outcome_came_first() {
     let mut state = State::with_nodes(3);
     let (early, late) = (creation("early", "a"), creation("late", "a"));
-    let refuse = |request: &crate::Submission| Change::Refuse {
+    let refuse = |request: &crate::Submission| change::Refuse {
         user: request.user.clone(),
         request_id: request.request_id.clone(),
         error: halocline_core::error!(NotFound, "no source"),
@@ -83,7 +83,7 @@ fn a_handover_fences_the_last_coordinator_and_cannot_be_replayed() {
     state.start_node(1, 1);
     assert_eq!(state.coordinated().map(|(_, holder)| holder).collect::<Vec<_>>(), [None]);
     for node in [2, 3] {
-        state.run(Change::Assign { job: job.id, fence: job.fence, node: NodeId(node) }).unwrap();
+        state.run(change::Assign { job: job.id, fence: job.fence, node: NodeId(node) }).unwrap();
     }
     assert_eq!(state.duties(NodeId(2)).unwrap().jobs, [(job.id, job.fence + 1)].into());
     assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
@@ -105,7 +105,7 @@ fn a_job_cannot_commit_once_cancelled_or_once_its_name_is_removed() {
     let mut state = State::with_nodes(3);
     state.create("a", &[[1, 2, 3]]);
     let [cancelled, removed] = ["x", "y"].map(|id| state.start(creation(id, "a")).unwrap());
-    state.run(Change::Cancel { job: cancelled.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: cancelled.id, user: user("ann") }).unwrap();
     state.rm("r", "a", false).unwrap();
     assert_eq!(ended(state.commit_on(&cancelled, &[[1, 2, 3]])).state, JobState::Cancelled);
     assert!(is_conflict(state.commit_on(&removed, &[[1, 2, 3]])));
@@ -149,8 +149,8 @@ fn work_stays_reusable_for_its_period_or_until_a_purge() {
     let [done, kept, purged] =
         ["b", "c", "d"].map(|name| state.start(derivation(name, &source, name)).unwrap());
     state.commit_on(&done, &[[1, 2, 3]]);
-    state.run(Change::Cancel { job: kept.id, user: user("ann") }).unwrap();
-    state.run(Change::Cancel { job: purged.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: kept.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: purged.id, user: user("ann") }).unwrap();
     let all = crate::Inquiry { jobs: [done.id, kept.id, purged.id].into(), since: None };
     let reusable = |state: &State| state.holdings(NodeId(1), &all, &BTreeSet::new()).reusable;
     assert_eq!(reusable(&state), [(done.id, 1), (kept.id, 2), (purged.id, 2)].into());
@@ -175,7 +175,7 @@ fn an_upload_has_no_coordinator_and_fails_after_a_day() {
 fn only_the_newest_ended_jobs_are_remembered() {
     let mut state = State::with_nodes(3);
     for count in 0..=HISTORY {
-        let job = state.submit(creation(&count.to_string(), "a"), (NodeId(1), 1), None, 0).unwrap();
+        let job = state.submit(creation(&count.to_string(), "a"), FIRST_NODE, None, 0).unwrap();
         state.cancel(job.id, &user("ann"), 0).unwrap();
     }
     assert_eq!([state.jobs.len(), state.submissions.len(), state.reusable.len()], [HISTORY; 3]);

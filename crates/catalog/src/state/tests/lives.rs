@@ -2,9 +2,10 @@
 
 use halocline_core::{ErrorKind::*, NodeId, unnamed};
 
-use super::{Applied, Change, HOUR_MS, State, by, failure, kind};
+use super::{Applied, HOUR_MS, State, by, failure, kind};
 use crate::{
     Act, Acted, FIRST_USER as ADMIN, Pruning, Scope, Submission, Ttl, Version,
+    state::change,
     tests::fixtures::{committed, creation, derivation, user},
 };
 
@@ -118,7 +119,7 @@ fn unnamed_results_leave_nothing_behind_and_their_numbers_are_not_reused() {
     let (source, name) = (state.create("a", HOME), unnamed("ann", "r"));
     let result = state.make(Some(Ttl::Never), derivation("", &source, &name));
     let stopped = state.start(derivation("s", &source, &unnamed("ann", "s"))).unwrap();
-    state.run(Change::Cancel { job: stopped.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: stopped.id, user: user("ann") }).unwrap();
     assert_eq!((state.names.len(), state.reusable.len()), (2, 2));
     state.pass_hours(1);
     assert_eq!((state.names.len(), state.reusable.len(), state.versions.len()), (1, 0, 1));
@@ -155,7 +156,7 @@ fn a_restore_moves_the_name_under_a_job_that_read_it_and_a_repeat_does_not() {
     let job = state.start(derivation("r", &first, "a")).unwrap();
     state.create("a", HOME);
     let act = Act::Restore { name: "a".into(), number: Some(1), ttl: None };
-    let change = Change::Act { request_id: "once".into(), user: user("ann"), act };
+    let change = change::Act { request_id: "once".into(), user: user("ann"), act };
     let answer: Applied = state.run(change.clone()).unwrap();
     assert_eq!(failure(state.commit_on(&job, HOME)).kind, Conflict);
     let last = state.create("a", HOME);

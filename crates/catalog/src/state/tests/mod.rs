@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, Result};
 
-use super::{AccessChange, Applied, Change, Command, Retention, State};
+use super::{AccessChange, Applied, Change, Command, Retention, State, change, jobs::Holder};
 use crate::{
     Act, Acted, Job, JobState, Outcome, Receipt, Stats, Submission, Verdict, Version,
     codec::{decode, encode},
@@ -22,6 +22,7 @@ use crate::{
 };
 
 const HOUR_MS: u64 = 3_600_000;
+const FIRST_NODE: Holder = Holder { node: NodeId(1), incarnation: 1 };
 
 fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
     result.err().map(|error| error.kind)
@@ -57,14 +58,14 @@ impl State {
         state
     }
 
-    fn run(&mut self, change: Change) -> Result<Applied> {
+    fn run(&mut self, change: impl Into<Change>) -> Result<Applied> {
         *self = decode(&encode(self)).unwrap();
-        self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change })
+        self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change: change.into() })
     }
 
     fn start_node(&mut self, id: u64, host: u64) {
         let peer = Peer { id: NodeId(id), addr: format!("n{host}:1") };
-        self.run(Change::Register {
+        self.run(change::Register {
             peer,
             attempt: self.roster_stamp + 1,
             copies: 3,
@@ -80,7 +81,7 @@ impl State {
 
     fn start(&mut self, submission: Submission) -> Result<Arc<Job>> {
         let Receipt { node, incarnation } = self.receipts(&[1])[0];
-        match self.run(Change::Submit {
+        match self.run(change::Submit {
             submission: Box::new(submission),
             node,
             incarnation,
@@ -93,7 +94,7 @@ impl State {
 
     fn conclude(&mut self, job: &Job, outcome: Outcome) -> Result<Verdict> {
         let stats = Stats::default();
-        match self.run(Change::Finish { job: job.id, fence: job.fence, outcome, stats })? {
+        match self.run(change::Finish { job: job.id, fence: job.fence, outcome, stats })? {
             Applied::Verdict(verdict) => Ok(verdict),
             other => panic!("{other:?}"),
         }
@@ -110,13 +111,13 @@ impl State {
 
     fn rm(&mut self, request_id: &str, name: &str, purge: bool) -> Result<Applied> {
         let act = Act::Remove { name: name.into(), purge };
-        self.run(Change::Act { request_id: request_id.into(), user: user("ann"), act })
+        self.run(change::Act { request_id: request_id.into(), user: user("ann"), act })
     }
 
     /// Each is a new request.
     fn ask(&mut self, who: &str, act: Act) -> Result<Acted> {
         let request_id = Digest::of(&encode(self)).to_string();
-        match self.run(Change::Act { request_id, user: user(who), act })? {
+        match self.run(change::Act { request_id, user: user(who), act })? {
             Applied::Acted(acted) => Ok(acted),
             other => panic!("{other:?}"),
         }

@@ -5,18 +5,19 @@ use std::collections::BTreeSet;
 use halocline_core::{ErrorKind::*, NodeId, Result};
 use halocline_platform::Space;
 
-use super::{Applied, Change, State, kind};
+use super::{Applied, State, kind};
 use crate::{
     Course, Phase,
     Standing::*,
     Version,
+    state::change,
     tests::fixtures::{committed, derivation, user},
 };
 
 impl State {
     pub(super) fn order(&mut self, node: u64, course: Course, silent: &[u64]) -> Result<Applied> {
         let silent = silent.iter().map(|&id| NodeId(id)).collect();
-        self.run(Change::Steer { node: NodeId(node), course, stamp: self.roster_stamp, silent })
+        self.run(change::Steer { node: NodeId(node), course, stamp: self.roster_stamp, silent })
     }
 
     fn keepers(&self, version: &Version) -> Vec<u64> {
@@ -49,7 +50,7 @@ fn a_moved_member_keeps_its_copy_until_the_new_one_is_whole_and_its_readers_have
     state.start(derivation("late", &version, "c")).unwrap();
     state.regroup(&[]);
     assert_eq!((state.keepers(&version), state.standings(3)), (vec![1, 2, 4, 3], vec![Former]));
-    state.run(Change::Cancel { job: reader.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: reader.id, user: user("ann") }).unwrap();
     state.regroup(&[]);
     assert_eq!(state.keepers(&version), [1, 2, 4]);
     assert_eq!(state.phase(NodeId(3), false), Phase::Drained);
@@ -104,7 +105,7 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
     let space =
         |id| (NodeId(id), Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40 });
     for _ in 0..2 {
-        state.run(Change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
+        state.run(change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     }
     assert_eq!((state.standings(4), state.standings(5)), (vec![], vec![Arriving]));
 }
@@ -115,7 +116,7 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
     state.order(3, Course::Drain, &[]).unwrap();
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
-    state.run(Change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
+    state.run(change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.standings(4), [Arriving]);
 }
 
@@ -137,13 +138,13 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
     state.order(3, Course::Remove, &[3]).unwrap();
     state.lose(3);
     state.start_node(3, 3);
-    state.run(Change::Dismiss { node: NodeId(3) }).unwrap();
+    state.run(change::Dismiss { node: NodeId(3) }).unwrap();
     assert_eq!(state.phase(NodeId(3), false), Phase::Leaving);
     state.settle(&[]);
-    state.run(Change::Dismiss { node: NodeId(3) }).unwrap();
+    state.run(change::Dismiss { node: NodeId(3) }).unwrap();
     let peer = state.peer(NodeId(3));
     assert_eq!(
-        kind(state.run(Change::Register { peer, attempt: 0, copies: 3, badge: <_>::default() })),
+        kind(state.run(change::Register { peer, attempt: 0, copies: 3, badge: <_>::default() })),
         Some(Gone)
     );
 }
@@ -151,8 +152,8 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
 #[test]
 fn a_late_copy_of_a_drain_does_not_undo_its_undoing() {
     let mut state = State::with_nodes(6);
-    let (node, stamp) = state.find_node("n3:1").unwrap();
-    let drain = Change::Steer { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
+    let (node, stamp) = (state.find_node("n3:1").unwrap(), state.roster_stamp());
+    let drain = change::Steer { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
     state.run(drain.clone()).unwrap();
     state.order(3, Course::Stay, &[]).unwrap();
     assert_eq!((kind(state.run(drain)), state.draining().len()), (Some(Conflict), 0));

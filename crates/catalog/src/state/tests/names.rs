@@ -1,7 +1,10 @@
 use halocline_core::{Digest, ErrorKind::*, NodeId};
 
-use super::{Change, State, kind};
-use crate::tests::fixtures::{committed, creation, derivation};
+use super::{State, kind};
+use crate::{
+    state::change,
+    tests::fixtures::{committed, creation, derivation},
+};
 
 #[test]
 fn a_superseded_version_is_readable_for_a_day_and_its_number_is_never_reused() {
@@ -59,7 +62,7 @@ fn labels_last_as_long_as_some_job_or_version_has_them() {
     let (mut submission, hash) = (creation("x", "a"), Digest::of(b"piece"));
     submission.labels.pieces = vec![hash, hash];
     assert_eq!(kind(state.start(submission.clone())), Some(Gone));
-    state.run(Change::PutLabels { piece: "piece".into() }).unwrap();
+    state.run(change::PutLabels { piece: "piece".into() }).unwrap();
     let job = state.start(submission).unwrap();
     state.pass_hours(2);
     let source = committed(state.commit_on(&job, &[[1, 2, 3]]));

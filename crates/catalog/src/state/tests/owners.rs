@@ -1,8 +1,9 @@
 use halocline_core::ErrorKind::*;
 
-use super::{Change, State, by, failure, kind};
+use super::{State, by, failure, kind};
 use crate::{
     Act, FIRST_USER as ADMIN, JobState, Pruning, Scope, Ttl,
+    state::change,
     tests::fixtures::{committed, creation, derivation, user},
 };
 
@@ -89,7 +90,7 @@ fn nobody_stops_anothers_job_by_cancelling_it_or_by_purging_its_unowned_name() {
     let mut state = State::with_users();
     let [kept, running] = ["x", "y"].map(|id| state.start(creation(id, "a")).unwrap().id);
     let own = state.start(by("bob", creation("z", "a"))).unwrap().id;
-    let mut cancel = |job, who| state.run(Change::Cancel { job, user: user(who) });
+    let mut cancel = |job, who| state.run(change::Cancel { job, user: user(who) });
     assert_eq!(kind(cancel(running, "bob")), Some(Denied));
     cancel(kept, ADMIN).unwrap();
     cancel(own, "bob").unwrap();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{NodeId, Peer};
 
-use super::State;
+use super::{FIRST_NODE, State};
 use crate::{
     Course, Standing, Version,
     state::Step,
@@ -27,7 +27,7 @@ impl State {
             (0..count).map(move |first| spacing.map(|step| 1 + (first + step) * stride % count))
         });
         let outcome = commit(groups.map(|nodes| self.receipts(&nodes)));
-        let job = self.submit(creation(name, name), (NodeId(1), 1), None, 0).unwrap();
+        let job = self.submit(creation(name, name), FIRST_NODE, None, 0).unwrap();
         committed(self.finish(job.id, job.fence, outcome, <_>::default(), 0).unwrap())
     }
 

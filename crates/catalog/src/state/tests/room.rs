@@ -2,10 +2,11 @@
 
 use halocline_core::{ErrorKind::*, Op, Program, Region, Result, unnamed};
 
-use super::{Applied, Change, State, by, failure, kind};
+use super::{Applied, State, by, failure, kind};
 use crate::{
     Account, Act, Disks, FIRST_USER as ADMIN, Input, Job, Outcome, Pruning, Scope, Submission, Ttl,
     Verdict, Version,
+    state::change,
     tests::fixtures::{commit, committed, creation, derivation, user},
 };
 
@@ -41,7 +42,7 @@ impl State {
     fn start_with_room(&mut self, job: Submission, room: u64) -> Result<Applied> {
         let crate::Receipt { node, incarnation } = self.receipts(&[1])[0];
         let (submission, disks) = (Box::new(job), Some(disks(room)));
-        self.run(Change::Submit { submission, node, incarnation, disks })
+        self.run(change::Submit { submission, node, incarnation, disks })
     }
 }
 
@@ -151,7 +152,7 @@ fn a_second_try_needs_room_only_for_what_the_first_did_not_write() {
     else {
         panic!("a submit gives a job")
     };
-    state.run(Change::Cancel { job: job.id, user: user("ann") }).unwrap();
+    state.run(change::Cancel { job: job.id, user: user("ann") }).unwrap();
     assert_eq!(kind(state.start_with_room(derivation("y", &source, "c"), 300)), Some(Full));
     state.start_with_room(derivation("z", &source, "b"), 300).unwrap();
     assert_eq!(state.room(disks(300)), 200);

@@ -2,9 +2,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{ErrorKind, NodeId};
 
-use super::{Applied, Change, State};
+use super::{Applied, State};
 use crate::{
     Course, Dispute, Job, JobState, Sanction, Verdict,
+    state::change,
     tests::fixtures::{committed, creation},
 };
 
@@ -17,7 +18,7 @@ impl State {
             is_settled,
             what: "two nodes differ".into(),
         };
-        match self.run(Change::Dispute { dispute, silent: BTreeSet::new() }).unwrap() {
+        match self.run(change::Dispute { dispute, silent: BTreeSet::new() }).unwrap() {
             Applied::Job(job) => job,
             other => panic!("{other:?}"),
         }
@@ -29,7 +30,7 @@ impl State {
 
     fn undo_drain(&mut self, id: u64, stamp: u64) -> halocline_core::Result<Applied> {
         let (node, silent) = (NodeId(id), BTreeSet::new());
-        self.run(Change::Steer { node, course: Course::Stay, stamp, silent })
+        self.run(change::Steer { node, course: Course::Stay, stamp, silent })
     }
 }
 
@@ -98,7 +99,7 @@ fn a_node_outvoted_outside_any_job_is_named_once_and_running_jobs_start_again() 
     let stamp = state.roster_stamp();
     for _ in 0..2 {
         let (outvoted, silent) = ([NodeId(7)].into(), BTreeSet::new());
-        state.run(Change::NameSuspects { outvoted, silent }).unwrap();
+        state.run(change::NameSuspects { outvoted, silent }).unwrap();
     }
     assert_eq!(state.suspicion(NodeId(7)).unwrap().job, None);
     assert_eq!(state.roster_since(stamp).suspects, [(NodeId(7), Sanction::SetAside)].into());

@@ -9,7 +9,7 @@ use halocline_core::{Digest, JobId, NodeId, Peer, Placement, Result, error};
 use crate::{
     Act, Badge, Course, Disks, Dispute, GroupId, Input, NodeTime, Outcome, Pruning, Receipt,
     Replacing, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl, Version,
-    state::{AccessChange, Applied, Change, Command, Retention, State, Step},
+    state::{AccessChange, Applied, Change, Command, Retention, State, Step, change},
     tests::fixtures::{commit, creation, derivation, upload, user},
 };
 
@@ -60,7 +60,7 @@ impl History {
 
     fn register(&mut self, id: u64) {
         let badge = Badge { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
-        self.run(Change::Register { peer: peer(id), attempt: id, copies: 3, badge });
+        self.run(change::Register { peer: peer(id), attempt: id, copies: 3, badge });
     }
 
     fn add_nodes_and_users(&mut self) {
@@ -77,7 +77,7 @@ impl History {
     fn submit(&mut self, submission: Submission) -> JobId {
         let disks = Some(Disks { total_bytes: 1 << 40, free_bytes: 1 << 39 });
         let submission = Box::new(submission);
-        match self.run(Change::Submit { submission, node: NodeId(1), incarnation: 1, disks }) {
+        match self.run(change::Submit { submission, node: NodeId(1), incarnation: 1, disks }) {
             Applied::Job(job) => job.id,
             other => panic!("{other:?}"),
         }
@@ -91,7 +91,7 @@ impl History {
             timing: Timing { stages_us: vec![500_000], nodes: 4, ranked },
         };
         let fence = self.state.job(job).unwrap().fence;
-        self.run(Change::Finish { job, fence, outcome, stats });
+        self.run(change::Finish { job, fence, outcome, stats });
     }
 
     /// The second shard is on node 5 in place of node 4, which makes a temporary set.
@@ -105,13 +105,13 @@ impl History {
     }
 
     fn run_jobs(&mut self) -> Version {
-        self.run(Change::PutLabels { piece: PIECE });
-        self.run(Change::PutLabels { piece: Bytes::from_static(b"unused") });
+        self.run(change::PutLabels { piece: PIECE });
+        self.run(change::PutLabels { piece: Bytes::from_static(b"unused") });
         let mut first = upload("first", "sst");
         first.input = Input::Fresh(placement());
         first.labels.pieces = vec![Digest::of(&PIECE)];
         let job = self.submit(first);
-        self.run(Change::Assign { job, fence: 1, node: NodeId(2) });
+        self.run(change::Assign { job, fence: 1, node: NodeId(2) });
         self.commit(job);
 
         let base = Box::new(self.state.open("sst", None).unwrap().clone());
@@ -132,9 +132,9 @@ impl History {
         let job = self.submit(Submission { input: Input::Fresh(placement()), ..failing });
         self.finish(job, Outcome::Fail { error: error!(Full, "the disks are full"), unfinished });
         let job = self.submit(derivation("cancelled", &edited, "other"));
-        self.run(Change::Cancel { job, user: user("ann") });
+        self.run(change::Cancel { job, user: user("ann") });
         let error = error!(Invalid, "there is no such dimension");
-        let refusal = Change::Refuse { user: "ann".into(), request_id: "refused".into(), error };
+        let refusal = change::Refuse { user: "ann".into(), request_id: "refused".into(), error };
         self.try_run(refusal).unwrap_err();
         self.submit(derivation("running", &edited, "other"));
         edited
@@ -173,14 +173,14 @@ impl History {
             Act::Restore { name: "mean".into(), number: None, ttl: Some(Ttl::Ms(1 << 30)) },
         ];
         for (number, act) in acts.into_iter().enumerate() {
-            self.run(Change::Act { request_id: number.to_string(), user: user("admin"), act });
+            self.run(change::Act { request_id: number.to_string(), user: user("admin"), act });
         }
         self.run(Change::Tidy(Retention { version_ms: 1 << 30, work_ms: 1 << 30 }));
     }
 
     fn steer(&mut self, id: u64, course: Course) {
         let (stamp, silent) = (self.state.roster_stamp(), BTreeSet::from([NodeId(9)]));
-        self.run(Change::Steer { node: NodeId(id), course, stamp, silent });
+        self.run(change::Steer { node: NodeId(id), course, stamp, silent });
     }
 
     /// Leaves replicas that are settled, filling, arriving and former.
@@ -189,7 +189,7 @@ impl History {
         let group = GroupId(1);
         self.register(8);
         self.register(9);
-        self.run(Change::Regroup(vec![
+        self.run(change::Regroup(vec![
             Step::Split { group, epoch: 0 },
             Step::Move { group, epoch: 0, from: one, to: four },
             Step::Abandon { group, epoch: 1 },
@@ -198,13 +198,13 @@ impl History {
             Step::Refill { group, to: eight },
             Step::Grown(eight),
         ]));
-        self.run(Change::Filled { node: six, groups: vec![(group, 2)] });
-        self.run(Change::Regroup(vec![Step::Move { group, epoch: 3, from: three, to: eight }]));
-        self.run(Change::Damaged { node: three, shard: version.cells.shard(1) });
+        self.run(change::Filled { node: six, groups: vec![(group, 2)] });
+        self.run(change::Regroup(vec![Step::Move { group, epoch: 3, from: three, to: eight }]));
+        self.run(change::Damaged { node: three, shard: version.cells.shard(1) });
         self.steer(1, Course::Drain);
         self.steer(7, Course::Remove);
-        self.run(Change::Dismiss { node: NodeId(7) });
-        self.run(Change::Retire { node: four, incarnation: 4 });
+        self.run(change::Dismiss { node: NodeId(7) });
+        self.run(change::Retire { node: four, incarnation: 4 });
     }
 
     fn dispute_and_restore(&mut self, version: &Version) {
@@ -213,17 +213,17 @@ impl History {
         let job = self.submit(derivation("disputed", version, "other"));
         let (outvoted, what) = ([NodeId(2)].into(), "a halo differed".into());
         let dispute = Dispute { job, attempt: 0, outvoted, is_settled: false, what };
-        self.run(Change::Dispute { dispute, silent: [NodeId(9)].into() });
+        self.run(change::Dispute { dispute, silent: [NodeId(9)].into() });
         let outvoted = [NodeId(3), NodeId(5)].into();
-        self.run(Change::NameSuspects { outvoted, silent: BTreeSet::new() });
+        self.run(change::NameSuspects { outvoted, silent: BTreeSet::new() });
         let shards = vec![version.cells.shard(1)];
-        self.run(Change::Inventory { node: NodeId(6), incarnation: 6, shards, is_last: true });
+        self.run(change::Inventory { node: NodeId(6), incarnation: 6, shards, is_last: true });
     }
 
     /// Goes on to a restore from a backup, which revokes every token and share.
     pub fn restored() -> Self {
         let mut history = Self::new();
-        history.run(Change::Restored { attempt: 1, first: token("admin") });
+        history.run(change::Restored { attempt: 1, first: token("admin") });
         history
     }
 }

@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "golden files are on the real disk")]
 
 mod history;
+mod messages;
 mod stored;
 
 use std::{collections::BTreeSet, fs, path::PathBuf};

@@ -37,8 +37,8 @@ fn the_history_has_every_kind_of_change() {
     let (mut acts, mut steps, mut accesses) = (Vec::new(), Vec::new(), Vec::new());
     for change in changes {
         match change {
-            Change::Act { act, .. } => acts.push(act),
-            Change::Regroup(all) => steps.extend(all),
+            Change::Act(change) => acts.push(change.act),
+            Change::Regroup(change) => steps.extend(change.0),
             Change::Access(access) => accesses.push(access),
             _ => {}
         }

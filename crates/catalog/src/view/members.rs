@@ -8,7 +8,7 @@ use std::{
 use halocline_core::NodeId;
 use parking_lot::Mutex;
 
-use crate::{Member, link::wire::Roster};
+use crate::{Member, wire::Roster};
 
 #[derive(Default)]
 pub(crate) struct Members(Mutex<Known>);

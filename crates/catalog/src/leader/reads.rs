@@ -1,0 +1,93 @@
+//! The leader's answer to each read.
+
+use bytes::Bytes;
+use halocline_core::{Digest, NodeId, Result};
+
+use super::desk::Desk;
+use crate::{
+    Listing,
+    codec::encode,
+    listing::PAGE_VERSIONS,
+    state::State,
+    wire::read::{
+        self, FoundNode, Query, Read, ShareList, SharedVersion, SiteFacts, TokenUpdate, UsagePage,
+    },
+};
+
+/// Encodes the answer to a read. The compiler checks that it has the type that the caller expects.
+fn reply<R: Read>(read: R, answer: impl FnOnce(R) -> Result<R::Reply>) -> Result<Bytes> {
+    answer(read).map(|reply| encode(&reply))
+}
+
+impl Desk {
+    /// Answers from this voter's state. The caller must have confirmed that this node still leads.
+    pub fn read(&self, from: NodeId, query: Query) -> Result<Bytes> {
+        let replica = self.voter.replica();
+        let (state, clock_ms) = (&replica.state, self.clock_ms());
+        match query {
+            Query::Open(it) => reply(it, |it| state.open(&it.name, it.number).cloned()),
+            Query::List(it) => reply(it, |it| Ok(Listing::first_of(state.list(&it.after)))),
+            Query::Versions(it) => {
+                reply(it, |it| Ok(Listing::first_of(state.versions(&it.name, it.after))))
+            }
+            Query::Locate(it) => reply(it, |it| state.locate(it.cells, it.shards.as_deref())),
+            Query::LocateRecent(it) => reply(it, |it| state.locate(it.cells, Some(&it.shards))),
+            Query::LabelPiece(it) => reply(it, |it| state.label_piece(it.hash).cloned()),
+
+            Query::Job(it) => reply(it, |it| state.job(it.id).cloned()),
+            Query::Jobs(it) => reply(it, |it| Ok(it.filter.apply(state.jobs()))),
+            Query::Submitter(it) => reply(it, |it| Ok(state.job(it.job)?.submission.user.clone())),
+
+            Query::Roster(it) => reply(it, |it| Ok(self.roster(state, it.since))),
+            Query::Sites(it) => reply(it, |it| Ok(self.sites(state, it))),
+            Query::FindNode(it) => reply(it, |it| {
+                Ok(FoundNode { id: state.find_node(&it.name)?, stamp: state.roster_stamp() })
+            }),
+            Query::Holdings(it) => {
+                reply(it, |it| Ok(state.holdings(from, &it.inquiry, self.liveness.lock().silent())))
+            }
+            Query::Ready(it) => reply(it, |_| Ok(self.is_ready(&replica))),
+            Query::Status(it) => reply(it, |_| Ok(self.status(&replica))),
+            Query::Outlook(it) => reply(it, |it| self.outlook(&replica, &it.nodes)),
+            Query::Clock(it) => reply(it, |_| Ok(clock_ms)),
+
+            Query::Tokens(it) => {
+                reply(it, |it| Ok(tokens(state, it.known, self.link.config.admin_token_hash)))
+            }
+            Query::Shares(it) => {
+                reply(it, |it| Ok(ShareList { clock_ms, shares: state.find_shares(&it.filter) }))
+            }
+            Query::Shared(it) => reply(it, |it| {
+                let (user, version) = state.shared(it.key, clock_ms)?;
+                Ok(SharedVersion { user: user.into(), version: version.clone() })
+            }),
+
+            Query::Usage(it) => reply(it, |_| Ok(state.usage(self.disks(state).known))),
+            Query::UsageOf(it) => reply(it, |it| state.usage_of(&it.name, clock_ms)),
+            Query::UsageByName(it) => reply(it, |it| Ok(usage_page(state, it, clock_ms))),
+            Query::Rehearse(it) => reply(it, |it| state.rehearse(&it.user, &it.pruning)),
+        }
+    }
+
+    fn sites(&self, state: &State, read: read::Sites) -> SiteFacts {
+        let is_unknown = |id| id != self.link.me.id && self.liveness.lock().is_unknown(id);
+        let last_try = read.recipe.and_then(|recipe| state.last_try(recipe));
+        SiteFacts {
+            is_unsure: state.active_nodes().any(|(id, _)| is_unknown(id)),
+            roster: self.roster(state, read.since),
+            paces: state.active_nodes().map(|(id, _)| (id, state.pace(id))).collect(),
+            last_try: last_try.map(|(layout, placement)| (layout.clone(), placement)),
+        }
+    }
+}
+
+fn tokens(state: &State, known: u64, first: Digest) -> TokenUpdate {
+    let stamp = state.token_stamp();
+    TokenUpdate { stamp, tokens: (known != stamp).then(|| state.tokens(first)) }
+}
+
+fn usage_page(state: &State, read: read::UsageByName, clock_ms: u64) -> UsagePage {
+    let mut all = state.usage_by_name(read.owner.as_deref(), &read.after, clock_ms);
+    let names = all.by_ref().take(PAGE_VERSIONS).collect();
+    UsagePage { names, has_more: all.next().is_some() }
+}

@@ -1,0 +1,283 @@
+//! The messages between nodes, which are frozen for each protocol number.
+
+use std::{sync::Arc, time::Duration};
+
+use halocline_core::{JobId, NodeId, error};
+use openraft::{
+    BasicNode, EntryPayload, StoredMembership,
+    raft::{
+        AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, VoteRequest, VoteResponse,
+    },
+    vote::leader_id_adv::LeaderId,
+};
+
+use super::{
+    Sample, assert_every_variant, assert_frozen,
+    history::{History, PIECE, SHARE, peer, token},
+    variant,
+};
+use crate::{
+    Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
+    Status, Verdict,
+    config::Cluster,
+    raft::{Entry, Membership, Meta, Position, Types, Vote},
+    state::{Applied, State},
+    tests::fixtures::user,
+    wire::{
+        Beat, Envelope, Errand, Greeting, Leader, Message, Orders, Recipient, Refusal, Rejected,
+        Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
+        read::{self, Query, Read},
+        recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild},
+    },
+};
+
+const NODE: NodeId = NodeId(3);
+
+#[test]
+fn the_messages_of_this_protocol_have_not_changed() {
+    let History { log, state } = History::restored();
+    let reads = Reads::on(&History::new().state);
+    assert_every_variant(&reads.queries);
+    let (messages, orders) = (voter_messages(), recovery_orders());
+    assert_every_variant(&messages);
+    assert_every_variant(&orders);
+
+    let mut errands = vec![
+        Errand::Beat(Beat { oldest_check: Some(Duration::from_secs(1)), ..Beat::default() }),
+        Errand::Barrier,
+        Errand::WriteAndRead(log[0].change.clone(), read::Clock {}.into()),
+    ];
+    errands.extend(log.into_iter().map(|command| Errand::Write(command.change)));
+    errands.extend(reads.queries.into_iter().map(Errand::Read));
+    assert_every_variant(&errands);
+
+    let mut requests = vec![Request::Hello(greeting()), Request::Relay(PIECE)];
+    requests.extend(messages.into_iter().map(Request::Voter));
+    requests.extend(orders.into_iter().map(Request::Recovery));
+    requests.extend(errands.into_iter().map(Request::Leader));
+    assert_every_variant(&requests);
+
+    let to = Some(Recipient { cluster: 7, node: NODE });
+    let mut samples = vec![Sample::new("envelope", &Envelope { from: peer(1), to, request: () })];
+    samples.extend(requests.iter().map(|request| Sample::new(&variant(request), request)));
+    samples.extend(reads.replies);
+    samples.extend(other_replies(&state));
+    let file = format!("messages-{}.txt", halocline_transport::PROTOCOL);
+    let advice = "Raise halocline_transport::PROTOCOL. If no release has this number yet, you may \
+                  delete its golden file instead.";
+    assert_frozen(&file, &samples, advice);
+}
+
+fn position() -> Position {
+    Position::new(LeaderId { term: 2, node_id: 1 }, 30)
+}
+
+fn vote() -> Vote {
+    Vote::new(2, 1)
+}
+
+fn membership() -> Membership {
+    std::collections::BTreeMap::from([(1, BasicNode::new("n1:1"))]).into()
+}
+
+fn roster(state: &State) -> Roster {
+    Roster { update: state.roster_since(8), silent: vec![NODE] }
+}
+
+fn greeting() -> Greeting {
+    Greeting {
+        from: peer(1),
+        cluster: Some(Cluster { id: 7, copies: 3 }),
+        founder: true,
+        registered: true,
+        seated: true,
+        leader: Some(Leader { term: 2, peer: peer(1) }),
+        contacts: vec![peer(2).addr],
+        nodes: 9,
+        seen: Some(position()),
+        generation: 0,
+    }
+}
+
+fn voter_messages() -> Vec<Message> {
+    let (vote, last) = (vote(), Some(position()));
+    let command = History::new().log.swap_remove(0);
+    let payloads = [
+        EntryPayload::Blank,
+        EntryPayload::Normal(command),
+        EntryPayload::Membership(membership()),
+    ];
+    let entries = payloads.map(|payload| Entry { log_id: position(), payload }).into();
+    let last_membership = StoredMembership::new(last, membership());
+    let meta = Meta { last_log_id: last, last_membership };
+    let hash = token("snapshot");
+    vec![
+        Message::Append(AppendEntriesRequest {
+            vote,
+            prev_log_id: last,
+            entries,
+            leader_commit: last,
+        }),
+        Message::PreVote(VoteRequest::new(vote, last)),
+        Message::Vote(VoteRequest::new(vote, last)),
+        Message::Snapshot(SnapshotPart { vote, meta, hash, offset: 0, bytes: PIECE, last: true }),
+        Message::Transfer(TransferLeaderRequest::new(vote, 2, last)),
+        Message::Survey { fence: Some(3) },
+    ]
+}
+
+fn recovery_orders() -> Vec<Order> {
+    vec![
+        Inspect {}.into(),
+        Assess { survivors: [NODE].into() }.into(),
+        Fence { generation: 1 }.into(),
+        Rebuild { generation: 1, survivors: [NODE].into() }.into(),
+    ]
+}
+
+fn other_replies(state: &State) -> Vec<Sample> {
+    let (seen, job) = (Some(position()), state.job(JobId(1)).unwrap());
+    let reply = |body| Reply { seen, body };
+    let refusals =
+        [Refusal::retry("it has no leader"), Refusal::Final(error!(Gone, "it has gone"))];
+    let orders = Orders {
+        duties: state.duties(NodeId(1)),
+        established: true,
+        roster: roster(state),
+        token_stamp: 4,
+        seats: vec![peer(1)],
+        position: seen,
+        pause: Duration::from_millis(500),
+    };
+    let verdicts = [
+        Verdict::Ended(Box::new(job.as_ref().clone())),
+        Verdict::Stale(vec![NODE]),
+        Verdict::Fenced,
+    ];
+    let version = Box::new(state.open("sst", None).unwrap().clone());
+    let acted = [Acted::Done, Acted::Restored(version), Acted::Pruned(<_>::default())];
+    let conflict = Rejected::Conflict { log_id: position(), hint: Some(vec![position()]) };
+    let log = Some(Report { term: 2, last: seen, membership: membership() });
+    vec![
+        Sample::new("reply", &reply(Ok(PIECE))),
+        Sample::new("refusals", &refusals.map(|refusal| reply(Err(refusal)))),
+        Sample::new("reply to a heartbeat", &orders),
+        Sample::new("replies to writes", &[Applied::Done, Applied::Incarnation(1)]),
+        Sample::new("verdicts", &verdicts.map(Applied::Verdict)),
+        Sample::new("replies to acts", &acted.map(Applied::Acted)),
+        Sample::new("written and read", &WrittenAndRead { written: (), read: Some(PIECE) }),
+        Sample::new("rejected appends", &[conflict, Rejected::HigherVote(vote())]),
+        Sample::new("reply to a vote", &VoteResponse::<Types>::new(vote(), seen, true)),
+        Sample::new("reply to a snapshot", &SnapshotResponse::<Types>::new(vote())),
+        Sample::new("finding", &Finding { peer: peer(1), generation: 0, has_leader: false, log }),
+        Sample::new("salvage", &state.salvage(&[NODE].into(), Some(1 << 40))),
+    ]
+}
+
+/// One of each read, and a reply to each.
+#[derive(Default)]
+struct Reads {
+    queries: Vec<Query>,
+    replies: Vec<Sample>,
+}
+
+impl Reads {
+    fn on(state: &State) -> Self {
+        let mut reads = Self::default();
+        reads.add_arrays_and_jobs(state);
+        reads.add_nodes(state);
+        reads.add_access_and_space(state);
+        reads
+    }
+
+    fn add<R: Read>(&mut self, read: R, reply: R::Reply) {
+        let query = read.into();
+        self.replies.push(Sample::new(&format!("reply to {}", variant(&query)), &reply));
+        self.queries.push(query);
+    }
+
+    fn add_arrays_and_jobs(&mut self, state: &State) {
+        let (name, version) = (String::from("sst"), state.open("sst", None).unwrap());
+        let (cells, id) = (version.cells, version.cells.job);
+        let located = state.locate(cells, None).unwrap();
+        let job = state.job(id).unwrap();
+        self.add(read::Open { name: name.clone(), number: Some(2) }, version.clone());
+        self.add(read::List { after: "mean".into() }, Listing::first_of(state.list("mean")));
+        self.add(read::Versions { name, after: 2 }, Listing::default());
+        self.add(read::Locate { cells, shards: None }, located.clone());
+        self.add(read::LocateRecent { cells, shards: vec![0, 1] }, located);
+        self.add(read::LabelPiece { hash: token("piece") }, PIECE);
+        self.add(read::Job { id }, Arc::clone(job));
+        self.add(read::Jobs { filter: JobFilter::default() }, state.jobs().cloned().collect());
+        self.add(read::Submitter { job: id }, "ann".into());
+    }
+
+    fn add_nodes(&mut self, state: &State) {
+        let facts = read::SiteFacts {
+            is_unsure: false,
+            roster: roster(state),
+            paces: [(NODE, 90)].into(),
+            last_try: Some((state.open("sst", None).unwrap().layout.clone(), <_>::default())),
+        };
+        let inquiry = Inquiry { jobs: (1..9).map(JobId).collect(), since: Some(0) };
+        let holdings = state.holdings(NODE, &inquiry, &[].into());
+        let outlook = Outlook { copies: Some(2), spare_voters: Some(-1), nodes: 6 };
+        self.add(read::Roster { since: 8 }, roster(state));
+        self.add(read::Sites { since: 8, recipe: Some(token("key")) }, facts);
+        self.add(read::FindNode { name: peer(3).addr }, read::FoundNode { id: NODE, stamp: 8 });
+        self.add(read::Holdings { inquiry }, holdings);
+        self.add(read::Ready {}, true);
+        self.add(read::Status {}, status(state));
+        self.add(read::Outlook { nodes: vec![peer(3).addr] }, outlook);
+        self.add(read::Clock {}, 1000);
+    }
+
+    fn add_access_and_space(&mut self, state: &State) {
+        let tokens = Some(state.tokens(token("admin")));
+        let filter = ShareFilter::default();
+        let shares = state.find_shares(&filter);
+        let version = state.open("sst", None).unwrap().clone();
+        let usage = state.usage_of("mean", 0).unwrap();
+        let page = read::UsagePage { names: vec![usage.clone()], has_more: false };
+        let pruning = Pruning { scope: Scope::All, keep: 0 };
+        let pruned = state.rehearse(&user("admin"), &pruning).unwrap();
+        self.add(read::Tokens { known: 0 }, read::TokenUpdate { stamp: 4, tokens });
+        self.add(read::Shares { filter }, read::ShareList { clock_ms: 1000, shares });
+        self.add(read::Shared { key: SHARE }, read::SharedVersion { user: "ann".into(), version });
+        self.add(read::Usage {}, state.usage(Disks::default()));
+        self.add(read::UsageOf { name: "mean".into() }, usage);
+        self.add(read::UsageByName { owner: None, after: String::new() }, page);
+        self.add(read::Rehearse { user: user("admin"), pruning }, pruned);
+    }
+}
+
+fn status(state: &State) -> Status {
+    let node = NodeStatus {
+        peer: state.peer(NODE),
+        badge: state.badge(NODE).clone(),
+        alive: true,
+        voter: true,
+        leader: false,
+        phase: state.phase(NODE, true),
+        waits_for_jobs: vec![JobId(1)],
+        suspicion: state.suspicion(NODE),
+        pace: 90,
+        stored_bytes: 1,
+        free_bytes: 2,
+        total_bytes: 3,
+        oldest_check: Some(Duration::from_secs(1)),
+    };
+    Status {
+        nodes: vec![node],
+        copies: 3,
+        ready: true,
+        data_losses_tolerable: 2,
+        catalog_losses_tolerable: 1,
+        spread: state.rack_spread(&[NODE].into()),
+        groups: 3,
+        backlog: state.backlog(&[].into()).0,
+        arrays: 2,
+        jobs_running: 1,
+        catalog_writes: 30,
+    }
+}

@@ -1,0 +1,162 @@
+//! A node's view of the catalog. Every read goes through it, and nothing else caches a reply.
+//!
+//! | What is read | How old it may be | How the leader is spared |
+//! |---|---|---|
+//! | A name, a share, the clock | Linearizable | Concurrent callers share a request |
+//! | Labels, a job's submitter, a version that was opened before | Immutable | A cache |
+//! | Where shards are, for a reader | Stale by a bounded time | A cache, and shared requests |
+//! | Tokens | Stale by a lease, which a revocation outwaits | A copy that heartbeats confirm |
+//! | Members | As of the last heartbeat, so only a hint | A copy that heartbeats update |
+//! | Anything else | Linearizable | Not at all |
+
+mod cache;
+mod members;
+mod rounds;
+mod tokens;
+
+use std::sync::Arc;
+
+use cache::Cache;
+use futures::{StreamExt, TryStreamExt, stream};
+use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};
+pub(crate) use members::Members;
+use rounds::Rounds;
+pub(crate) use tokens::LEASES_END;
+use tokens::Tokens;
+use tokio::time::Instant;
+
+use crate::{
+    LabelsRef, Located, Member, ShareKey, Version,
+    link::{Link, PATIENCE},
+    wire::read::{self, Consistency, Read, SharedVersion},
+};
+
+/// How many pieces of labels are read or written at a time.
+pub(crate) const PIECES_AT_ONCE: usize = 4;
+const CACHED_JOBS: usize = 1000;
+const CACHED_VERSIONS: usize = 256;
+const CACHED_SHARDS: usize = 20_000;
+
+pub(crate) struct View {
+    link: Arc<Link>,
+    pub members: Members,
+    pub tokens: Tokens,
+
+    submitters: Cache<String>,
+    labels: Cache<Arc<Labels>>,
+    locations: Cache<Located>,
+    versions: Cache<Version>,
+
+    opens: Rounds<Digest, Version>,
+    locates: Rounds<Digest, Located>,
+    share_reads: Rounds<ShareKey, SharedVersion>,
+    clock_reads: Rounds<(), u64>,
+    token_reads: Rounds<(), ()>,
+}
+
+impl View {
+    pub fn new(link: Arc<Link>) -> Self {
+        Self {
+            members: Members::default(),
+            tokens: Tokens::new(link.config.admin_token_hash),
+            link,
+            submitters: Cache::new(read::Submitter::CONSISTENCY, CACHED_JOBS),
+            labels: Cache::new(read::LabelPiece::CONSISTENCY, limits::LABEL_BYTES),
+            locations: Cache::new(read::LocateRecent::CONSISTENCY, CACHED_SHARDS),
+            // Opening is linearizable, but the record that a name and number stand for is fixed.
+            versions: Cache::new(Consistency::Immutable, CACHED_VERSIONS),
+            opens: Rounds::default(),
+            locates: Rounds::default(),
+            share_reads: Rounds::default(),
+            clock_reads: Rounds::default(),
+            token_reads: Rounds::default(),
+        }
+    }
+
+    /// Asks the leader. The timeout runs from this call and not from the first poll, so that time
+    /// spent waiting behind another caller's request counts towards it.
+    pub fn read<R: Read>(&self, read: R) -> impl Future<Output = Result<R::Reply>> {
+        let start = Instant::now();
+        async move { self.link.read(read, PATIENCE.saturating_sub(start.elapsed())).await }
+    }
+
+    pub async fn open(&self, read: read::Open) -> Result<Version> {
+        let name = read.name.clone();
+        let version = self.opens.share(Digest::of_value(&read), self.read(read)).await?;
+        self.versions.insert(version_key(&name, version.number), version.clone(), 1);
+        Ok(version)
+    }
+
+    /// A version that was opened here before, and that may have been removed since.
+    pub fn recall(&self, name: &str, number: u64) -> Option<Version> {
+        self.versions.get(version_key(name, number))
+    }
+
+    pub async fn shared(&self, key: ShareKey) -> Result<SharedVersion> {
+        self.share_reads.share(key, self.read(read::Shared { key })).await
+    }
+
+    pub async fn clock_ms(&self) -> Result<u64> {
+        self.clock_reads.share((), self.read(read::Clock {})).await
+    }
+
+    pub async fn locate_lately(&self, read: read::LocateRecent) -> Result<Located> {
+        let (key, weight) = (Digest::of_value(&read), read.shards.len());
+        if let Some(located) = self.locations.get(key) {
+            return Ok(located);
+        }
+        let located = self.locates.share(key, self.read(read)).await?;
+        self.locations.insert(key, located.clone(), weight);
+        Ok(located)
+    }
+
+    pub async fn submitter(&self, job: JobId) -> Result<String> {
+        let key = Digest::of_value(&job);
+        if let Some(submitter) = self.submitters.get(key) {
+            return Ok(submitter);
+        }
+        let submitter = self.read(read::Submitter { job }).await?;
+        self.submitters.insert(key, submitter.clone(), 1);
+        Ok(submitter)
+    }
+
+    pub async fn labels(&self, labels: &LabelsRef) -> Result<Arc<Labels>> {
+        let key = Digest::of_value(&labels.pieces);
+        if let Some(labels) = self.labels.get(key) {
+            return Ok(labels);
+        }
+        let bytes = self.pieces(&labels.pieces).await?;
+        let labels = Arc::new(Labels::decode(&bytes)?);
+        self.labels.insert(key, labels.clone(), bytes.len().max(size_of::<Labels>()));
+        Ok(labels)
+    }
+
+    /// Fetches pieces of labels, checks each against its hash, and joins them.
+    pub async fn pieces(&self, pieces: &[Digest]) -> Result<Vec<u8>> {
+        let get = |hash: Digest| async move {
+            let piece = self.read(read::LabelPiece { hash }).await?;
+            ensure!(Digest::of(&piece) == hash, Corrupt, "stored coordinates are damaged");
+            Ok::<_, Error>(Vec::from(piece))
+        };
+        stream::iter(pieces.to_vec()).map(get).buffered(PIECES_AT_ONCE).try_concat().await
+    }
+
+    /// Brings the copy of the members up to date, and returns it.
+    pub async fn fresh_members(&self) -> Result<Arc<Vec<Member>>> {
+        self.members.update(self.read(read::Roster { since: self.members.stamp() }).await?);
+        Ok(self.members.list())
+    }
+
+    /// Brings the copy of the tokens up to date, and renews its lease. Callers share the request,
+    /// so a flood of unknown tokens costs the leader one request at a time from each node.
+    pub async fn refresh_tokens(&self) -> Result<()> {
+        let asked = Instant::now();
+        let read = self.read(read::Tokens { known: self.tokens.stamp() });
+        let refresh = async { read.await.map(|it| self.tokens.hear(asked, it.stamp, it.tokens)) };
+        self.token_reads.share((), refresh).await
+    }
+}
+
+fn version_key(name: &str, number: u64) -> Digest {
+    Digest::of_value(&(name, number))
+}

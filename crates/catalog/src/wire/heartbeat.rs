@@ -1,0 +1,57 @@
+//! The heartbeat that every node sends to the leader, and its reply.
+
+use std::time::Duration;
+
+use halocline_core::{NodeId, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Duties, raft::Position, state::RosterUpdate};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    /// The stamp of the node's copy of the list of members.
+    pub roster_stamp: u64,
+    /// Whether the node takes part in consensus. That needs a log, and a direct link to the leader.
+    pub seated: bool,
+    /// Whether its disk is so full that its log is using up the room kept in reserve.
+    pub cramped: bool,
+    /// Whether its last few heartbeats got no reply. A node that cannot hear the leader does not
+    /// count as alive.
+    pub deaf: bool,
+    /// Whether it is about to stop, and so should count as silent already.
+    pub parting: bool,
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// Identifies the file system, so that one which several nodes share is counted once.
+    pub volume: u64,
+    /// Whether a repair has failed on the node for lack of room.
+    pub lacks_room: bool,
+    /// See [`NodeStatus::oldest_check`](crate::NodeStatus::oldest_check).
+    pub oldest_check: Option<Duration>,
+    /// The date on the node's machine.
+    pub date_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// None if the node must register again.
+    pub duties: Option<Duties>,
+    /// Whether the catalog has enough voters to be used.
+    pub established: bool,
+    pub roster: Roster,
+    /// Rises whenever a token is made or revoked.
+    pub token_stamp: u64,
+    /// The voters and learners as of `position`.
+    pub seats: Vec<Peer>,
+    pub position: Option<Position>,
+    /// How long the node is to wait before its next heartbeat.
+    pub pause: Duration,
+}
+
+/// What a node needs to bring its copy of the list of members up to date.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub update: RosterUpdate,
+    /// All the nodes whose heartbeats are overdue.
+    pub silent: Vec<NodeId>,
+}

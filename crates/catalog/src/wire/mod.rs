@@ -1,0 +1,142 @@
+//! The messages on the catalog's channel.
+//!
+//! Nodes of one protocol number must understand each other, so a golden file freezes them all.
+
+mod heartbeat;
+pub(crate) mod read;
+pub(crate) mod recovery;
+mod voters;
+
+use bytes::Bytes;
+use halocline_core::{Error, NodeId, Peer};
+pub(crate) use heartbeat::{Beat, Orders, Roster};
+use serde::{Deserialize, Serialize};
+pub(crate) use voters::{Message, Rejected, Report, SnapshotPart};
+
+use crate::{
+    codec::decode,
+    config::Cluster,
+    raft::Position,
+    state::{Change, State},
+};
+
+/// A request, with its sender and the node that it is meant for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<R> {
+    pub from: Peer,
+    /// None for a greeting or a proxied envelope, which whichever node has the address may answer.
+    pub to: Option<Recipient>,
+    pub request: R,
+}
+
+/// An address may pass to another node, or another cluster, so a request names both.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recipient {
+    pub cluster: u64,
+    pub node: NodeId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The reply is the other node's greeting.
+    Hello(Greeting),
+    Voter(Message),
+    Leader(Errand),
+    Recovery(recovery::Order),
+    /// An encoded envelope to pass on to the leader, whose reply is passed back unchanged.
+    Relay(Bytes),
+}
+
+/// What a node knows of the cluster.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub from: Peer,
+    pub cluster: Option<Cluster>,
+    /// Whether it is the first of its seeds, and so would found a cluster.
+    pub founder: bool,
+    /// Whether it has registered since it started.
+    pub registered: bool,
+    /// Whether it has a copy of the Raft log.
+    pub seated: bool,
+    pub leader: Option<Leader>,
+    /// The voters' addresses, or its seeds until it knows the voters.
+    pub contacts: Vec<String>,
+    /// How many addresses it knows.
+    pub nodes: usize,
+    /// The newest position that it knows to be committed.
+    pub seen: Option<Position>,
+    /// The newest generation of the catalog that it has heard of.
+    pub generation: u64,
+}
+
+/// A node that led at some time. Of two leaders, the more recent compares as greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Leader {
+    pub term: u64,
+    pub peer: Peer,
+}
+
+/// A request that only the leader can answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// The reply is a [`Orders`].
+    Beat(Beat),
+    /// Commits an empty entry. The reply is that entry's [`Position`].
+    Barrier,
+    Write(Change),
+    Read(read::Query),
+    /// A write and then a read, in one round trip. The reply is a [`WrittenAndRead`].
+    WriteAndRead(Change, read::Query),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WrittenAndRead<W> {
+    pub written: W,
+    /// The read's encoded reply, unless the read failed.
+    pub read: Option<Bytes>,
+}
+
+/// The answer to any [`Request`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// See [`Greeting::seen`]. A caller that is told of a commit thus remembers its position, and
+    /// can tell voters that restart from old disks that they have lost it.
+    pub seen: Option<Position>,
+    pub body: Result<Bytes, Refusal>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// The request may succeed later, or at another node.
+    Retry(String),
+    /// The error is the catalog's answer, and asking again would not change it.
+    Final(Error),
+}
+
+impl Refusal {
+    pub fn retry(cause: impl ToString) -> Self {
+        Self::Retry(cause.to_string())
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Final(error)
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Retry(cause) => halocline_core::error!(Unavailable, "{cause}"),
+            Refusal::Final(error) => error,
+        }
+    }
+}
+
+/// Whether some bytes are a message, a reply or a snapshot's state. It is for fuzzing.
+pub fn parses_as_record(bytes: &[u8]) -> bool {
+    decode::<Envelope<Request>>(bytes).is_ok()
+        | decode::<Reply>(bytes).is_ok()
+        | decode::<State>(bytes).is_ok()
+}

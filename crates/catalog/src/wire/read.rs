@@ -1,0 +1,170 @@
+//! The reads: what each asks, the type of its reply, and how old that reply may be.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Digest, JobId, Layout, NodeId, Placement, StageId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use self::Consistency::{Immutable, Linearizable, Stale};
+use crate::{
+    Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, Share, ShareFilter, ShareKey,
+    Token, User, Version,
+};
+
+const LOCATION_MAX_AGE: Duration = Duration::from_secs(2);
+
+/// What a read promises about the age of its reply, which decides whether a node may cache it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Consistency {
+    /// The reply reflects every write that was acknowledged before the read began.
+    Linearizable,
+    /// The request names a value that never changes, by a hash or by an id that is never reused. A
+    /// cached reply is always right, although the catalog may have dropped the record since.
+    Immutable,
+    /// A node may use a reply for this long after receiving it.
+    Stale(Duration),
+}
+
+/// A request that changes nothing.
+pub(crate) trait Read: Into<Query> + Serialize {
+    type Reply: Serialize + DeserializeOwned + Clone;
+    const CONSISTENCY: Consistency;
+}
+
+macro_rules! reads {
+    ($($(#[$doc:meta])* $name:ident { $($field:ident: $type:ty),* } -> $reply:ty, $consistency:expr;)*) => {
+        /// Any [`Read`], as it is sent to the leader.
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum Query {
+            $($name($name),)*
+        }
+
+        $(
+            $(#[$doc])*
+            #[derive(Serialize, Deserialize)]
+            pub(crate) struct $name {
+                $(pub $field: $type,)*
+            }
+
+            impl Read for $name {
+                type Reply = $reply;
+                const CONSISTENCY: Consistency = $consistency;
+            }
+
+            impl From<$name> for Query {
+                fn from(read: $name) -> Self {
+                    Self::$name(read)
+                }
+            }
+        )*
+    };
+}
+
+reads! {
+    /// A name's current version, or the version with this number.
+    Open { name: String, number: Option<u64> } -> Version, Linearizable;
+    /// A page of the current versions of the names that sort after this one.
+    List { after: String } -> Listing, Linearizable;
+    /// A page of a name's readable versions after this number.
+    Versions { name: String, after: u64 } -> Listing, Linearizable;
+    /// The replicas of some of a version's shards, or of all of them.
+    Locate { cells: StageId, shards: Option<Vec<u32>> } -> Located, Linearizable;
+    /// The same, for a reader that can try another replica if the one listed has lost the shard.
+    LocateRecent { cells: StageId, shards: Vec<u32> } -> Located, Stale(LOCATION_MAX_AGE);
+    /// The piece of stored labels that has this hash.
+    LabelPiece { hash: Digest } -> Bytes, Immutable;
+
+    /// A job's record.
+    Job { id: JobId } -> Arc<crate::Job>, Linearizable;
+    /// The latest jobs that pass a filter.
+    Jobs { filter: JobFilter } -> Vec<Arc<crate::Job>>, Linearizable;
+    /// The name of the user who submitted a job.
+    Submitter { job: JobId } -> String, Immutable;
+
+    /// How the list of members has changed since it had this stamp.
+    Roster { since: u64 } -> super::Roster, Linearizable;
+    /// What is needed to place new cells.
+    Sites { since: u64, recipe: Option<Digest> } -> SiteFacts, Linearizable;
+    /// The node that has this id or address.
+    FindNode { name: String } -> FoundNode, Linearizable;
+    /// What the calling node must keep.
+    Holdings { inquiry: Inquiry } -> crate::Holdings, Linearizable;
+    /// Whether the cluster takes jobs.
+    Ready {} -> bool, Linearizable;
+    /// The cluster's health.
+    Status {} -> crate::Status, Linearizable;
+    /// What would be left if the nodes with these ids or addresses stopped.
+    Outlook { nodes: Vec<String> } -> crate::Outlook, Linearizable;
+    /// The catalog's clock, in milliseconds.
+    Clock {} -> u64, Linearizable;
+
+    /// The tokens, for a caller whose copy of them has this stamp.
+    Tokens { known: u64 } -> TokenUpdate, Linearizable;
+    /// The shares that a filter picks.
+    Shares { filter: ShareFilter } -> ShareList, Linearizable;
+    /// What a share gives access to.
+    Shared { key: ShareKey } -> SharedVersion, Linearizable;
+
+    /// The cluster's space, and each user's.
+    Usage {} -> crate::Usage, Linearizable;
+    /// One name's space.
+    UsageOf { name: String } -> NameUsage, Linearizable;
+    /// A page of the space of the names that sort after this one.
+    UsageByName { owner: Option<String>, after: String } -> UsagePage, Linearizable;
+    /// What a pruning would drop.
+    Rehearse { user: User, pruning: Pruning } -> Pruned, Linearizable;
+}
+
+/// The reply to [`Sites`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SiteFacts {
+    /// True if the leader is so new that it cannot yet tell whether every node is up.
+    pub is_unsure: bool,
+    pub roster: super::Roster,
+    pub paces: BTreeMap<NodeId, u16>,
+    pub last_try: Option<(Layout, Placement)>,
+}
+
+/// The reply to [`FindNode`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FoundNode {
+    pub id: NodeId,
+    /// The roster's stamp now. A change to the node quotes it, so that a late change is refused.
+    pub stamp: u64,
+}
+
+/// The reply to [`Tokens`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TokenUpdate {
+    pub stamp: u64,
+    /// Every token, unless the caller's copy has this stamp already.
+    pub tokens: Option<Vec<Token>>,
+}
+
+/// Some shares, and the time against which to read their expiries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareList {
+    /// The catalog's [clock](crate::Catalog::clock_ms).
+    pub clock_ms: u64,
+    /// The shares, with the soonest to expire first.
+    pub shares: Vec<Share>,
+}
+
+/// What a share gives access to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SharedVersion {
+    /// The user who made the share.
+    pub user: String,
+    /// The version that may be read.
+    pub version: Version,
+}
+
+/// One page of a list of names and their space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsagePage {
+    /// The names, in order.
+    pub names: Vec<NameUsage>,
+    /// Whether other names follow the last.
+    pub has_more: bool,
+}

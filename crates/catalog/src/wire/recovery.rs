@@ -1,0 +1,75 @@
+//! What the node that runs a recovery asks of the other nodes.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{NodeId, Peer};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::Report;
+use crate::Salvage;
+
+/// One of the requests of a recovery.
+pub(crate) trait RecoveryCall: Into<Order> {
+    type Reply: Serialize + DeserializeOwned;
+}
+
+macro_rules! calls {
+    ($($name:ident -> $reply:ty,)*) => {
+        /// Any [`RecoveryCall`], as it is sent.
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum Order {
+            $($name($name),)*
+        }
+
+        $(
+            impl RecoveryCall for $name {
+                type Reply = $reply;
+            }
+
+            impl From<$name> for Order {
+                fn from(call: $name) -> Self {
+                    Self::$name(call)
+                }
+            }
+        )*
+    };
+}
+
+calls! {
+    Inspect -> Finding,
+    Assess -> Salvage,
+    Fence -> (),
+    Rebuild -> (),
+}
+
+/// Asks a node to describe itself and its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inspect {}
+
+/// Asks a voter what a recovery from its log would keep.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Assess {
+    pub survivors: BTreeSet<NodeId>,
+}
+
+/// Makes a node durably refuse every generation before this one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fence {
+    pub generation: u64,
+}
+
+/// Makes a voter begin this generation from its own log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rebuild {
+    pub generation: u64,
+    pub survivors: BTreeSet<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub peer: Peer,
+    pub generation: u64,
+    /// Whether a leader has answered the node's heartbeats in the last few seconds.
+    pub has_leader: bool,
+    pub log: Option<Report>,
+}
