@@ -21,9 +21,9 @@ use tokio::{
 use crate::{
     Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
     Outcome, Racks, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict, Version,
-    link::{PATIENCE, pace::retry_pause},
     node::Node,
     state::{Write, change},
+    timeouts,
     view::{PIECES_AT_ONCE, View},
     wire::{
         read,
@@ -113,10 +113,10 @@ impl Catalog {
         let (members, started) = (&self.view().members, Instant::now());
         let SiteFacts { roster, paces, last_try, .. } = loop {
             let facts = self.read(read::Sites { since: members.stamp(), recipe }).await?;
-            if !facts.is_unsure || started.elapsed() > PATIENCE {
+            if !facts.is_unsure || started.elapsed() > timeouts::REQUEST {
                 break facts;
             }
-            sleep(retry_pause(members.list().len())).await;
+            sleep(timeouts::retry_pause(members.list().len())).await;
         };
         members.update(roster);
         let members = members.list();
@@ -299,7 +299,7 @@ impl Catalog {
 
     async fn incarnation(&self) -> Result<u64> {
         let mut duties = self.duties();
-        let registered = timeout(PATIENCE, duties.wait_for(Option::is_some)).await;
+        let registered = timeout(timeouts::REQUEST, duties.wait_for(Option::is_some)).await;
         let incarnation =
             registered.ok().and_then(|duties| Some(duties.ok()?.as_ref()?.incarnation));
         incarnation.ok_or_else(|| self.0.node.link.unavailable("this node has yet to register"))

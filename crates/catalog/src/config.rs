@@ -5,10 +5,10 @@ use std::time::Duration;
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::timeouts;
+
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
-
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A node's settings. The three periods are those of whichever node leads.
 #[derive(Clone, Debug)]
@@ -43,9 +43,9 @@ impl Config {
             admin_token_hash,
             copies: 3,
             founders: VOTERS as u32,
-            retention: DAY,
-            work_retention: DAY,
-            dead_after: Duration::from_secs(5 * 60),
+            retention: timeouts::DEFAULT_RETENTION,
+            work_retention: timeouts::DEFAULT_RETENTION,
+            dead_after: timeouts::DEFAULT_DEAD_AFTER,
         }
     }
 

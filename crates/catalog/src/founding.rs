@@ -4,15 +4,12 @@
 //! until it is one of `founders` empty nodes, and none that it can reach knows of a cluster. No
 //! more than two nodes are emptied at a time, so they never found a second one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use halocline_core::{Result, error};
 use tokio::time::sleep;
 
-use crate::{config::Cluster, node::Node};
-
-const PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+use crate::{config::Cluster, node::Node, timeouts};
 
 impl Node {
     /// Returns once this node belongs to a cluster, or with the reason why it never will.
@@ -31,7 +28,7 @@ impl Node {
         cluster.check(&link.config)?;
         while let Err(trouble) = self.enter(cluster, is_new).await {
             link.report(trouble);
-            sleep(LONGEST_PAUSE).await;
+            sleep(timeouts::JOIN_PAUSE_MAX).await;
         }
         Ok(())
     }
@@ -48,7 +45,7 @@ impl Node {
     async fn gather_founders(&self) {
         let link = &self.link;
         let needed = link.config.founders as usize;
-        let mut pause = PAUSE / 4;
+        let mut pause = timeouts::JOIN_PAUSE_STEP;
         loop {
             let addresses = if link.founder.initialized() {
                 link.addresses()
@@ -65,7 +62,7 @@ impl Node {
             if unopposed && empty.len() >= needed {
                 return;
             }
-            if pause == LONGEST_PAUSE {
+            if pause == timeouts::JOIN_PAUSE_MAX {
                 link.report(error!(
             Unavailable,
             "this node is waiting to reach a cluster through --join, or for {needed} new nodes \
@@ -73,7 +70,7 @@ impl Node {
         ));
             }
             sleep(pause).await;
-            pause = (pause + PAUSE / 4).min(LONGEST_PAUSE);
+            pause = (pause + timeouts::JOIN_PAUSE_STEP).min(timeouts::JOIN_PAUSE_MAX);
         }
     }
 }

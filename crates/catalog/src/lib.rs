@@ -35,6 +35,7 @@ mod state;
 mod status;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 mod timing;
 mod view;
 mod wire;

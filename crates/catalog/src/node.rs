@@ -17,21 +17,15 @@ use crate::{
     codec::{decode, encode},
     consensus::Seat,
     leader::Office,
-    link::{
-        Link, PATIENCE,
-        pace::{QUICK_BEAT, beat_interval, grace},
-    },
+    link::Link,
     state::change,
+    timeouts,
     view::View,
     wire::{Beat, Envelope, Orders, Recipient, Refusal, Reply, Request},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const REMEMBER_INTERVAL: Duration = Duration::from_secs(2);
-const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const DEAF_AFTER_BEATS: u64 = 3;
-/// A gap between heartbeats that is longer than a change of leader would explain.
-const BREAK: Duration = Duration::from_secs(4);
 
 /// What the engine last said of its repairs and its scrub, for the heartbeat.
 #[derive(Clone, Copy, Default)]
@@ -156,12 +150,12 @@ impl Node {
     }
 
     async fn beat_while(&self, incarnation: u64) {
-        let (mut patience, mut unanswered) = (PATIENCE, 0);
+        let (mut patience, mut unanswered) = (timeouts::REQUEST, 0);
         loop {
             let beat = self.beat(unanswered >= DEAF_AFTER_BEATS);
             let asked = Instant::now();
             let Ok(orders) = self.link.beat(beat, patience).await else {
-                (patience, unanswered) = (PATIENCE.min(2 * patience), unanswered + 1);
+                (patience, unanswered) = (timeouts::REQUEST.min(2 * patience), unanswered + 1);
                 continue;
             };
             unanswered = 0;
@@ -173,21 +167,21 @@ impl Node {
             self.obey(orders);
             if duties.as_ref().is_none_or(|duties| duties.incarnation != incarnation) {
                 // Two nodes that claim one address would otherwise retire each other without rest.
-                return sleep(QUICK_BEAT).await;
+                return sleep(timeouts::FASTEST_HEARTBEAT).await;
             }
             if established {
                 self.duties
                     .send_if_modified(|known| std::mem::replace(known, duties.clone()) != duties);
             }
-            // A lost heartbeat is given up in time for the next to count.
-            patience = 3 * grace(self.link.nodes()) / 4;
+            patience = timeouts::heartbeat_reply(self.link.nodes());
             let pause = if established { pause } else { self.link.retry_pause() };
             timeout(pause, self.link.summoned.notified()).await.ok();
         }
     }
 
     pub fn steady_since(&self) -> Option<Instant> {
-        let gap = BREAK + beat_interval(self.view.members.list().len());
+        let gap =
+            timeouts::CONTACT_LOST + timeouts::heartbeat_interval(self.view.members.list().len());
         let contact = self.contact.lock().filter(|(_, last)| last.elapsed() < gap);
         contact.map(|(since, _)| since)
     }
@@ -233,7 +227,7 @@ impl Node {
     async fn keep_in_touch(self: Arc<Self>) {
         loop {
             self.seat.taken().await;
-            sleep(TOUCH_INTERVAL).await;
+            sleep(timeouts::VOTER_KEEPALIVE).await;
             let voters = self.link.memory.lock().voters.clone();
             self.link
                 .greet_all(voters.into_iter().filter(|it| *it != self.link.me.addr).collect())
@@ -248,7 +242,7 @@ impl Node {
             let disk = platform.disk.clone();
             let space = platform.workers.io(move || disk.space()).await;
             *self.space.lock() = space.unwrap_or_default();
-            timeout(REMEMBER_INTERVAL, self.new_voters.notified()).await.ok();
+            timeout(timeouts::SAVE_MEMORY, self.new_voters.notified()).await.ok();
             // On a full disk the old memory stays, and this is tried again.
             self.link.save_memory().await.ok();
         }

@@ -10,10 +10,7 @@
 //! No log is touched until the new generation has a leader, so a recovery that is cut short can be
 //! run again.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, stream};
@@ -23,9 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     codec::encode,
-    link::PATIENCE,
     node::Node,
     raft::{Position, generation_of, peer},
+    timeouts,
     wire::{
         Report, Request,
         recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild, RecoveryCall},
@@ -33,10 +30,6 @@ use crate::{
 };
 
 const INSPECTIONS_AT_ONCE: usize = 256;
-const INSPECTION_TIME: Duration = Duration::from_secs(5);
-/// A large catalog takes seconds to copy and to save.
-const STEP_TIME: Duration = Duration::from_secs(60);
-const PAUSE: Duration = Duration::from_secs(1);
 
 /// What a recovery does, or would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -157,12 +150,12 @@ impl Node {
                 return Ok(census);
             };
             ensure!(
-                started.elapsed() < PATIENCE,
+                started.elapsed() < timeouts::REQUEST,
                 Conflict,
                 "the catalog is alive, so it needs no recovery: its leader answers the node at {}",
                 led.peer.addr
             );
-            sleep(PAUSE).await;
+            sleep(timeouts::INSPECTION_PAUSE).await;
         }
     }
 
@@ -186,7 +179,7 @@ impl Node {
         greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
         let inspect = |peer: Peer| async move {
-            let finding = timeout(INSPECTION_TIME, self.order(&peer, Inspect {}));
+            let finding = timeout(timeouts::INSPECTION, self.order(&peer, Inspect {}));
             Some((peer.id, finding.await.ok()?.ok()?))
         };
         let peers = BTreeSet::from_iter(greetings.into_iter().map(|greeting| greeting.from));
@@ -196,7 +189,7 @@ impl Node {
 
     async fn order<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
         let request = Request::Recovery(call.into());
-        let answer = timeout(STEP_TIME, self.link.send(to, &request)).await;
+        let answer = timeout(timeouts::RECOVERY_STEP, self.link.send(to, &request)).await;
         let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
         answer.and_then(|answer| Ok(answer?)).map_err(|cause: Error| {
             error!(Unavailable, "the recovery stopped at {} ({cause}); run it again", to.addr)

@@ -7,8 +7,7 @@ use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Share, ShareFilter, ShareKey, Token, User, Version, state::AccessChange, view::LEASES_END,
-    wire::read,
+    Share, ShareFilter, ShareKey, Token, User, Version, state::AccessChange, timeouts, wire::read,
 };
 
 impl Catalog {
@@ -54,7 +53,7 @@ impl Catalog {
     pub async fn revoke_tokens(&self, hashes: BTreeSet<Digest>, by: Digest) -> Result<()> {
         let first = self.0.node.link.config.admin_token_hash;
         self.write(AccessChange::RevokeTokens { hashes, first, by }).await?;
-        sleep(LEASES_END).await;
+        sleep(timeouts::REVOCATION_WAIT).await;
         Ok(())
     }
 

@@ -1,16 +1,12 @@
 //! Stopping nodes on purpose.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use halocline_core::{NodeId, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Outlook, link::PATIENCE, wire::read};
-
-const POLL: Duration = Duration::from_millis(20);
-/// An heir that has not been elected by now will not be, and the voters choose for themselves.
-const SUCCESSION_TIME: Duration = Duration::from_secs(1);
+use crate::{Outlook, timeouts, wire::read};
 
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
@@ -47,14 +43,14 @@ impl Catalog {
         if node.office.abdicate().await {
             let succession = async {
                 while self.leads() {
-                    sleep(POLL).await;
+                    sleep(timeouts::SHUTDOWN_POLL).await;
                 }
             };
-            timeout(SUCCESSION_TIME, succession).await.ok();
+            timeout(timeouts::SUCCESSION, succession).await.ok();
         }
-        let farewell = || node.link.beat(node.beat(false), PATIENCE);
+        let farewell = || node.link.beat(node.beat(false), timeouts::REQUEST);
         while farewell().await.is_ok_and(|it| it.duties.is_some_and(|it| !it.jobs.is_empty())) {
-            sleep(POLL).await;
+            sleep(timeouts::SHUTDOWN_POLL).await;
         }
     }
 

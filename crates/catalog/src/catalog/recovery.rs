@@ -1,18 +1,15 @@
 //! Calls for when the catalog has lost the end of its log.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use halocline_core::{Result, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Inquiry, Recovery, config::VOTERS, state::change, view::LEASES_END};
+use crate::{Inquiry, Recovery, config::VOTERS, state::change, timeouts};
 
 /// The shards of an inventory that go into one entry of the log.
 const SHARDS_A_WRITE: usize = 4096;
-/// How long a recovery waits for the new catalog to be copied to its other voters.
-const SEATING_TIME: Duration = Duration::from_secs(60);
-const POLL: Duration = Duration::from_millis(100);
 
 impl Catalog {
     /// Says what [`recover`](Self::recover) would do, and changes nothing.
@@ -31,11 +28,11 @@ impl Catalog {
                 if nodes.iter().filter(|node| node.voter).count() >= wanted {
                     return;
                 }
-                sleep(POLL).await;
+                sleep(timeouts::NEW_VOTERS_POLL).await;
             }
         };
         // The recovery has happened either way, and the leader goes on looking for voters.
-        timeout(SEATING_TIME, seating).await.ok();
+        timeout(timeouts::NEW_VOTERS, seating).await.ok();
         Ok(recovery)
     }
 
@@ -45,7 +42,7 @@ impl Catalog {
         let link = &self.0.node.link;
         let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
         self.write(change::Restored { attempt, first }).await?;
-        sleep(LEASES_END).await;
+        sleep(timeouts::REVOCATION_WAIT).await;
         Ok(())
     }
 

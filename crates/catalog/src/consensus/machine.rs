@@ -19,6 +19,7 @@ use crate::{
     files,
     raft::{Entry, Meta, Position, Types},
     state::{Applied, State},
+    timeouts,
 };
 
 pub(super) const NAME: &str = "snapshot";
@@ -92,7 +93,7 @@ impl Machine {
     /// Waits until there is no other handle, such as that of a snapshot still being built.
     pub async fn last_handle(self) {
         while Arc::strong_count(&self.saved) > 1 {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            tokio::time::sleep(timeouts::RAFT_POLL).await;
         }
     }
 

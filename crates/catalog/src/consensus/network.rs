@@ -20,15 +20,11 @@ use super::{gate::Gate, machine::Snapshot};
 use crate::{
     link::Link,
     raft::{Types, Vote, peer},
+    timeouts,
     wire::{Message, Refusal, Rejected, Request, SnapshotPart},
 };
 
-/// How long a message without entries may take.
-pub(super) const MESSAGE_TIME: Duration = Duration::from_secs(1);
-const LONGEST_WRITE: Duration = Duration::from_secs(16);
 const PART_BYTES: usize = 2 << 20;
-/// The last part's answer waits until the whole snapshot is installed.
-const PART_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Dialer {
     pub link: Arc<Link>,
@@ -48,7 +44,7 @@ impl RaftNetworkFactory<Types> for Dialer {
 
     async fn new_client(&mut self, id: u64, node: &BasicNode) -> Line {
         let (link, gate) = (self.link.clone(), self.gate.clone());
-        Line { link, gate, to: peer((&id, node)), append_time: MESSAGE_TIME }
+        Line { link, gate, to: peer((&id, node)), append_time: timeouts::VOTER_MESSAGE }
     }
 }
 
@@ -75,10 +71,12 @@ impl RaftNetworkV2<Types> for Line {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let allowed = if request.entries.is_empty() { MESSAGE_TIME } else { self.append_time };
+        let allowed =
+            if request.entries.is_empty() { timeouts::VOTER_MESSAGE } else { self.append_time };
         let started = tokio::time::Instant::now();
         let result = self.send::<Result<_, Rejected>>(Message::Append(request), allowed).await;
-        self.append_time = (2 * started.elapsed()).clamp(MESSAGE_TIME, LONGEST_WRITE);
+        self.append_time =
+            (2 * started.elapsed()).clamp(timeouts::VOTER_MESSAGE, timeouts::VOTER_WRITE);
         Ok(result?.map_err(AppendError::from))
     }
 
@@ -87,7 +85,7 @@ impl RaftNetworkV2<Types> for Line {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::PreVote(request), MESSAGE_TIME).await?)
+        Ok(self.send(Message::PreVote(request), timeouts::VOTER_MESSAGE).await?)
     }
 
     async fn vote(
@@ -95,7 +93,7 @@ impl RaftNetworkV2<Types> for Line {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::Vote(request), LONGEST_WRITE).await?)
+        Ok(self.send(Message::Vote(request), timeouts::VOTER_WRITE).await?)
     }
 
     async fn transfer_leader(
@@ -103,7 +101,7 @@ impl RaftNetworkV2<Types> for Line {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::Transfer(request), MESSAGE_TIME).await?)
+        Ok(self.send(Message::Transfer(request), timeouts::VOTER_MESSAGE).await?)
     }
 
     async fn full_snapshot(
@@ -120,7 +118,9 @@ impl RaftNetworkV2<Types> for Line {
                 let end = snapshot.len().min(offset + PART_BYTES);
                 let (bytes, last) = (snapshot.slice(offset..end), end == snapshot.len());
                 let part = SnapshotPart { vote, meta: meta.clone(), hash, offset, bytes, last };
-                if let Some(response) = self.send(Message::Snapshot(part), PART_TIME).await? {
+                if let Some(response) =
+                    self.send(Message::Snapshot(part), timeouts::SNAPSHOT_PART).await?
+                {
                     return Ok(response);
                 }
             }

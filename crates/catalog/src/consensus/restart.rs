@@ -6,29 +6,24 @@
 //!
 //! - **With a leader**, the floor is an entry that the leader commits for the purpose. A quorum of
 //!   others holds it, so a campaign that counted a forgotten vote can no longer win.
-//! - **Without one**, it needs every voter, or after [`GRACE`] a majority. They move to a far later
+//! - **Without one**, it needs every voter, or after [`timeouts::RESTART_GRACE`] a majority. They move to a far later
 //!   term, so nothing that counted a forgotten promise can finish, and the floor is the newest of
 //!   their logs. If any node has seen a newer commit than that, the voter waits, and says why.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use halocline_core::{NodeId, Peer, Result, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Voter, network::MESSAGE_TIME, survey::Survey};
+use super::{Voter, survey::Survey};
 use crate::{
     config::VOTERS,
     raft::{Position, Vote},
+    timeouts,
     wire::{Message, Report, Request},
 };
 
-/// How long to wait for silent voters before counting them as the faults.
-const GRACE: Duration = Duration::from_secs(10);
-/// How long to wait for the log to reach the floor. The floor is then chosen afresh, since the
-/// only voter that had it may have gone.
-const CATCH_UP_TIME: Duration = Duration::from_secs(5);
-const PAUSE: Duration = Duration::from_millis(100);
 /// Far more terms than a silent candidate can have used up unseen, given pre-votes.
 const TERM_LEAP: u64 = 1 << 20;
 
@@ -42,15 +37,16 @@ impl Voter {
                 Ok(floor) => {
                     self.link.clear_trouble();
                     self.gate.open(floor);
-                    let wait = self.raft.wait(Some(CATCH_UP_TIME));
+                    let wait = self.raft.wait(Some(timeouts::CATCH_UP));
                     wait.metrics(|_| self.log.last() >= floor, "the floor").await.ok();
                 }
                 Err(trouble) => {
-                    let late = started.elapsed() > GRACE / 2;
+                    let late = started.elapsed() > timeouts::RESTART_GRACE / 2;
                     if late {
                         self.link.report(trouble);
                     }
-                    sleep(if late { 5 * PAUSE } else { PAUSE }).await;
+                    sleep(if late { 5 * timeouts::RESTART_PAUSE } else { timeouts::RESTART_PAUSE })
+                        .await;
                 }
             }
         }
@@ -64,7 +60,7 @@ impl Voter {
         }
         let known = self.link.leader();
         if known.is_some()
-            && let Ok(barrier) = self.link.barrier(2 * MESSAGE_TIME).await
+            && let Ok(barrier) = self.link.barrier(2 * timeouts::VOTER_MESSAGE).await
         {
             self.take_up(Vote { leader_id: barrier.leader_id, committed: false }).await?;
             return Ok(Some(barrier));
@@ -72,7 +68,7 @@ impl Voter {
         let (survey, _) =
             tokio::join!(biased; self.survey(), self.link.greet_all(self.link.contacts()));
         ensure!(self.link.leader() == known, Unavailable, "the catalog has a new leader");
-        self.floor_without_leader(survey, started.elapsed() >= GRACE).await
+        self.floor_without_leader(survey, started.elapsed() >= timeouts::RESTART_GRACE).await
     }
 
     async fn floor_without_leader(
@@ -132,7 +128,8 @@ impl Voter {
     async fn reports(&self, voters: &[Peer], fence: Option<u64>) -> BTreeMap<NodeId, Report> {
         let request = Request::Voter(Message::Survey { fence });
         let reports = voters.iter().map(|voter| async {
-            let report = timeout(2 * MESSAGE_TIME, self.link.send(voter, &request)).await;
+            let report =
+                timeout(2 * timeouts::VOTER_MESSAGE, self.link.send(voter, &request)).await;
             Some((voter.id, report.ok()?.ok()?))
         });
         join_all(reports).await.into_iter().flatten().collect()

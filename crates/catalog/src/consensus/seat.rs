@@ -1,6 +1,6 @@
 //! Starts a node's Raft when it is wanted, starts it again after a disk error, and removes it.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Error, ErrorKind, NodeId, Peer, Result, ensure, error};
@@ -11,15 +11,14 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Voter, log_file, machine, network::MESSAGE_TIME};
+use super::{Voter, log_file, machine};
 use crate::{
     files,
     link::Link,
     raft::Position,
+    timeouts,
     wire::{Leader, Message, Refusal, Report},
 };
-
-const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Seat {
     link: Arc<Link>,
@@ -82,7 +81,7 @@ impl Seat {
         if !*self.link.seated.borrow() {
             return None;
         }
-        timeout(3 * MESSAGE_TIME, self.taken()).await.ok()?.report(None).await.ok()
+        timeout(3 * timeouts::VOTER_MESSAGE, self.taken()).await.ok()?.report(None).await.ok()
     }
 
     /// Begins a generation that this node has been fenced for, from its own log.
@@ -111,7 +110,7 @@ impl Seat {
         if let Message::Append(append) = &message {
             self.link.follow(Leader { term: append.vote.leader_id.term, peer: from.clone() });
         }
-        let voter = timeout(MESSAGE_TIME, self.take()).await;
+        let voter = timeout(timeouts::VOTER_MESSAGE, self.take()).await;
         voter
             .map_err(|_| Refusal::retry("this node's log is not open"))?
             .handle(from, message)
@@ -133,7 +132,7 @@ impl Seat {
             wanted.wait_for(|wanted| *wanted).await.ok();
             if let Err(trouble) = self.serve(&mut wanted).await {
                 self.link.report(trouble);
-                sleep(REOPEN_PAUSE).await;
+                sleep(timeouts::REOPEN_PAUSE).await;
             }
         }
     }
@@ -194,7 +193,7 @@ impl Seat {
     /// Gives up damaged files once a leader has shown that the catalog lives without them. That is
     /// no worse than an old disk, which every start allows for.
     async fn start_afresh(&self, damage: Error) -> Result<()> {
-        let barrier = self.link.barrier(2 * MESSAGE_TIME).await;
+        let barrier = self.link.barrier(2 * timeouts::VOTER_MESSAGE).await;
         barrier.map_err(|_| damage)?;
         tracing::warn!("this node's copy of the catalog is damaged, and will be fetched again");
         self.erase().await

@@ -1,6 +1,6 @@
 //! A running Raft node: a voter, or a learner about to become one.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Digest, Error, Peer, Result, ensure, error};
@@ -25,31 +25,29 @@ use super::{
 };
 use crate::{
     codec::encode,
-    link::{Link, pace::settling_time},
+    link::Link,
     raft::{Membership, Position, Runtime, Types, Vote, generation_of},
+    timeouts,
     wire::{Message, Refusal, Rejected, Report, SnapshotPart},
 };
 
 /// The log grows by this much, or by half a snapshot if that is more, between snapshots.
 const SNAPSHOT_AFTER_BYTES: u64 = 4 << 20;
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Followers wait out the leader's lease, which is the longest election timeout, and then one
-/// timeout more. So a leader may be busy for 1.2 s, and is replaced about 1.4 s after it is lost.
 fn raft_config() -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: 250,
-        heartbeat_min_interval: Some(100),
-        election_timeout_min: 400,
-        election_timeout_max: 800,
+        heartbeat_interval: timeouts::ms(timeouts::RAFT_HEARTBEAT),
+        heartbeat_min_interval: Some(timeouts::ms(timeouts::RAFT_HEARTBEAT_MIN)),
+        election_timeout_min: timeouts::ms(timeouts::ELECTION_MIN),
+        election_timeout_max: timeouts::ms(timeouts::ELECTION_MAX),
         enable_pre_vote: Some(true),
-        // A leader that is heard but cannot hear must fall silent, or nobody would replace it.
-        quorum_loss_probe_interval: Some(2000),
-        backoff: Some("100ms 100ms 200ms ...400ms".into()),
+
+        quorum_loss_probe_interval: Some(timeouts::ms(timeouts::QUORUM_PROBE)),
+        backoff: Some(timeouts::RAFT_BACKOFF.into()),
         broadcast_submitted_on_append: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 64,
-        install_snapshot_timeout: 600_000,
+        install_snapshot_timeout: timeouts::ms(timeouts::SNAPSHOT),
         // A restarted voter may have lost entries, and campaigns only once it has caught up.
         allow_log_reversion: Some(true),
         enable_leader_restore: Some(false),
@@ -157,7 +155,7 @@ impl Voter {
         }
     }
 
-    /// Holds back this node's campaigns for a [`settling_time`] after each change of leader.
+    /// Holds back this node's campaigns for a [`timeouts::settling_time`] after each change of leader.
     pub(super) async fn spare_new_leaders(&self) -> Infallible {
         let mut leaders = self.link.leaders();
         loop {
@@ -167,7 +165,10 @@ impl Voter {
                 continue;
             }
             self.raft.runtime_config().elect(false);
-            while timeout(settling_time(self.link.nodes()), leaders.changed()).await.is_ok() {}
+            while timeout(timeouts::settling_time(self.link.nodes()), leaders.changed())
+                .await
+                .is_ok()
+            {}
             self.raft.runtime_config().elect(true);
         }
     }
@@ -249,7 +250,7 @@ impl Voter {
     pub(super) async fn upkeep(&self) -> Error {
         let mut covered_bytes = 0;
         loop {
-            sleep(UPKEEP_INTERVAL).await;
+            sleep(timeouts::LOG_MAINTENANCE).await;
             if let Err(fatal) = self.raft.metrics().borrow_watched().running_state.clone() {
                 return stopped(fatal);
             }

@@ -7,7 +7,7 @@
 //! Either way, the end is written to the log before any caller is told of it. No later leader can
 //! then take it back, whatever its clocks say.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use halocline_core::NodeId;
 
@@ -15,11 +15,9 @@ use super::desk::Desk;
 use crate::{
     Share, ShareKey,
     state::{AccessChange, Change},
+    timeouts,
     wire::Refusal,
 };
-
-/// How long a new leader waits to hear the voters' dates, before it goes on without them.
-const DATES_WAIT: Duration = Duration::from_secs(2);
 
 /// How far each voter's date was ahead of the catalog's clock at its last heartbeat.
 #[derive(Default)]
@@ -47,7 +45,7 @@ impl Desk {
         if dates.len() >= majority {
             let (earliest_ms, latest_ms) = (dates[dates.len() - majority], dates[majority - 1]);
             Ok(Some(Date { earliest_ms, latest_ms }))
-        } else if self.time_in_office() < DATES_WAIT {
+        } else if self.time_in_office() < timeouts::VOTERS_DATES {
             Err(Refusal::retry("its new leader has yet to hear from the voters"))
         } else {
             Ok(None)

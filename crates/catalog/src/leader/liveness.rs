@@ -11,16 +11,10 @@ use std::{
 
 use halocline_core::NodeId;
 
-use crate::{
-    link::pace::{beat_interval, grace},
-    wire::Beat,
-};
+use crate::{timeouts, wire::Beat};
 
-pub(super) const TICK: Duration = Duration::from_millis(250);
 /// Each call may cost a handshake, and so may the heartbeat that it brings.
 const CALLS_A_TICK: usize = 32;
-/// About how long the voters wait for a leader before they replace it.
-const ELECTION_WAIT: Duration = Duration::from_millis(1250);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pulse {
@@ -44,7 +38,7 @@ pub(super) struct Liveness {
 impl Liveness {
     /// Starts from what the last leader said. Its own silence began with the wait for an election.
     pub fn new(silent: BTreeSet<NodeId>, predecessor: Option<NodeId>) -> Self {
-        let missed = Pulse { silence: ELECTION_WAIT, ..Pulse::default() };
+        let missed = Pulse { silence: timeouts::ELECTION_WAIT, ..Pulse::default() };
         let pulses = predecessor.map(|node| (node, missed)).into_iter().collect();
         Self { pulses, silent, ticks: 0 }
     }
@@ -84,11 +78,12 @@ impl Liveness {
     }
 
     pub fn tick(&mut self) {
-        let (usual, grace) = (beat_interval(self.count()), grace(self.count()));
+        let (usual, grace) =
+            (timeouts::heartbeat_interval(self.count()), timeouts::grace(self.count()));
         self.ticks += 1;
         for (&node, pulse) in &mut self.pulses {
-            pulse.silence += TICK;
-            pulse.absence += TICK;
+            pulse.silence += timeouts::TICK;
+            pulse.absence += timeouts::TICK;
             if pulse.silence > pulse.allowed.unwrap_or(usual) + grace {
                 self.silent.insert(node);
             }
@@ -98,14 +93,15 @@ impl Liveness {
     /// Chooses the nodes to ask for a heartbeat now: those that are late or have never been heard,
     /// and those that would pause for longer than is now `wanted` of them.
     pub fn calls(&mut self, wanted: &BTreeMap<NodeId, Duration>) -> Vec<NodeId> {
-        let (usual, now) = (beat_interval(self.count()), self.ticks);
+        let (usual, now) = (timeouts::heartbeat_interval(self.count()), self.ticks);
         let deadline =
             |node: &NodeId, pulse: &Pulse| wanted.get(node).map(|&pause| pulse.silence + pause);
         let is_due = |(node, pulse): &(&NodeId, &Pulse)| {
             let (is_silent, allowed) = (self.silent.contains(node), pulse.allowed.unwrap_or(usual));
-            let rest = (4 * TICK).max(if is_silent { usual } else { Duration::ZERO });
-            let is_missed = is_silent || pulse.beat.is_none() || pulse.silence > allowed + TICK;
-            pulse.called.is_none_or(|then| (now - then) * TICK >= rest)
+            let rest = (4 * timeouts::TICK).max(if is_silent { usual } else { Duration::ZERO });
+            let is_missed =
+                is_silent || pulse.beat.is_none() || pulse.silence > allowed + timeouts::TICK;
+            pulse.called.is_none_or(|then| (now - then) * timeouts::TICK >= rest)
                 && (is_missed || deadline(node, pulse).is_some_and(|sooner| sooner < allowed))
         };
         let mut due: Vec<_> = self.pulses.iter().filter(is_due).collect();

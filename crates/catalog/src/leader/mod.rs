@@ -11,7 +11,7 @@ mod roll_call;
 mod steward;
 mod voters;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use desk::Desk;
@@ -23,6 +23,7 @@ use tokio::{select, time::sleep};
 use crate::{
     consensus::{Seat, Voter},
     link::Link,
+    timeouts,
     view::Members,
     wire::{Errand, Leader, Refusal},
 };
@@ -52,7 +53,7 @@ impl Office {
             let wait = voter.raft.wait(None);
             let Ok(elected) = wait.metrics(|now| now.state.is_leader(), "election").await else {
                 drop(voter);
-                sleep(Duration::from_millis(100)).await;
+                sleep(2 * timeouts::RAFT_POLL).await;
                 continue;
             };
             select! {
@@ -67,7 +68,7 @@ impl Office {
     async fn lead(&self, link: &Arc<Link>, voter: Arc<Voter>, term: u64, members: &Members) {
         // The desk's clock carries on from the state's, so all earlier entries must be applied.
         while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
-            sleep(Duration::from_millis(50)).await;
+            sleep(timeouts::RAFT_POLL).await;
         }
         tracing::info!(term, "leading the catalog");
         let desk = Arc::new(Desk::new(link.clone(), voter, members.silent()));

@@ -10,7 +10,7 @@ use crate::{
     listing::PAGE_VERSIONS,
     state::State,
     wire::read::{
-        self, FoundNode, Query, Read, ShareList, SharedVersion, SiteFacts, TokenUpdate, UsagePage,
+        FoundNode, Query, Read, ShareList, SharedVersion, SiteFacts, TokenUpdate, UsagePage, {self},
     },
 };
 

@@ -6,14 +6,12 @@ use halocline_core::NodeId;
 use halocline_platform::Space;
 use tokio::time::timeout;
 
-use super::{
-    desk::Desk,
-    liveness::{Liveness, TICK},
-};
+use super::{desk::Desk, liveness::Liveness};
 use crate::{
     Course,
     consensus::Replica,
     state::{Change, Step, change},
+    timeouts,
 };
 
 /// A node that is being removed goes once another has its seat.
@@ -54,7 +52,7 @@ impl Desk {
         };
         if !steps.is_empty() && self.write(change::Regroup(steps).into()).await.is_ok() {
             // One that is slow to answer must not hold up the steward.
-            timeout(TICK, self.link.greet_all(targets)).await.ok();
+            timeout(timeouts::TICK, self.link.greet_all(targets)).await.ok();
         }
     }
 }

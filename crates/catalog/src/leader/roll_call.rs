@@ -15,16 +15,15 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{desk::Desk, liveness::TICK};
+use super::desk::Desk;
 use crate::{
     Course,
     consensus::Replica,
-    link::pace::{QUICK_BEAT, beat_interval},
     raft::peer,
+    timeouts,
     wire::{Beat, Orders, Refusal},
 };
 
-const RETIRED_INTERVAL: Duration = Duration::from_secs(5);
 const RETIRED_AT_ONCE: usize = 32;
 
 impl Desk {
@@ -33,24 +32,29 @@ impl Desk {
         self.liveness.lock().hear(node, beat);
         self.hear_date(node, beat.date_ms);
         // Orders are hints, so a recent lease is proof enough of leading.
-        if self.leased.lock().elapsed() > 2 * TICK {
+        if self.leased.lock().elapsed() > timeouts::LEADERSHIP_TRUSTED {
             self.confirm(ReadPolicy::LeaseRead).await?;
         }
         let replica = self.voter.replica();
         let (duties, nodes) = (replica.state.duties(node), self.liveness.lock().count());
         let pause = if replica.membership.get_node(&node.0).is_some() {
-            QUICK_BEAT
+            timeouts::FASTEST_HEARTBEAT
         } else if duties.as_ref().is_some_and(|duties| !duties.jobs.is_empty()) {
             coordinators_pause(&replica, nodes)
         } else if is_first {
             // Nodes that come together would otherwise beat together ever after.
             let draw = self.link.platform.host.random() % 1000;
-            QUICK_BEAT + (beat_interval(nodes) - QUICK_BEAT) * draw as u32 / 1000
+            timeouts::FASTEST_HEARTBEAT
+                + (timeouts::heartbeat_interval(nodes) - timeouts::FASTEST_HEARTBEAT) * draw as u32
+                    / 1000
         } else {
-            beat_interval(nodes)
+            timeouts::heartbeat_interval(nodes)
         };
         // Waking costs more than answering, so heartbeats are made to come in bunches.
-        let pause = pause - Duration::from_millis((self.clock_ms() + millis(pause)) % millis(TICK));
+        let pause = pause
+            - Duration::from_millis(
+                (self.clock_ms() + timeouts::ms(pause)) % timeouts::ms(timeouts::TICK),
+            );
         self.liveness.lock().allow(node, pause);
         Ok(Orders {
             duties,
@@ -80,7 +84,12 @@ impl Desk {
                 let pause = coordinators_pause(&replica, liveness.count());
                 let mut wanted: BTreeMap<_, _> =
                     lasting.filter_map(|(_, holder)| Some((holder?, pause))).collect();
-                wanted.extend(replica.membership.nodes().map(|(&id, _)| (NodeId(id), QUICK_BEAT)));
+                wanted.extend(
+                    replica
+                        .membership
+                        .nodes()
+                        .map(|(&id, _)| (NodeId(id), timeouts::FASTEST_HEARTBEAT)),
+                );
                 newest_job = state.jobs().next().map(|job| job.id);
                 for node in liveness.calls(&wanted) {
                     if state.incarnation(node).is_some() {
@@ -89,7 +98,7 @@ impl Desk {
                     }
                 }
             }
-            sleep(TICK).await;
+            sleep(timeouts::TICK).await;
             if self.confirm(ReadPolicy::LeaseRead).await.is_ok() {
                 *self.leased.lock() = Instant::now();
                 self.liveness.lock().tick();
@@ -112,15 +121,11 @@ impl Desk {
             };
             retired.sort_by_cached_key(|_| self.link.platform.host.random());
             self.link.greet_all(retired.into_iter().take(RETIRED_AT_ONCE).collect()).await;
-            sleep(RETIRED_INTERVAL).await;
+            sleep(timeouts::GREET_RETIRED).await;
         }
     }
 }
 
-fn millis(time: Duration) -> u64 {
-    time.as_millis() as u64
-}
-
 fn coordinators_pause(replica: &Replica, nodes: usize) -> Duration {
-    beat_interval(replica.state.running_count().min(nodes))
+    timeouts::heartbeat_interval(replica.state.running_count().min(nodes))
 }

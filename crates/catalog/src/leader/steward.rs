@@ -8,30 +8,22 @@ use futures::future::join_all;
 use halocline_core::NodeId;
 use tokio::time::sleep;
 
-use super::{
-    desk::Desk,
-    liveness::{Liveness, TICK},
-    regroup,
-};
+use super::{desk::Desk, liveness::Liveness, regroup};
 use crate::{
     Config, Job,
     state::{Applied, Change, Retention, State, change},
+    timeouts,
 };
-
-/// Ticks between the rounds that look at every group and deadline.
-const SLOW_ROUND_TICKS: u64 = 4;
-/// How much of the catalog's clock a change of leader may lose while something waits on it.
-const CLOCK_STEP_MS: u64 = 5 * 60 * 1000;
 
 impl Desk {
     pub async fn steward(&self) {
         for tick in 0.. {
-            sleep(TICK).await;
+            sleep(timeouts::TICK).await;
             let changes = {
                 let (replica, liveness) = (self.voter.replica(), self.liveness.lock());
                 let (state, config) = (&replica.state, &self.link.config);
                 let mut changes = handovers(state, &liveness);
-                if tick % SLOW_ROUND_TICKS == 0 {
+                if tick % timeouts::SLOW_ROUND_TICKS == 0 {
                     changes.extend(regroup::retirements(&replica, &liveness, config.dead_after));
                     changes.extend(tidying(state, self.clock_ms(), config));
                 }
@@ -44,7 +36,7 @@ impl Desk {
                 _ => None,
             });
             self.link.greet_all(coordinators.collect()).await;
-            if tick % SLOW_ROUND_TICKS == 0 {
+            if tick % timeouts::SLOW_ROUND_TICKS == 0 {
                 self.regroup().await;
                 self.expire_shares(None).await.ok();
             }
@@ -81,6 +73,6 @@ fn tidying(state: &State, clock_ms: u64, config: &Config) -> Option<Change> {
     let millis = |period: Duration| u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
     let retention =
         Retention { version_ms: millis(config.retention), work_ms: millis(config.work_retention) };
-    let due_ms = state.next_deadline_ms(retention)?.min(state.clock_ms() + CLOCK_STEP_MS);
+    let due_ms = state.next_deadline_ms(retention)?.min(state.clock_ms() + timeouts::CLOCK_STEP_MS);
     (clock_ms >= due_ms).then_some(Change::Tidy(retention))
 }

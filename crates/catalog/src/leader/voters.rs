@@ -1,20 +1,14 @@
 //! Keeps five voters: a live node becomes a learner, catches up, and takes the place of one that is
 //! lost, draining, or one too many for its rack.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::NodeId;
 use openraft::{BasicNode, ChangeMembers, RaftMetrics, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
-use super::{desk::Desk, liveness::TICK};
-use crate::{Racks, config::VOTERS, raft::Types};
-
-/// How long a voter may be away before it is replaced. No array data moves, so this can be short.
-const LOST_AFTER: Duration = Duration::from_secs(10);
+use super::desk::Desk;
+use crate::{Racks, config::VOTERS, raft::Types, timeouts};
 
 type Step = ChangeMembers<u64, BasicNode>;
 
@@ -28,7 +22,7 @@ impl Desk {
                     continue;
                 }
             }
-            sleep(TICK).await;
+            sleep(timeouts::TICK).await;
         }
     }
 
@@ -42,7 +36,8 @@ impl Desk {
         };
         let is_absent = |&id: &u64| {
             let gone = state.incarnation(NodeId(id)).is_none();
-            id != self.link.me.id.0 && (gone || liveness.pulse(NodeId(id)).absence >= LOST_AFTER)
+            id != self.link.me.id.0
+                && (gone || liveness.pulse(NodeId(id)).absence >= timeouts::VOTER_LOST)
         };
         // If others have been lost since a drain began, the catalog cannot spare that node.
         let can_spare = state.staying().nth(self.link.config.least_voters() - 1).is_some();

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use halocline_core::Result;
 
-use super::{Link, PATIENCE};
+use super::Link;
 use crate::{
     codec::decode,
     raft::Position,
     state::Write,
+    timeouts,
     wire::{Beat, Errand, Orders, WrittenAndRead, read::Read},
 };
 
@@ -19,7 +20,7 @@ impl Link {
     }
 
     pub async fn write<W: Write>(&self, write: W) -> Result<W::Reply> {
-        self.ask(Errand::Write(write.into()), PATIENCE).await
+        self.ask(Errand::Write(write.into()), timeouts::REQUEST).await
     }
 
     /// Makes a write and then a read, in one round trip. A read that fails gives `None`.
@@ -29,7 +30,7 @@ impl Link {
         read: R,
     ) -> Result<(W::Reply, Option<R::Reply>)> {
         let errand = Errand::WriteAndRead(write.into(), read.into());
-        let WrittenAndRead { written, read } = self.ask(errand, PATIENCE).await?;
+        let WrittenAndRead { written, read } = self.ask(errand, timeouts::REQUEST).await?;
         Ok((written, read.map(|bytes| decode(&bytes)).transpose()?))
     }
 

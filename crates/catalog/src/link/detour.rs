@@ -12,8 +12,11 @@ use halocline_platform::Channel;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::{Link, PATIENCE, pace::grace};
-use crate::wire::{Greeting, Recipient, Refusal, Request};
+use super::Link;
+use crate::{
+    timeouts,
+    wire::{Greeting, Recipient, Refusal, Request},
+};
 
 impl Link {
     pub fn is_relayed(&self) -> bool {
@@ -24,7 +27,7 @@ impl Link {
     pub async fn relay(&self, envelope: Bytes) -> Result<Bytes, Refusal> {
         let leader = self.leader().ok_or_else(|| Refusal::retry("it has no leader"))?;
         let reply = self.platform.network.call(&leader.peer.addr, Channel::Catalog, envelope);
-        timeout(PATIENCE, reply).await.map_err(Refusal::retry)?.map_err(Refusal::retry)
+        timeout(timeouts::REQUEST, reply).await.map_err(Refusal::retry)?.map_err(Refusal::retry)
     }
 
     /// Calls the leader through the node at `via`, or else directly.
@@ -51,7 +54,7 @@ impl Link {
             if !self.is_relayed() {
                 return;
             }
-            sleep(grace(self.nodes())).await;
+            sleep(timeouts::grace(self.nodes())).await;
         }
     }
 
@@ -74,7 +77,8 @@ impl Link {
         let hello = Request::Hello(self.greeting());
         // A leader that is only busy must not be probed through others as well.
         let answer =
-            timeout(grace(self.nodes()), self.send_via::<Greeting>(via, leader, &hello)).await;
+            timeout(timeouts::grace(self.nodes()), self.send_via::<Greeting>(via, leader, &hello))
+                .await;
         matches!(answer, Ok(Ok(greeting)) if greeting.from.id == leader.id)
     }
 }

@@ -4,13 +4,12 @@ mod calls;
 mod detour;
 mod generation;
 mod identity;
-pub(crate) mod pace;
+
 mod route;
 
 use std::{
     collections::BTreeSet,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -20,7 +19,6 @@ use halocline_platform::{Channel, Platform};
 use identity::Identity;
 pub(crate) use identity::Memory;
 use parking_lot::Mutex;
-pub(crate) use route::PATIENCE;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Notify, SetOnce, watch},
@@ -32,11 +30,10 @@ use crate::{
     codec::{decode, encode},
     config::{Cluster, VOTERS},
     raft::{Position, generation_of},
+    timeouts,
     wire::{Envelope, Greeting, Leader, Recipient, Refusal, Reply, Request},
 };
 
-/// How long a greeting may take. The first one to a node includes a handshake.
-const GREETING_TIME: Duration = Duration::from_secs(1);
 const GREETINGS_AT_ONCE: usize = 256;
 const MOST_ADDRESSES: usize = 10_000;
 
@@ -212,7 +209,7 @@ impl Link {
     pub async fn greet(&self, addr: String) -> Option<Greeting> {
         let hello = self.seal(None, &Request::Hello(self.greeting()));
         let greeting: Greeting =
-            timeout(GREETING_TIME, self.exchange(&addr, hello)).await.ok()?.ok()?;
+            timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()?;
         // The first seed may be this node under another spelling.
         if greeting.from.id == self.me.id && self.config.seeds.first() == Some(&addr) {
             self.founder.set(()).ok();

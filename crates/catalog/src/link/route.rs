@@ -14,16 +14,13 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Link, pace};
+use super::Link;
 use crate::{
     raft::generation_of,
+    timeouts,
     wire::{Errand, Leader, Refusal, Request},
 };
 
-/// How long a caller's request is retried.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
-/// How long the first attempt may take. Each later one gets twice as long.
-const FIRST_ATTEMPT: Duration = Duration::from_millis(1500);
 const MOST_GREETINGS: usize = 64;
 /// With more nodes than this, all of them asking every voter would upset the voters' election.
 const CROWD: usize = 64;
@@ -58,11 +55,11 @@ impl Link {
 
     /// The leader that has just been replaced, most likely because it fell silent.
     pub fn deposed(&self) -> Option<NodeId> {
-        self.deposed.lock().filter(|(_, at)| at.elapsed() < PATIENCE).map(|(id, _)| id)
+        self.deposed.lock().filter(|(_, at)| at.elapsed() < timeouts::REQUEST).map(|(id, _)| id)
     }
 
     pub fn retry_pause(&self) -> Duration {
-        pace::retry_pause(self.nodes())
+        timeouts::retry_pause(self.nodes())
     }
 
     /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
@@ -73,7 +70,7 @@ impl Link {
     ) -> Result<T> {
         let (request, deadline) = (Request::Leader(errand), Instant::now() + patience);
         let (mut leaders, mut detours) = (self.leaders(), self.detour.subscribe());
-        let (mut allowed, mut cause) = (FIRST_ATTEMPT, "it has no leader".to_owned());
+        let (mut allowed, mut cause) = (timeouts::FIRST_ATTEMPT, "it has no leader".to_owned());
         loop {
             let leader = leaders.borrow_and_update().clone();
             let via = detours.borrow_and_update().clone();

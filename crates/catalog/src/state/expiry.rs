@@ -5,12 +5,7 @@ use std::time::Duration;
 use halocline_core::{Result, ensure, is_unnamed};
 
 use super::State;
-use crate::{Input, Policy, Quota, Submission, Ttl, User, period_text};
-
-/// How long a result that has no name is kept, and the work that made it.
-pub(super) const UNNAMED_MS: u64 = 15 * 60 * 1000;
-/// How long a name whose time is up is spared, while a job is writing it.
-const REPRIEVE_MS: u64 = 10_000;
+use crate::{Input, Policy, Quota, Submission, Ttl, User, period_text, timeouts};
 
 impl Submission {
     /// Whether it goes on from the version that it replaces, and so inherits that one's standing.
@@ -54,7 +49,7 @@ impl State {
     ) -> Option<u64> {
         let usual = if is_computed { self.policy.default_ttl } else { Ttl::Never };
         let ttl = match is_unnamed(name) {
-            true => asked.unwrap_or(Ttl::Never).min(Ttl::Ms(UNNAMED_MS)),
+            true => asked.unwrap_or(Ttl::Never).min(Ttl::Ms(timeouts::UNNAMED_RESULT_MS)),
             false => asked.unwrap_or(usual).min(self.longest_ttl(user, is_computed)),
         };
         let Ttl::Ms(period_ms) = ttl else { return None };
@@ -101,7 +96,7 @@ impl State {
 
     /// Removes a name whose time is up. A job that is writing it is neither failed nor undone.
     pub(super) fn lapse(&mut self, name: &str) {
-        let later_ms = self.clock_ms + REPRIEVE_MS;
+        let later_ms = self.clock_ms + timeouts::WRITER_REPRIEVE_MS;
         if self.running.keys().any(|job| self.jobs[job].submission.output == name) {
             self.amend(name, |name| name.expires_ms = Some(later_ms));
         } else if is_unnamed(name) {

@@ -9,15 +9,13 @@ use halocline_core::{Digest, JobId, NodeId, ShardId, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Name};
-use crate::{Salvage, Standing};
+use crate::{Salvage, Standing, timeouts};
 
 /// Each generation takes its job ids, version numbers and stamps from a range of this size.
 const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
 /// What a restore skips of them: over five years of 5,000 jobs a day.
 const NUMBERS_A_RESTORE: u64 = 10_000_000;
 const SKIPPED_GROUPS: u32 = 1_000_000;
-/// How long owners have after a recovery to renew a ttl, in case that change was lost.
-const REPRIEVE_MS: u64 = 24 * 60 * 60 * 1000;
 /// The arrays that a [`Salvage`] names.
 const LISTED: usize = 100;
 
@@ -87,7 +85,7 @@ impl State {
 
     /// Starts every retention afresh, and lets no ttl end soon.
     fn postpone_expiries(&mut self) {
-        let (now_ms, soonest_ms) = (self.clock_ms, self.clock_ms + REPRIEVE_MS);
+        let (now_ms, soonest_ms) = (self.clock_ms, self.clock_ms + timeouts::RECOVERY_REPRIEVE_MS);
         for (_, name, number) in std::mem::take(&mut self.superseded) {
             self.amend(&name, |name| {
                 name.readable.entry(number).and_modify(|entry| entry.superseded_ms = Some(now_ms));

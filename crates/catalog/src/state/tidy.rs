@@ -3,10 +3,8 @@
 use halocline_core::{Digest, JobId, error};
 use serde::{Deserialize, Serialize};
 
-use super::{State, expiry::UNNAMED_MS, jobs::Purpose};
-
-const HOUR_MS: u64 = 60 * 60 * 1000;
-const UPLOAD_HOURS: u64 = 24;
+use super::{State, jobs::Purpose};
+use crate::timeouts;
 
 /// The periods that an operator chooses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,17 +26,18 @@ impl State {
         let work = self.reusable.iter().map(move |(&job, work)| {
             let period_ms = match work.purpose {
                 Purpose::Resubmit => retention.work_ms,
-                Purpose::Variant => retention.work_ms.min(HOUR_MS),
+                Purpose::Variant => retention.work_ms.min(timeouts::VARIANT_WORK_MS),
                 Purpose::Nightly => retention.work_ms.saturating_mul(2),
-                Purpose::Unnamed => retention.work_ms.min(UNNAMED_MS),
+                Purpose::Unnamed => retention.work_ms.min(timeouts::UNNAMED_RESULT_MS),
             };
             (work.since_ms.saturating_add(period_ms), Kept::Work(job))
         });
         let uploads = self.running.iter().filter(|(job, _)| self.jobs[job].submission.is_upload());
         let uploads = uploads
-            .map(|(&job, running)| (running.since_ms + UPLOAD_HOURS * HOUR_MS, Kept::Upload(job)));
+            .map(|(&job, running)| (running.since_ms + timeouts::UPLOAD_MS, Kept::Upload(job)));
         let labels = self.labels.unused.iter();
-        let labels = labels.map(|(&hash, since_ms)| (since_ms + HOUR_MS, Kept::Labels(hash)));
+        let labels = labels
+            .map(|(&hash, since_ms)| (since_ms + timeouts::UNUSED_LABELS_MS, Kept::Labels(hash)));
         let lost = self.recovered.lost_jobs.iter();
         let lost =
             lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));
@@ -83,10 +82,9 @@ impl State {
                     self.holdings_clock += 1;
                 }
                 Kept::Upload(job) => {
-                    let late = error!(
-                        Unavailable,
-                        "the upload took over {UPLOAD_HOURS} hours; start it again"
-                    );
+                    let hours = timeouts::UPLOAD_MS / timeouts::HOUR_MS;
+                    let late =
+                        error!(Unavailable, "the upload took over {hours} hours; start it again");
                     self.fail(job, late, wall_ms);
                 }
                 Kept::Labels(hash) => self.labels.discard(hash),

@@ -21,14 +21,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};
 pub(crate) use members::Members;
 use rounds::Rounds;
-pub(crate) use tokens::LEASES_END;
 use tokens::Tokens;
 use tokio::time::Instant;
 
 use crate::{
     LabelsRef, Located, Member, ShareKey, Version,
-    link::{Link, PATIENCE},
-    wire::read::{self, Consistency, Read, SharedVersion},
+    link::Link,
+    timeouts,
+    wire::read::{
+        Consistency, Read, SharedVersion, {self},
+    },
 };
 
 /// How many pieces of labels are read or written at a time.
@@ -77,7 +79,7 @@ impl View {
     /// spent waiting behind another caller's request counts towards it.
     pub fn read<R: Read>(&self, read: R) -> impl Future<Output = Result<R::Reply>> {
         let start = Instant::now();
-        async move { self.link.read(read, PATIENCE.saturating_sub(start.elapsed())).await }
+        async move { self.link.read(read, timeouts::REQUEST.saturating_sub(start.elapsed())).await }
     }
 
     pub async fn open(&self, read: read::Open) -> Result<Version> {

@@ -3,18 +3,13 @@
 //! Each heartbeat renews the lease, so checking a token usually costs no call. A revocation waits
 //! until every lease from before it has run out, so a node that is cut off cannot miss one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use halocline_core::Digest;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Token, User};
-
-/// How long the leader's word holds, from the moment that it was asked for.
-const LEASE: Duration = Duration::from_secs(2);
-/// The lease, and room for clocks that drift and for a deposed leader's last heartbeats.
-pub(crate) const LEASES_END: Duration = LEASE.saturating_add(Duration::from_millis(500));
+use crate::{Token, User, timeouts};
 
 pub(crate) struct Tokens(Mutex<Known>);
 
@@ -54,7 +49,7 @@ impl Tokens {
     /// A token's holder, if this copy has it and the lease holds.
     pub fn leased(&self, hash: Digest) -> Option<User> {
         let known = self.0.lock();
-        let holds = known.confirmed.is_some_and(|asked| asked.elapsed() < LEASE);
+        let holds = known.confirmed.is_some_and(|asked| asked.elapsed() < timeouts::TOKEN_LEASE);
         known.user(hash).filter(|_| holds && known.stamp == known.newest)
     }
 

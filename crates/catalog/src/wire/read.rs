@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::Consistency::{Immutable, Linearizable, Stale};
 use crate::{
     Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, Share, ShareFilter, ShareKey,
-    Token, User, Version,
+    Token, User, Version, timeouts,
 };
-
-const LOCATION_MAX_AGE: Duration = Duration::from_secs(2);
 
 /// What a read promises about the age of its reply, which decides whether a node may cache it.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +69,7 @@ reads! {
     /// The replicas of some of a version's shards, or of all of them.
     Locate { cells: StageId, shards: Option<Vec<u32>> } -> Located, Linearizable;
     /// The same, for a reader that can try another replica if the one listed has lost the shard.
-    LocateRecent { cells: StageId, shards: Vec<u32> } -> Located, Stale(LOCATION_MAX_AGE);
+    LocateRecent { cells: StageId, shards: Vec<u32> } -> Located, Stale(timeouts::LOCATION_MAX_AGE);
     /// The piece of stored labels that has this hash.
     LabelPiece { hash: Digest } -> Bytes, Immutable;
 

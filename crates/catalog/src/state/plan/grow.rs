@@ -5,17 +5,15 @@ use std::collections::VecDeque;
 use halocline_core::NodeId;
 
 use super::{CHOICES, Planner, Queue, Step};
-use crate::GroupId;
+use crate::{GroupId, timeouts};
 
-/// Nodes tend to be added together, and the first must not take the others' shares.
-const GROW_AFTER_MS: u64 = 3000;
 const FAR_SHORT: f64 = 0.8;
 
 impl Planner<'_> {
     /// Has new nodes take places in turn, each until no move is worth making.
     pub fn grow(&mut self, clock_ms: u64) {
         let state = self.state;
-        if state.growing.values().any(|since_ms| clock_ms < since_ms + GROW_AFTER_MS) {
+        if state.growing.values().any(|since_ms| clock_ms < since_ms + timeouts::GROW_AFTER_MS) {
             return;
         }
         let mut waiting: Vec<_> = state.growing.keys().copied().collect();

@@ -26,7 +26,9 @@ use crate::{
     wire::{
         Beat, Envelope, Errand, Greeting, Leader, Message, Orders, Recipient, Refusal, Rejected,
         Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
-        read::{self, Query, Read},
+        read::{
+            Query, Read, {self},
+        },
         recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild},
     },
 };

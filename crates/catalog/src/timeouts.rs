@@ -1,0 +1,234 @@
+//! Every timeout and period of the catalog, and the relations that must hold between them.
+//!
+//! The compiler checks the relations between constants, at the end of this file. A test checks
+//! those that involve the size of the cluster.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// Calls to the leader.
+
+/// How long a request is retried before its caller gets `Unavailable`.
+pub const REQUEST: Duration = seconds(10);
+/// How long a request's first attempt may take. The limit doubles each time that it is reached.
+pub const FIRST_ATTEMPT: Duration = millis(1500);
+/// How long a greeting may take. The first greeting to a node includes a TLS handshake.
+pub const GREETING: Duration = seconds(1);
+
+/// The time between one node's attempts at something that every node may be attempting.
+pub fn retry_pause(nodes: usize) -> Duration {
+    (FASTEST_HEARTBEAT / 4).max(heartbeat_interval(nodes) / 20)
+}
+
+// What a node may believe without asking the leader.
+
+/// How long a reader may use the locations of a version's shards.
+pub const LOCATION_MAX_AGE: Duration = seconds(2);
+/// How long a node trusts its copy of the tokens, from when it asked the leader to confirm it.
+pub const TOKEN_LEASE: Duration = seconds(2);
+/// How long a revocation waits before it returns, so that every earlier lease has run out.
+pub const REVOCATION_WAIT: Duration = millis(2500);
+
+// Heartbeats. The leader stores and computes like any other node, and a job waits for its slowest
+// node. So these periods grow with the cluster, which keeps the leader's extra work constant.
+
+/// The shortest time between a node's heartbeats. Voters always use it.
+pub const FASTEST_HEARTBEAT: Duration = millis(500);
+/// How often the leader counts silence, and looks for work to do.
+pub const TICK: Duration = millis(250);
+/// The ticks between the rounds in which the leader looks at every replica set and deadline.
+pub const SLOW_ROUND_TICKS: u64 = 4;
+/// How long the leader answers heartbeats without confirming again that it still leads.
+pub const LEADERSHIP_TRUSTED: Duration = TICK.saturating_mul(2);
+/// A node has lost contact with the leader if a heartbeat's reply is later than this.
+pub const CONTACT_LOST: Duration = seconds(4);
+/// How often the leader greets the addresses of retired nodes.
+pub const GREET_RETIRED: Duration = seconds(5);
+/// How long a new leader waits to hear the voters' dates, before it goes on without them.
+pub const VOTERS_DATES: Duration = seconds(2);
+/// The most of the catalog's clock that a change of leader may lose while a deadline is pending.
+pub const CLOCK_STEP_MS: u64 = 5 * MINUTE_MS;
+/// How long new nodes wait before data is moved to them. Nodes tend to be added together, and the
+/// first must not take the shares of the others.
+pub const GROW_AFTER_MS: u64 = 3000;
+
+/// The time between heartbeats at which this many nodes send 100 a second in all.
+pub fn heartbeat_interval(nodes: usize) -> Duration {
+    FASTEST_HEARTBEAT.max(millis(10 * nodes as u64))
+}
+
+/// How late a heartbeat may be before the leader counts its node as silent.
+pub fn grace(nodes: usize) -> Duration {
+    seconds(1).max(heartbeat_interval(nodes) / 2)
+}
+
+/// How long a node waits for a heartbeat's reply. It gives up on a lost heartbeat early enough for
+/// the next one to arrive within the [`grace`].
+pub fn heartbeat_reply(nodes: usize) -> Duration {
+    3 * grace(nodes) / 4
+}
+
+// Raft. Followers wait out the leader's lease, which is the longest election timeout, and then one
+// timeout more. So a leader may be busy for 1.2 s, and is replaced about 1.4 s after it is lost.
+
+/// How often the leader sends Raft's own heartbeat to the other voters.
+pub const RAFT_HEARTBEAT: Duration = millis(250);
+/// The shortest time between two of those.
+pub const RAFT_HEARTBEAT_MIN: Duration = millis(100);
+pub const ELECTION_MIN: Duration = millis(400);
+pub const ELECTION_MAX: Duration = millis(800);
+/// About how long the last leader had been silent when a new one is elected.
+pub const ELECTION_WAIT: Duration = millis(1250);
+/// How often a leader that has lost its quorum tries to regain it. It is silent in between, since
+/// the others would never replace a leader that they can hear, even if it cannot hear them.
+pub const QUORUM_PROBE: Duration = seconds(2);
+/// The pauses between attempts to reach a voter, in openraft's notation.
+pub const RAFT_BACKOFF: &str = "100ms 100ms 200ms ...400ms";
+/// How long a message between voters may take, if it writes nothing to a disk.
+pub const VOTER_MESSAGE: Duration = seconds(1);
+/// The longest that a message may take if it does write.
+pub const VOTER_WRITE: Duration = seconds(16);
+/// How long one part of a snapshot may take. The last part's reply waits for the installation.
+pub const SNAPSHOT_PART: Duration = seconds(30);
+/// How long sending a whole snapshot may take.
+pub const SNAPSHOT: Duration = seconds(600);
+/// How long a voter may be away before it is replaced. No array data moves, so this can be short.
+pub const VOTER_LOST: Duration = seconds(10);
+/// How often the voters greet each other, so that an election need not wait for a handshake.
+pub const VOTER_KEEPALIVE: Duration = seconds(10);
+/// How often a voter checks the health of its log, and whether a snapshot is due.
+pub const LOG_MAINTENANCE: Duration = seconds(1);
+/// How long a voter waits before it opens its log again after an error.
+pub const REOPEN_PAUSE: Duration = seconds(1);
+/// How often a node polls its own Raft while that is starting, stopping or being elected.
+pub const RAFT_POLL: Duration = millis(50);
+
+/// How long no voter campaigns against a new leader. Every node connects to a new leader at once,
+/// which can delay its messages for seconds, and replacing it would only start that again.
+pub fn settling_time(nodes: usize) -> Duration {
+    2 * heartbeat_interval(nodes)
+}
+
+// Starting and stopping.
+
+/// An empty node's first pause between searches for a cluster. Each pause is longer by as much.
+pub const JOIN_PAUSE_STEP: Duration = millis(25);
+/// The longest that those pauses become.
+pub const JOIN_PAUSE_MAX: Duration = millis(500);
+/// How often a node measures its disk, and saves what it knows of the cluster.
+pub const SAVE_MEMORY: Duration = seconds(2);
+/// How long a restarted voter waits for silent voters, before it goes on with a majority.
+pub const RESTART_GRACE: Duration = seconds(10);
+/// The pause between a restarted voter's attempts to find how far its log must reach.
+pub const RESTART_PAUSE: Duration = millis(100);
+/// How long it waits for its log to reach that far. It then asks again, since the only voter that
+/// had those entries may have gone.
+pub const CATCH_UP: Duration = seconds(5);
+/// How long a leader that is stopping waits for its chosen successor to be elected. After that the
+/// voters choose for themselves.
+pub const SUCCESSION: Duration = seconds(1);
+/// How often a node that is stopping checks whether others have taken over from it.
+pub const SHUTDOWN_POLL: Duration = millis(20);
+
+// Recovery from the loss of most voters.
+
+/// How long a node may take to describe its log.
+pub const INSPECTION: Duration = seconds(5);
+/// The pause between rounds of inspections, while some node still believes in a leader.
+pub const INSPECTION_PAUSE: Duration = seconds(1);
+/// How long each later step may take. A large catalog takes seconds to copy and to save.
+pub const RECOVERY_STEP: Duration = seconds(60);
+/// How long a recovery waits for the new catalog to be copied to its other voters.
+pub const NEW_VOTERS: Duration = seconds(60);
+/// How often it checks on that.
+pub const NEW_VOTERS_POLL: Duration = millis(100);
+
+// The defaults of the periods that an operator may set.
+
+/// How long replaced versions, and the work of failed jobs, are kept.
+pub const DEFAULT_RETENTION: Duration = millis(DAY_MS);
+/// How long a node may be silent before its shards are copied elsewhere.
+pub const DEFAULT_DEAD_AFTER: Duration = millis(5 * MINUTE_MS);
+
+// Periods on the catalog's clock that the state machine applies. Changing one of these changes the
+// state that a stored log replays to.
+
+/// How long a result that has no name is kept, and the work that made it.
+pub const UNNAMED_RESULT_MS: u64 = 15 * MINUTE_MS;
+/// The longest that a committed job's earlier stages are kept for jobs with the same first steps.
+pub const VARIANT_WORK_MS: u64 = HOUR_MS;
+/// How long labels are kept while no job or version refers to them.
+pub const UNUSED_LABELS_MS: u64 = HOUR_MS;
+/// How long an upload may take.
+pub const UPLOAD_MS: u64 = DAY_MS;
+/// How long the removal of an expired name is put off, each time that a job is writing it.
+pub const WRITER_REPRIEVE_MS: u64 = 10_000;
+/// How long owners have after a recovery to renew a ttl, in case their last renewal was lost.
+pub const RECOVERY_REPRIEVE_MS: u64 = DAY_MS;
+
+const MINUTE_MS: u64 = 60 * 1000;
+pub const HOUR_MS: u64 = 60 * MINUTE_MS;
+const DAY_MS: u64 = 24 * HOUR_MS;
+
+/// A period in whole milliseconds.
+pub const fn ms(period: Duration) -> u64 {
+    period.as_millis() as u64
+}
+
+const _: () = {
+    // A deposed leader may go on confirming leases for as long as it trusts its leadership.
+    assert!(ms(REVOCATION_WAIT) >= ms(TOKEN_LEASE) + ms(LEADERSHIP_TRUSTED));
+    // A follower hears from a healthy leader before its shortest election timeout.
+    assert!(ms(RAFT_HEARTBEAT_MIN) <= ms(RAFT_HEARTBEAT) && ms(RAFT_HEARTBEAT) < ms(ELECTION_MIN));
+    assert!(ms(ELECTION_MIN) < ms(ELECTION_MAX));
+    // An election begins after the leader's lease and one election timeout.
+    let (earliest, latest) = (ms(ELECTION_MAX) + ms(ELECTION_MIN), 2 * ms(ELECTION_MAX));
+    assert!(earliest <= ms(ELECTION_WAIT) && ms(ELECTION_WAIT) <= latest);
+    // A leader that cannot hear is silent for long enough to be replaced.
+    assert!(ms(QUORUM_PROBE) > latest);
+    // A change of leader fails no request, breaks no node's contact, and costs no voter its seat.
+    assert!(ms(REQUEST) > latest + ms(FIRST_ATTEMPT) + ms(GREETING));
+    assert!(ms(CONTACT_LOST) > latest + ms(GREETING));
+    assert!(ms(VOTER_LOST) > latest + ms(FASTEST_HEARTBEAT));
+    // A recovery waits one request's time for nodes to notice that their leader is gone.
+    assert!(ms(REQUEST) > ms(CONTACT_LOST) + ms(FASTEST_HEARTBEAT) + ms(INSPECTION_PAUSE));
+    // Describing a log may wait three messages' time for the log to open.
+    assert!(ms(INSPECTION) > 3 * ms(VOTER_MESSAGE));
+    // Pauses between heartbeats are rounded down to a tick, and must not become zero.
+    assert!(ms(FASTEST_HEARTBEAT) >= 2 * ms(TICK));
+    // A new leader has had a heartbeat from each live voter before it goes on without their dates.
+    assert!(ms(VOTERS_DATES) > ms(FASTEST_HEARTBEAT) + ms(GREETING));
+    assert!(ms(VOTER_MESSAGE) <= ms(VOTER_WRITE) && ms(SNAPSHOT_PART) < ms(SNAPSHOT));
+    // Moving the catalog off a node is cheap and moving its data is not, so the catalog goes first.
+    assert!(ms(VOTER_LOST) < ms(DEFAULT_DEAD_AFTER));
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_periods_that_grow_with_the_cluster_keep_their_order_up_to_a_thousand_nodes() {
+        for nodes in 1..=1000 {
+            let interval = heartbeat_interval(nodes);
+            assert!(heartbeat_reply(nodes) + TICK <= grace(nodes), "{nodes}");
+            assert!(heartbeat_reply(nodes) <= REQUEST, "{nodes}");
+            assert!(10 * retry_pause(nodes) <= REQUEST, "{nodes}");
+            assert!(settling_time(nodes) >= interval + retry_pause(nodes), "{nodes}");
+            assert!(10 * (interval + grace(nodes)) <= DEFAULT_DEAD_AFTER, "{nodes}");
+        }
+    }
+
+    /// Beyond this size, a node that is in use asks the leader to renew its lease between heartbeats.
+    #[test]
+    fn heartbeats_alone_renew_the_token_lease_below_two_hundred_nodes() {
+        assert!(heartbeat_interval(199) < TOKEN_LEASE);
+    }
+}
