@@ -1,9 +1,9 @@
 //! The handle through which the rest of a node uses the catalog.
 
 mod access;
-mod parting;
 mod recovery;
 mod scrutiny;
+mod shutdown;
 mod space;
 
 use std::{sync::Arc, time::Duration};
@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
     Outcome, Racks, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict, Version,
-    node::Node,
+    node::LocalNode,
     state::{Write, change},
     timeouts,
     view::{PIECES_AT_ONCE, View},
@@ -31,28 +31,29 @@ use crate::{
     },
 };
 
-/// The catalog, as seen from any node. The node leaves off when the last clone is dropped.
+/// The catalog, as seen from any node. The node's background tasks stop when the last clone is
+/// dropped.
 ///
-/// Reads are linearizable unless stated. A call finds the leader and retries for about ten
-/// seconds. If it then gives `Unavailable`, a write may or may not have happened, and is safe to
-/// repeat.
+/// Reads are linearizable unless their documentation says otherwise. A call finds the leader and
+/// retries for about ten seconds. If it then returns `Unavailable`, a write may or may not have
+/// happened, and it is safe to repeat.
 #[derive(Clone)]
 pub struct Catalog(Arc<Inner>);
 
 struct Inner {
-    node: Arc<Node>,
+    node: Arc<LocalNode>,
     _tasks: JoinSet<()>,
 }
 
 impl Catalog {
     /// Opens this node's files and returns. Joining goes on in the background.
     pub async fn start(platform: Platform, config: Config) -> Result<Self> {
-        let (node, tasks) = Node::start(platform, config).await?;
+        let (node, tasks) = LocalNode::start(platform, config).await?;
         Ok(Self(Arc::new(Inner { node, _tasks: tasks })))
     }
 
-    /// Waits until the cluster refuses this node for good, as when their `copies` differ.
-    /// The error is `Gone` if the node has been removed.
+    /// Waits until the cluster refuses this node for good, for example because the two were started
+    /// with different `--copies`. The error is `Gone` if the node has been removed.
     pub async fn refused(&self) -> Error {
         self.0.node.refusal.wait().await.clone()
     }
@@ -72,12 +73,13 @@ impl Catalog {
         self.0.node.duties.subscribe()
     }
 
-    /// Whether this node is the last leader that it has heard of.
+    /// Whether the newest leader that this node has heard of is the node itself.
     pub fn leads(&self) -> bool {
         self.0.node.link.leader().is_some_and(|leader| leader.peer == *self.me())
     }
 
-    /// Whether a node is thought to be down: the leader misses it, or it has just lost the lead.
+    /// Whether a node is probably down, because its heartbeats are overdue or because it has just
+    /// been replaced as leader.
     pub fn doubts(&self, node: NodeId) -> bool {
         let members = self.members();
         let member = members.binary_search_by_key(&node, |member| member.peer.id);
@@ -101,7 +103,7 @@ impl Catalog {
         self.view().members.list()
     }
 
-    /// As [`members`](Self::members), but up to date.
+    /// The same list as [`members`](Self::members), but linearizable.
     pub async fn fresh_members(&self) -> Result<Arc<Vec<Member>>> {
         self.view().fresh_members().await
     }
@@ -128,7 +130,8 @@ impl Catalog {
         Ok(Sites { nodes, paces, racks, last_try })
     }
 
-    /// How long the catalog has had a leader. Unlike the date, it is the same from every node.
+    /// The catalog's clock, which counts how long the catalog has had a leader. Unlike the date, it
+    /// is the same on every node.
     pub async fn clock_ms(&self) -> Result<u64> {
         self.view().clock_ms().await
     }
@@ -148,20 +151,21 @@ impl Catalog {
         self.view().open(read::Open { name: name.into(), number }).await
     }
 
-    /// A version that this node has opened before, and that may have gone since. That is enough to
-    /// plan a job on: a version never changes, and [`submit`](Self::submit) refuses one that has gone.
+    /// A version that this node has opened before, without asking the leader. It may have been
+    /// removed since. It is still safe to plan a job on it, because a version never changes, and
+    /// [`submit`](Self::submit) refuses a job whose source has gone.
     pub fn recall(&self, name: &str, number: u64) -> Option<Version> {
         self.view().recall(name, number)
     }
 
-    /// Where a version's shards are: all, or those of `shards` that exist. `Gone` once the version
-    /// is neither readable nor read by a running job.
+    /// Which nodes have a version's shards: all of them, or those of `shards` that exist. The error
+    /// is `Gone` once the version is neither readable nor read by a running job.
     pub async fn locate(&self, cells: StageId, shards: Option<Vec<u32>>) -> Result<Located> {
         self.read(read::Locate { cells, shards }).await
     }
 
-    /// As [`locate`](Self::locate), but perhaps two seconds old. Cells never change, so an old
-    /// answer can only send a reader to a node that no longer has them.
+    /// Like [`locate`](Self::locate), but the answer may be two seconds old. Cells never change, so
+    /// at worst an old answer sends a reader to a node that no longer has them.
     pub async fn locate_lately(&self, cells: StageId, shards: &[u32]) -> Result<Located> {
         self.view().locate_lately(read::LocateRecent { cells, shards: shards.into() }).await
     }
@@ -176,8 +180,9 @@ impl Catalog {
         self.read(read::Versions { name: name.into(), after }).await
     }
 
-    /// Stores [`Labels::pieces`], but for those already `held` by a version, and returns their
-    /// hashes. A job must take them up within an hour.
+    /// Stores [`Labels::pieces`], and returns their hashes. Pieces whose hashes are in `held`
+    /// belong to a version already, and are not sent again. The others are dropped after an hour
+    /// unless a job refers to them.
     pub async fn put_labels(&self, pieces: Vec<Bytes>, held: &[Digest]) -> Result<Vec<Digest>> {
         let put = |piece: Bytes| async move {
             let hash = Digest::of(&piece);
@@ -194,7 +199,7 @@ impl Catalog {
         self.view().labels(labels).await
     }
 
-    /// Pieces that [`put_labels`](Self::put_labels) stored, end to end.
+    /// Fetches pieces that [`put_labels`](Self::put_labels) stored, and joins them.
     pub async fn pieces(&self, pieces: &[Digest]) -> Result<Vec<u8>> {
         self.view().pieces(pieces).await
     }
@@ -256,7 +261,8 @@ impl Catalog {
         self.read(read::Job { id: job }).await.map(Arc::unwrap_or_clone)
     }
 
-    /// Makes `error` a request's outcome for good, and gives it back, unless it already has another.
+    /// Records `error` as the final outcome of a request, and returns that error. If the request
+    /// has an outcome already, that outcome is returned instead.
     pub async fn refuse(&self, user: &str, request_id: &str, error: Error) -> Result<Job> {
         self.write(change::Refuse { user: user.into(), request_id: request_id.into(), error })
             .await
@@ -274,12 +280,13 @@ impl Catalog {
         Ok(jobs.into_iter().map(Arc::unwrap_or_clone).collect())
     }
 
-    /// Sets the course of the node with this id or address. `Conflict` says why it may not be.
+    /// Sets the desired state of the node with this id or address. The error is `Conflict` if the
+    /// change would be unsafe.
     pub async fn steer(&self, name: &str, course: Course) -> Result<NodeId> {
         let FoundNode { id: node, stamp } = self.read(read::FindNode { name: name.into() }).await?;
         self.fresh_members().await?;
         let silent = self.view().members.silent();
-        self.write(change::Steer { node, course, stamp, silent }).await.map(|()| node)
+        self.write(change::SetDesiredState { node, course, stamp, silent }).await.map(|()| node)
     }
 
     /// What this node must keep. The default inquiry lists every shard.
@@ -287,12 +294,14 @@ impl Catalog {
         self.read(read::Holdings { inquiry }).await
     }
 
-    /// Makes this node `Settled` in each of these groups whose epoch is still the one given.
-    pub async fn filled(&self, groups: Vec<(GroupId, u64)>) -> Result<()> {
-        self.write(change::Filled { node: self.me().id, groups }).await
+    /// Reports that this node has every shard of these replica sets. It becomes `Settled` in each
+    /// set whose epoch is still the one given.
+    pub async fn filled(&self, sets: Vec<(GroupId, u64)>) -> Result<()> {
+        self.write(change::Filled { node: self.me().id, sets }).await
     }
 
-    /// Makes this node `Filling` again in a shard's group, with a new epoch.
+    /// Reports damage to this node's copy of a shard. The node becomes `Filling` in the shard's
+    /// replica set, which gets a new epoch.
     pub async fn damaged(&self, shard: ShardId) -> Result<()> {
         self.write(change::Damaged { node: self.me().id, shard }).await
     }

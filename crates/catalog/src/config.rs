@@ -10,12 +10,12 @@ use crate::timeouts;
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
 
-/// A node's settings. The three periods are those of whichever node leads.
+/// A node's settings. The cluster uses the three periods of whichever node leads.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The `host:port` at which others reach this node.
     pub advertise: String,
-    /// What this node may fail together with.
+    /// This node's rack. Nodes in one rack may fail together.
     pub rack: Option<String>,
     /// Nodes to join through. The first of them, or a node with none, may found the cluster.
     pub seeds: Vec<String>,

@@ -1,6 +1,6 @@
-//! The catalog's files. Each starts with a format version, and is replaced only as a whole.
+//! The catalog's files. Each starts with a format version, and is only ever replaced as a whole.
 //!
-//! Every call blocks.
+//! Every function here blocks, so it must be called on an I/O worker.
 
 use std::{io, sync::Arc};
 
@@ -70,7 +70,8 @@ pub(crate) fn draft(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<
         file.sync()?;
         Ok(file)
     };
-    // Half a draft would hold space that a full disk needs. If this fails, the next draft reuses it.
+    // A partly written draft would hold space that a full disk needs. If it cannot be removed, the
+    // next draft overwrites it.
     write().inspect_err(|_| drop(disk.remove_file(&path(&draft))))
 }
 
@@ -87,7 +88,7 @@ pub(crate) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     Ok(())
 }
 
-/// Renames a file out of the way, in place of the last one that was.
+/// Keeps a file under another name, replacing any that an earlier recovery kept.
 pub(crate) fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
     if exists(disk, name)? {
         disk.rename(&path(name), &path(&format!("{name}.before-recovery")))?;

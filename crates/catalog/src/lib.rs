@@ -1,59 +1,45 @@
 //! The replicated record of names, versions, jobs and members.
 //!
-//! Every node has a [`Catalog`]. Five of them are voters, which hold the record under Raft and are
-//! replaced automatically. The rest hold nothing, and call the leader. What has been acknowledged
-//! survives any two voters being lost, emptied or rolled back, and a power cut of them all.
+//! Every node has a [`Catalog`]. Five nodes are voters, which hold the record under Raft and are
+//! replaced automatically. The others hold none of it, and call the leader. A write that has been
+//! acknowledged survives any two voters being lost, emptied or rolled back, and a power cut of all.
+//!
+//! Each module uses only those above it in this table.
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `state` | The rules, as a pure state machine |
-//! | `consensus` | Raft's log, snapshots and messages, and catching up after a restart |
-//! | `leader` | Answering calls, and looking after nodes, jobs and voters |
-//! | `link` | This node's identity, and finding the leader |
-//! | `founding`, `node` | Joining a cluster, registering, and heartbeats |
-//! | `recovery` | Rebuilding the catalog when most of its voters are lost |
+//! | `timeouts`, `config` | Every timeout and period, and a node's settings |
+//! | `codec`, `files` | The encoding of records, and the files that hold them |
+//! | `model` | The public records: versions, jobs, nodes, tokens and space |
+//! | `state` | The rules, as a pure state machine. `state::change` lists the writes |
+//! | `raft`, `wire` | The messages between nodes. `wire::read` lists the reads |
+//! | `link` | This node's identity, and finding and calling the leader |
+//! | `view` | The reads that a node makes, with all its caches |
+//! | `consensus` | A voter's log and snapshots, and catching up after a restart |
+//! | `leader` | Answering requests, and looking after nodes, jobs, data and voters |
+//! | `node` | Joining a cluster, heartbeats, and recovering from the loss of most voters |
+//! | `catalog` | The handle that the rest of the node uses |
 
-mod access;
 mod catalog;
 mod codec;
 mod config;
 mod consensus;
 mod files;
-mod founding;
 mod leader;
 mod link;
-mod listing;
 mod model;
 mod node;
-mod racks;
 mod raft;
-mod recovery;
-mod scrutiny;
-mod sites;
-mod space;
 mod state;
-mod status;
 #[cfg(test)]
 mod tests;
 mod timeouts;
-mod timing;
 mod view;
 mod wire;
 
-pub use access::{FIRST_USER, Share, ShareFilter, ShareKey, Token};
 pub use catalog::Catalog;
 pub use config::Config;
 pub use files::FORMAT;
-pub use listing::{JobFilter, Listing};
 pub use model::*;
-pub use racks::Racks;
-pub use recovery::{Recovery, Salvage};
-pub use scrutiny::{Dispute, Sanction, Scrutiny, Suspicion};
-pub use sites::{Sites, recipe};
-pub use space::*;
-pub use status::{
-    Backlog, Badge, FULL_PACE, NodeStatus, Outlook, Phase, Spread, Status, USUAL_PACE,
-};
-pub use timing::{NodeTime, Timing};
 #[doc(hidden)]
 pub use wire::parses_as_record;

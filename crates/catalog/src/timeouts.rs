@@ -226,7 +226,8 @@ mod tests {
         }
     }
 
-    /// Beyond this size, a node that is in use asks the leader to renew its lease between heartbeats.
+    /// Beyond this size, a node that is in use asks the leader to renew its lease between
+    /// heartbeats.
     #[test]
     fn heartbeats_alone_renew_the_token_lease_below_two_hundred_nodes() {
         assert!(heartbeat_interval(199) < TOKEN_LEASE);

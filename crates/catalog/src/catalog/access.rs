@@ -11,8 +11,8 @@ use crate::{
 };
 
 impl Catalog {
-    /// The holder of the token with this [`Digest::of`]. It is refused by every node from the moment
-    /// that [`revoke_tokens`](Self::revoke_tokens) returns.
+    /// Finds the user whose token has this [`Digest::of`]. Every node refuses a token from the
+    /// moment that [`revoke_tokens`](Self::revoke_tokens) returns.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
         let tokens = &self.view().tokens;
         if let Some(user) = tokens.leased(hash) {
@@ -27,7 +27,8 @@ impl Catalog {
         })
     }
 
-    /// As [`authenticate`](Self::authenticate), but a node that is cut off goes by what it last knew.
+    /// Like [`authenticate`](Self::authenticate), but a node that cannot reach the leader trusts
+    /// its last copy of the tokens.
     pub async fn recognise(&self, hash: Digest) -> Result<User> {
         match self.view().tokens.undisputed(hash) {
             Some(user) => Ok(user),
@@ -43,13 +44,14 @@ impl Catalog {
         Ok(tokens)
     }
 
-    /// Lets the token with this hash stand for a user, unless the token `by` has been revoked.
+    /// Records a new token for a user. `by` is the hash of the caller's own token, which must not
+    /// have been revoked.
     pub async fn add_token(&self, hash: Digest, user: User, by: Digest) -> Result<()> {
         self.write(AccessChange::AddToken { hash, user, by }).await
     }
 
-    /// Ends these tokens and their shares, and waits until no node can still believe in them.
-    /// `Conflict` if no administrator's token would be left.
+    /// Revokes these tokens and the shares made with them, and waits until every node's lease on
+    /// them has run out. The error is `Conflict` if no administrator's token would be left.
     pub async fn revoke_tokens(&self, hashes: BTreeSet<Digest>, by: Digest) -> Result<()> {
         let first = self.0.node.link.config.admin_token_hash;
         self.write(AccessChange::RevokeTokens { hashes, first, by }).await?;
@@ -67,7 +69,8 @@ impl Catalog {
         self.view().shared(key).await.map(|shared| (shared.user, shared.version))
     }
 
-    /// The [clock](Self::clock_ms), and the shares that a filter picks, the soonest to expire first.
+    /// The [clock](Self::clock_ms), and the shares that a filter picks, the soonest to expire
+    /// first.
     pub async fn shares(&self, filter: ShareFilter) -> Result<(u64, Vec<Share>)> {
         self.read(read::Shares { filter }).await.map(|list| (list.clock_ms, list.shares))
     }

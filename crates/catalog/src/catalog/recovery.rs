@@ -36,8 +36,9 @@ impl Catalog {
         Ok(recovery)
     }
 
-    /// Ends a restore from a backup: revokes every token and share, since some may have been revoked
-    /// after the backup, and skips the job ids and version numbers that may have been used since.
+    /// Ends a restore from a backup: revokes every token and share, since some may have been
+    /// revoked after the backup, and skips the job ids and version numbers that may have been used
+    /// since.
     pub async fn end_restore(&self) -> Result<()> {
         let link = &self.0.node.link;
         let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
@@ -50,8 +51,8 @@ impl Catalog {
     /// [`Duties::owes_inventory`](crate::Duties::owes_inventory) asks.
     pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {
         let (node, incarnation) = (self.me().id, self.incarnation().await?);
-        let groups = self.holdings(Inquiry::default()).await?.groups;
-        for (known, _) in groups.iter().flat_map(|group| &group.shards) {
+        let sets = self.holdings(Inquiry::default()).await?.groups;
+        for (known, _) in sets.iter().flat_map(|set| &set.shards) {
             shards.remove(known);
         }
         let mut unknown = Vec::from_iter(shards);

@@ -16,8 +16,8 @@ impl Catalog {
             .is_ok_and(|at| members[at].alive)
     }
 
-    /// Records a dispute, and gives its job as it then stands. The job may have a raised fence, if it
-    /// must start again, or have failed.
+    /// Records a dispute, and gives its job as it then stands. The job may have a raised fence, if
+    /// it must start again, or have failed.
     pub async fn dispute(&self, dispute: Dispute) -> Result<Job> {
         let silent = self.view().members.silent();
         self.write(change::Dispute { dispute, silent }).await.map(Arc::unwrap_or_clone)

@@ -1,4 +1,4 @@
-//! The calls about names' owners, lives and space, and about the state of this node's disk.
+//! Calls about the owners, expiry and space of names, and about the state of this node's disk.
 
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use crate::{
 };
 
 impl Catalog {
-    /// Does something in a user's name. The same request again gets the first answer.
+    /// Changes names or rules on a user's behalf. A repeat of the same request gets the first
+    /// answer.
     pub async fn act(&self, request_id: &str, user: &User, act: Act) -> Result<Acted> {
         self.write(change::Act { request_id: request_id.into(), user: user.clone(), act }).await
     }
@@ -53,7 +54,8 @@ impl Catalog {
         self.read(read::UsageByName { owner, after }).await.map(|page| (page.names, page.has_more))
     }
 
-    /// As [`Job::check_user`](crate::Job::check_user), but asking only once for each job.
+    /// Like [`Job::check_user`](crate::Job::check_user), but the leader is asked only once for each
+    /// job.
     pub async fn check_user(&self, job: JobId, user: &User) -> Result<()> {
         if user.admin {
             return Ok(());
@@ -61,14 +63,14 @@ impl Catalog {
         check_submitter(job, &self.view().submitter(job).await?, user)
     }
 
-    /// Tells the leader whether repair is failing here for lack of room. If so, it moves the groups
-    /// that this node has yet to fill to other nodes.
+    /// Tells the leader whether repair is failing here for lack of room. If so, it moves the
+    /// replica sets that this node has yet to fill to other nodes.
     pub fn report_lack_of_room(&self, lacks_room: bool) {
-        self.0.node.upkeep.lock().lacks_room = lacks_room;
+        self.0.node.replicator.lock().lacks_room = lacks_room;
     }
 
     /// Tells the leader how long this node's least recently checked file has gone unchecked.
     pub fn report_oldest_check(&self, age: Duration) {
-        self.0.node.upkeep.lock().oldest_check = Some((age, Instant::now()));
+        self.0.node.replicator.lock().oldest_check = Some((age, Instant::now()));
     }
 }

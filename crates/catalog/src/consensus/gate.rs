@@ -1,4 +1,5 @@
-//! Keeps a voter out of consensus until it has learnt what it may have forgotten.
+//! Keeps a restarted voter out of consensus until it knows how far its log must reach. See the
+//! `restart` module.
 
 use parking_lot::Mutex;
 
@@ -14,7 +15,7 @@ enum Opening {
     From(Option<Position>),
 }
 
-/// Stands between a voter's Raft and the network, both ways.
+/// Filters the Raft messages that a voter sends and receives.
 #[derive(Default)]
 pub(super) struct Gate(Mutex<Opening>);
 
@@ -37,9 +38,9 @@ impl Gate {
             Message::Survey { .. } => true,
             Message::Append(_) | Message::Snapshot(_) => self.is_open(),
             Message::PreVote(ask) | Message::Vote(ask) => self.is_reached_by(ask.last_log_id),
-            // The heir campaigns only once its own log has got that far.
+            // The successor campaigns only once its own log has reached that position.
             Message::Transfer(ask) => self.is_reached_by(ask.last_log_id().copied()),
         };
-        admitted.then_some(()).ok_or_else(|| Refusal::retry("this voter is catching up"))
+        if admitted { Ok(()) } else { Err(Refusal::retry("this voter is catching up")) }
     }
 }

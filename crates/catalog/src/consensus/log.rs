@@ -73,7 +73,7 @@ impl Contents {
 
 struct Write {
     records: Vec<Bytes>,
-    /// All that the file need hold once `records` are in it.
+    /// If given, the file is then replaced by one that holds only these records.
     compacted: Option<Vec<Bytes>>,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
@@ -83,11 +83,12 @@ pub(super) struct Log {
     contents: Arc<Mutex<Contents>>,
     writes: mpsc::Sender<Write>,
     written_bytes: Arc<AtomicU64>,
-    cramped: Arc<AtomicBool>,
+    low_on_space: Arc<AtomicBool>,
 }
 
 impl Log {
-    /// Also returns the writer, which ends at its first error or with the last handle.
+    /// Opens the log, and starts the task that writes it. That task ends at its first error, or
+    /// when the last clone of the log is dropped.
     pub async fn open(platform: &Platform) -> Result<(Self, JoinHandle<()>)> {
         let disk = platform.disk.clone();
         let load = move || -> Result<_> {
@@ -100,10 +101,11 @@ impl Log {
         };
         let (file, contents, bytes) = platform.workers.io(load).await?;
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
-        let cramped = Arc::new(AtomicBool::new(file.is_cramped()));
-        let writer = tokio::spawn(write(file, queue, platform.workers.clone(), cramped.clone()));
+        let low_on_space = Arc::new(AtomicBool::new(file.is_low_on_space()));
+        let writer =
+            tokio::spawn(write(file, queue, platform.workers.clone(), low_on_space.clone()));
         let (contents, written_bytes) = (Arc::new(Mutex::new(contents)), Arc::new(bytes.into()));
-        Ok((Self { contents, writes, written_bytes, cramped }, writer))
+        Ok((Self { contents, writes, written_bytes, low_on_space }, writer))
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -127,8 +129,8 @@ impl Log {
         })
     }
 
-    /// Empties the log, to go on from a snapshot. The vote is written last, and so shows that this
-    /// has been done.
+    /// Empties the log, so that it goes on from a snapshot. The vote is written last, so its
+    /// presence after a crash shows that the rest was done.
     pub async fn restart_at(&self, snapshot: Position) -> io::Result<()> {
         let vote = Vote { leader_id: snapshot.leader_id, committed: false };
         let records = [Record::TruncateAfter(None), Record::Purge(snapshot), Record::Vote(vote)];
@@ -145,9 +147,9 @@ impl Log {
         self.writes.is_closed()
     }
 
-    /// See [`LogFile::is_cramped`].
-    pub fn is_cramped(&self) -> bool {
-        self.cramped.load(Relaxed)
+    /// See [`LogFile::is_low_on_space`].
+    pub fn is_low_on_space(&self) -> bool {
+        self.low_on_space.load(Relaxed)
     }
 
     /// Waits for all earlier writes, and restores the reserve if the disk has room.
@@ -187,7 +189,7 @@ async fn write(
     mut file: LogFile,
     mut queue: mpsc::Receiver<Write>,
     workers: Arc<dyn Workers>,
-    cramped: Arc<AtomicBool>,
+    low_on_space: Arc<AtomicBool>,
 ) {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, QUEUED_WRITES).await > 0 {
@@ -211,7 +213,7 @@ async fn write(
                 (file, result)
             })
             .await;
-        cramped.store(file.is_cramped(), Relaxed);
+        low_on_space.store(file.is_low_on_space(), Relaxed);
         for write in batch.drain(..) {
             (write.done)(
                 result

@@ -64,7 +64,7 @@ impl LogFile {
         }
         let zeros = || vec![0; GROWTH_BYTES];
         let size_before = self.size;
-        while self.is_cramped() {
+        while self.is_low_on_space() {
             match self.file.write_at(&zeros(), self.size) {
                 Ok(()) => self.size += GROWTH_BYTES as u64,
                 Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => break,
@@ -88,7 +88,7 @@ impl LogFile {
     }
 
     /// Whether the reserve is being used up, because the disk would not let the file grow.
-    pub fn is_cramped(&self) -> bool {
+    pub fn is_low_on_space(&self) -> bool {
         self.size - self.end < RESERVE_BYTES
     }
 }
@@ -113,8 +113,8 @@ fn whole_file(records: &[Bytes]) -> (Vec<u8>, Digest) {
     (bytes, last_hash)
 }
 
-/// The records up to the first bad frame. If that is damage rather than a torn write, the log has
-/// merely gone back in time, which every restart allows for.
+/// The records up to the first bad frame. If that frame is damaged and not merely torn, the result
+/// is an older log, which a restart is designed to cope with.
 fn unframe(mut bytes: &[u8]) -> Vec<Bytes> {
     let mut previous = Digest::default();
     let next = || {

@@ -28,13 +28,13 @@ pub(super) type Snapshot = SnapshotOf<Types, Bytes>;
 
 /// The catalog as of one position in the log.
 #[derive(Clone, Default)]
-pub(crate) struct Replica {
+pub(crate) struct Metadata {
     pub state: State,
     pub applied: Option<Position>,
     pub membership: StoredMembershipOf<Types>,
 }
 
-impl Replica {
+impl Metadata {
     pub(super) fn apply(&mut self, entry: Entry) -> Result<Applied> {
         self.applied = Some(entry.log_id);
         match entry.payload {
@@ -55,39 +55,45 @@ struct Saved {
 }
 
 impl Saved {
-    fn replica(&self) -> Result<Replica> {
+    fn metadata(&self) -> Result<Metadata> {
         let Meta { last_log_id: applied, last_membership: membership } = self.meta.clone();
-        Ok(Replica { state: decode(&self.state)?, applied, membership })
+        Ok(Metadata { state: decode(&self.state)?, applied, membership })
     }
+}
+
+#[derive(Clone, Copy)]
+struct OnDisk {
+    position: Option<Position>,
+    bytes: u64,
 }
 
 #[derive(Clone)]
 pub(crate) struct Machine {
     platform: Platform,
-    replica: Arc<Mutex<Replica>>,
-    /// The position and size of the snapshot on disk. Held while that file is used.
-    saved: Arc<tokio::sync::Mutex<(Option<Position>, u64)>>,
+    metadata: Arc<Mutex<Metadata>>,
+    /// Describes the snapshot on disk. The lock is held while that file is read or written.
+    saved: Arc<tokio::sync::Mutex<OnDisk>>,
 }
 
 impl Machine {
     pub async fn open(platform: &Platform) -> Result<Self> {
         let disk = platform.disk.clone();
         let load = move || match files::load::<Saved>(&*disk, NAME)? {
-            Some(saved) => saved.replica().map(|replica| (replica, saved.state.len() as u64)),
+            Some(saved) => saved.metadata().map(|metadata| (metadata, saved.state.len() as u64)),
             None => Ok(Default::default()),
         };
-        let (replica, bytes) = platform.workers.io(load).await?;
-        let saved = Arc::new((replica.applied, bytes).into());
-        Ok(Self { platform: platform.clone(), replica: Arc::new(Mutex::new(replica)), saved })
+        let (metadata, bytes) = platform.workers.io(load).await?;
+        let saved = Arc::new(OnDisk { position: metadata.applied, bytes }.into());
+        Ok(Self { platform: platform.clone(), metadata: Arc::new(Mutex::new(metadata)), saved })
     }
 
-    pub fn replica(&self) -> MutexGuard<'_, Replica> {
-        self.replica.lock()
+    pub fn metadata(&self) -> MutexGuard<'_, Metadata> {
+        self.metadata.lock()
     }
 
     /// Waits for any snapshot that is being saved, and gives the size of the one on disk.
     pub async fn snapshot_bytes(&self) -> u64 {
-        self.saved.lock().await.1
+        self.saved.lock().await.bytes
     }
 
     /// Waits until there is no other handle, such as that of a snapshot still being built.
@@ -97,9 +103,9 @@ impl Machine {
         }
     }
 
-    /// Saves a replica as the snapshot on disk.
-    pub(super) async fn save_replica(&self, replica: Replica) -> io::Result<Snapshot> {
-        let Replica { state, applied, membership } = replica;
+    /// Saves metadata as the snapshot on disk.
+    pub(super) async fn save_metadata(&self, metadata: Metadata) -> io::Result<Snapshot> {
+        let Metadata { state, applied, membership } = metadata;
         let meta = Meta { last_log_id: applied, last_membership: membership };
         let snapshot = self.platform.workers.io(move || encode(&state)).await;
         self.save(meta.clone(), snapshot.clone()).await?;
@@ -108,9 +114,10 @@ impl Machine {
 
     async fn save(&self, meta: Meta, state: Bytes) -> io::Result<()> {
         let mut saved = self.saved.lock().await;
-        // One that took long to build must not replace a newer one from the leader.
-        if meta.last_log_id >= saved.0 {
-            let (disk, now) = (self.platform.disk.clone(), (meta.last_log_id, state.len() as u64));
+        // A snapshot that took long to build must not replace a newer one from the leader.
+        if meta.last_log_id >= saved.position {
+            let disk = self.platform.disk.clone();
+            let now = OnDisk { position: meta.last_log_id, bytes: state.len() as u64 };
             self.platform
                 .workers
                 .io(move || files::save(&*disk, NAME, &Saved { meta, state }))
@@ -125,8 +132,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let replica = self.replica().clone();
-        self.save_replica(replica).await
+        let metadata = self.metadata().clone();
+        self.save_metadata(metadata).await
     }
 }
 
@@ -135,8 +142,8 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<Position>, StoredMembershipOf<Types>)> {
-        let replica = self.replica();
-        Ok((replica.applied, replica.membership.clone()))
+        let metadata = self.metadata();
+        Ok((metadata.applied, metadata.membership.clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -144,7 +151,7 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let result = self.replica().apply(entry);
+            let result = self.metadata().apply(entry);
             if let Some(responder) = responder {
                 responder.send(result);
             }
@@ -158,10 +165,10 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &Meta, state: Bytes) -> io::Result<()> {
         let saved = Saved { meta: meta.clone(), state: state.clone() };
-        let replica =
-            self.platform.workers.io(move || saved.replica()).await.map_err(io::Error::other)?;
+        let metadata =
+            self.platform.workers.io(move || saved.metadata()).await.map_err(io::Error::other)?;
         self.save(meta.clone(), state).await?;
-        *self.replica() = replica;
+        *self.metadata() = metadata;
         Ok(())
     }
 

@@ -1,7 +1,8 @@
-//! Consensus: openraft, on the platform's disk and network.
+//! Consensus, by openraft on the platform's disk and network.
 //!
-//! A node has a [`Seat`], which is empty unless the node is a voter or about to become one. A
-//! seated node runs a [`Voter`]. Nothing here knows the catalog's rules.
+//! Every node has a [`Seat`], which is the place for a running Raft. It is empty unless the node is
+//! a voter, or a learner that is about to become one. A node whose seat is filled is *seated*, and
+//! runs a [`Voter`]. Nothing here knows the catalog's rules.
 
 mod gate;
 mod log;
@@ -16,6 +17,6 @@ mod survey;
 mod tests;
 mod voter;
 
-pub(crate) use machine::Replica;
+pub(crate) use machine::Metadata;
 pub(crate) use seat::Seat;
 pub(crate) use voter::Voter;

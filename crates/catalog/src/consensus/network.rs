@@ -1,4 +1,4 @@
-//! Raft's messages, and their way out over the link.
+//! Sends openraft's messages over the link.
 
 use std::{future::Future, sync::Arc, time::Duration};
 
@@ -26,29 +26,30 @@ use crate::{
 
 const PART_BYTES: usize = 2 << 20;
 
-pub(super) struct Dialer {
+pub(super) struct Connector {
     pub link: Arc<Link>,
     pub gate: Arc<Gate>,
 }
 
-pub(super) struct Line {
+pub(super) struct Connection {
     link: Arc<Link>,
     gate: Arc<Gate>,
     to: Peer,
-    /// Twice what the last took: a lost message is soon sent again, yet a slow disk gets its time.
+    /// The timeout for the next append, which is twice what the last append took. A lost message is
+    /// thus soon sent again, while a slow disk gets the time that it needs.
     append_time: Duration,
 }
 
-impl RaftNetworkFactory<Types> for Dialer {
-    type Network = Line;
+impl RaftNetworkFactory<Types> for Connector {
+    type Network = Connection;
 
-    async fn new_client(&mut self, id: u64, node: &BasicNode) -> Line {
+    async fn new_client(&mut self, id: u64, node: &BasicNode) -> Connection {
         let (link, gate) = (self.link.clone(), self.gate.clone());
-        Line { link, gate, to: peer((&id, node)), append_time: timeouts::VOTER_MESSAGE }
+        Connection { link, gate, to: peer((&id, node)), append_time: timeouts::VOTER_MESSAGE }
     }
 }
 
-impl Line {
+impl Connection {
     async fn send<T: DeserializeOwned>(
         &self,
         message: Message,
@@ -63,7 +64,7 @@ impl Line {
     }
 }
 
-impl RaftNetworkV2<Types> for Line {
+impl RaftNetworkV2<Types> for Connection {
     type SnapshotData = Bytes;
 
     async fn append_entries(

@@ -5,28 +5,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{NodeId, Result};
 use openraft::{BasicNode, LogIdOptionExt, StoredMembership, vote::leader_id_adv::LeaderId};
 
-use super::{Replica, Voter};
+use super::{Metadata, Voter};
 use crate::{
     Salvage,
     raft::{Membership, Position, first_term_of},
 };
 
 impl Voter {
-    /// The catalog as of the end of this node's log. The last entries may never have been committed,
-    /// but this node cannot tell which, so it keeps them all, as any new leader would.
-    async fn newest_replica(&self) -> Replica {
-        let mut replica = self.replica().clone();
-        let entries = self.log.entries_from(replica.applied.next_index());
+    /// The catalog as of the end of this node's log. The last entries may never have been
+    /// committed, but this node cannot tell which, so it keeps them all, as any new leader would.
+    async fn newest_metadata(&self) -> Metadata {
+        let mut metadata = self.metadata().clone();
+        let entries = self.log.entries_from(metadata.applied.next_index());
         let apply = move || {
-            entries.into_iter().for_each(|entry| drop(replica.apply(entry)));
-            replica
+            entries.into_iter().for_each(|entry| drop(metadata.apply(entry)));
+            metadata
         };
         self.link.platform.workers.io(apply).await
     }
 
     /// What a recovery from this node's log would keep, if only these nodes survive.
     pub async fn salvage(&self, survivors: &BTreeSet<NodeId>) -> Salvage {
-        self.newest_replica().await.state.salvage(survivors, self.log.last_date_ms())
+        self.newest_metadata().await.state.salvage(survivors, self.log.last_date_ms())
     }
 
     /// Saves the first snapshot of a generation, in which this node is the only voter. That one
@@ -36,7 +36,7 @@ impl Voter {
         generation: u64,
         survivors: &BTreeSet<NodeId>,
     ) -> Result<()> {
-        let Replica { mut state, applied, .. } = self.newest_replica().await;
+        let Metadata { mut state, applied, .. } = self.newest_metadata().await;
         let link = &self.link;
         state.recover(
             generation,
@@ -48,7 +48,7 @@ impl Voter {
         let applied = Some(Position::new(nobody, applied.next_index()));
         let me = BTreeMap::from([(link.me.id.0, BasicNode::new(&link.me.addr))]);
         let membership = StoredMembership::new(applied, Membership::from(me));
-        self.machine.save_replica(Replica { state, applied, membership }).await?;
+        self.machine.save_metadata(Metadata { state, applied, membership }).await?;
         Ok(())
     }
 }

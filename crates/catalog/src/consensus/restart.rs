@@ -1,14 +1,16 @@
-//! Catching up after a restart, when the disk may be an old copy of itself.
+//! Catching up after a restart, when the disk may have been rolled back to an older state.
 //!
 //! Raft assumes that a voter never forgets a vote or an entry, and a voter cannot tell whether it
-//! has. So it starts behind a closed gate, and first gets a term and a *floor* from the others.
-//! It then votes as if its log reached the floor, which covers all that it may have acknowledged.
+//! has. So it starts behind a closed gate, and first gets a term and a *floor* from the other
+//! voters. The floor is a position at or after everything that the voter may have acknowledged.
+//! From then on it votes as if its log reached the floor.
 //!
 //! - **With a leader**, the floor is an entry that the leader commits for the purpose. A quorum of
-//!   others holds it, so a campaign that counted a forgotten vote can no longer win.
-//! - **Without one**, it needs every voter, or after [`timeouts::RESTART_GRACE`] a majority. They move to a far later
-//!   term, so nothing that counted a forgotten promise can finish, and the floor is the newest of
-//!   their logs. If any node has seen a newer commit than that, the voter waits, and says why.
+//!   other voters holds that entry, so a campaign that counted a forgotten vote can no longer win.
+//! - **Without a leader**, the voter needs answers from all the voters, or from a majority after
+//!   [`timeouts::RESTART_GRACE`]. They move to a much later term, so that no election or append
+//!   that counted a forgotten promise can finish. The floor is the end of the newest of their logs.
+//!   If any node has seen a later commit than that, the voter waits, and logs the reason.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +26,8 @@ use crate::{
     wire::{Message, Report, Request},
 };
 
-/// Far more terms than a silent candidate can have used up unseen, given pre-votes.
+/// How far the voters raise their term. With pre-votes, a candidate that is cut off cannot have
+/// used nearly as many terms.
 const TERM_LEAP: u64 = 1 << 20;
 
 impl Voter {
@@ -78,20 +81,21 @@ impl Voter {
     ) -> Result<Option<Position>> {
         let (link, me) = (&self.link, self.link.me.id);
         first.check(me, grace_is_over)?;
-        let mut witnesses = link.greet_all(link.addresses()).await;
-        witnesses.push(link.greeting());
-        witnesses
-            .retain(|witness| witness.cluster.is_none_or(|its| Some(&its) == link.cluster.get()));
+        let mut greetings = link.greet_all(link.addresses()).await;
+        greetings.push(link.greeting());
+        greetings
+            .retain(|greeting| greeting.cluster.is_none_or(|its| Some(&its) == link.cluster.get()));
         // The voters may have changed since any log that has been seen so far.
-        let seated = witnesses.iter().filter(|witness| witness.seated);
-        self.widen(&mut first, seated.map(|witness| witness.from.clone()).collect()).await;
+        let seated = greetings.iter().filter(|greeting| greeting.seated);
+        self.widen(&mut first, seated.map(|greeting| greeting.from.clone()).collect()).await;
         first.check(me, grace_is_over)?;
-        first.check_against(&witnesses, link.config.least_voters(), grace_is_over)?;
+        first.check_against(&greetings, link.config.least_voters(), grace_is_over)?;
 
         let term = first.reports.values().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
         let mut others = first.voters();
         others.retain(|voter| voter.id != me && first.reports.contains_key(&voter.id));
-        // Followers of a live leader refuse. This node goes last, so it then disturbs nobody.
+        // The followers of a live leader refuse the new term. This node takes it up last, so that
+        // in that case it has disturbed nobody.
         let mut second =
             Survey { reports: self.reports(&others, Some(term)).await, ..Survey::default() };
         ensure!(

@@ -33,7 +33,8 @@ pub(crate) struct Seat {
 enum Ending {
     Reopen,
     Erase,
-    /// They are of an earlier generation, and may hold changes that the recovery lacked.
+    /// They are renamed and kept, because they belong to an earlier generation and may hold changes
+    /// that the recovery lacked.
     SetAside,
 }
 
@@ -101,8 +102,9 @@ impl Seat {
         Ok(())
     }
 
-    /// Any voter's message seats this node. Having no log proves nothing, as the disk may be from
-    /// before it had one, so it too starts by catching up.
+    /// Answers a voter's message, and first starts a Raft here if none is running. A node with no
+    /// log must catch up like any restarted voter, since its disk may have been rolled back to
+    /// before it had one.
     pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
         if message.generation().is_some_and(|theirs| theirs < self.link.generation()) {
             return Err(Refusal::retry("the catalog has been recovered since"));
@@ -117,7 +119,8 @@ impl Seat {
             .await
     }
 
-    /// Gives up the seat, given that this node had none at a committed position.
+    /// Gives up the seat, because the leader says that this node was neither a voter nor a learner
+    /// at a committed position. It does nothing if this node's log goes further.
     pub fn vacate(&self, position: Option<Position>) {
         // A fenced voter's files are set aside instead.
         let is_current = |voter: &Arc<Voter>| voter.generation == self.link.generation();
@@ -160,7 +163,7 @@ impl Seat {
             () = self.link.generation_after(voter.opened_in) => Ok(Ending::Reopen),
             () = self.rebuilt.notified() => Ok(Ending::Reopen),
             _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),
-            trouble = voter.upkeep() => Err(trouble),
+            trouble = voter.maintain() => Err(trouble),
             ending = work => Ok(ending),
         };
         self.voter.send_replace(None);
@@ -190,8 +193,8 @@ impl Seat {
         Ok(())
     }
 
-    /// Gives up damaged files once a leader has shown that the catalog lives without them. That is
-    /// no worse than an old disk, which every start allows for.
+    /// Deletes damaged files, once a leader has committed an entry without this node. Losing them
+    /// is then no worse than a disk that was rolled back, which every restart copes with.
     async fn start_afresh(&self, damage: Error) -> Result<()> {
         let barrier = self.link.barrier(2 * timeouts::VOTER_MESSAGE).await;
         barrier.map_err(|_| damage)?;
@@ -205,10 +208,12 @@ impl Seat {
 
     async fn clear_files(&self, clear: fn(&dyn Disk, &str) -> io::Result<()>) -> Result<()> {
         self.link.clear_trouble();
-        // Without its log, only its memory can tell a rolled-back voter that times have changed.
+        // Once the log is gone, only this node's memory can show a rolled-back voter that later
+        // entries were committed.
         self.link.save_memory().await?;
         let disk = self.link.platform.disk.clone();
-        // A snapshot without a log can be opened, but not a purged log without its snapshot.
+        // The log goes first, because a snapshot can be opened without a log, but a compacted log
+        // cannot be opened without its snapshot.
         let clear = move || {
             [log_file::NAME, machine::NAME].into_iter().try_for_each(|name| clear(&*disk, name))
         };

@@ -17,8 +17,9 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// The end of the newest log that a voter holds. A learner, or a leader that has just unseated
-    /// itself, may have more, but no commit counted on that, and it cannot campaign to hand it on.
+    /// The end of the newest log that a voter holds. A learner, or a leader that has just removed
+    /// itself, may have a longer log. That does not count, because no commit relied on it and its
+    /// node cannot be elected.
     pub fn last(&self) -> Option<Position> {
         self.voters().iter().filter_map(|voter| self.reports.get(&voter.id)?.last).max()
     }
@@ -27,14 +28,14 @@ impl Survey {
         self.reports.values().max_by_key(|report| report.last).map(|report| &report.membership)
     }
 
-    /// According to the newest log.
+    /// The voters that the newest log names.
     pub fn voters(&self) -> Vec<Peer> {
         let Some(membership) = self.membership() else { return Vec::new() };
         let ids: BTreeSet<_> = membership.voter_ids().collect();
         membership.nodes().filter(|(id, _)| ids.contains(id)).map(peer).collect()
     }
 
-    /// Refuses to go on without the silent voters, unless they have had their time and are few.
+    /// Fails if some voter is silent, unless the grace period is over and a majority has answered.
     pub fn check(&self, me: NodeId, grace_is_over: bool) -> Result<()> {
         let voters = self.voters();
         ensure!(
@@ -60,23 +61,24 @@ impl Survey {
     /// Refuses to go on if some node remembers a commit that none of these logs holds.
     pub fn check_against(
         &self,
-        witnesses: &[Greeting],
+        greetings: &[Greeting],
         least_voters: usize,
         grace_is_over: bool,
     ) -> Result<()> {
-        if let Some(witness) = witnesses.iter().find(|witness| witness.seen > self.last()) {
+        if let Some(greeting) = greetings.iter().find(|greeting| greeting.seen > self.last()) {
             return Err(error!(
                 Unavailable,
                 "the catalog has stopped: the node at {} has seen a newer one than any reachable \
                  voter holds; bring back the missing voters, or their newest disks, or see \
                  `halocline recover --help`",
-                witness.from.addr
+                greeting.from.addr
             ));
         }
-        // A log from the middle of the founding names too few voters to vouch for it. A recovered
-        // catalog must restart with however many nodes are left, or their data could not be read.
+        // A log from the middle of the founding names too few voters for their majority to be
+        // trusted. A recovered catalog is the exception: it must restart with however many nodes
+        // are left, or their data could not be read.
         let is_recovered = self.last().is_some_and(|last| generation_of(last.leader_id.term) > 0);
-        let nodes: BTreeSet<_> = witnesses.iter().map(|witness| witness.from.id).collect();
+        let nodes: BTreeSet<_> = greetings.iter().map(|greeting| greeting.from.id).collect();
         ensure!(
             self.voters().len() >= least_voters
                 || grace_is_over && (is_recovered || nodes.len() >= least_voters),

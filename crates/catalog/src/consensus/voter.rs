@@ -17,11 +17,11 @@ use tokio::{
 };
 
 use super::{
-    Replica,
+    Metadata,
     gate::Gate,
     log::Log,
     machine::{Machine, Snapshot},
-    network::Dialer,
+    network::Connector,
 };
 use crate::{
     codec::encode,
@@ -61,25 +61,38 @@ pub(crate) struct Voter {
     pub(super) link: Arc<Link>,
     pub(super) log: Log,
     pub(super) gate: Arc<Gate>,
-    /// The last voter to call, which is the only one that a node with no log knows.
+    /// The last voter that sent a message here. A node that has no log yet knows of no other voter.
     pub(super) caller: Mutex<Option<Peer>>,
     pub(super) machine: Machine,
     /// The generation that its log belongs to.
     pub(super) generation: u64,
-    /// The newest that the node had heard of when it was opened. If that is later, the voter is
-    /// *fenced*: it keeps its log for a recovery to read, and takes no part in consensus.
+    /// The newest generation that the node had heard of when the log was opened. If that is later
+    /// than the log's own, the voter is *fenced*: it keeps its log for a recovery to read, and
+    /// takes no part in consensus.
     pub(super) opened_in: u64,
-    /// The snapshot being received: its hash, and its bytes so far.
-    incoming: Mutex<(Digest, Vec<u8>)>,
+    /// The snapshot that is being received.
+    incoming: Mutex<Incoming>,
 }
 
-/// Ends once nothing of a stopped voter can touch its files.
-pub(super) struct Files(JoinHandle<()>, Machine);
+#[derive(Default)]
+struct Incoming {
+    /// The hash of the whole snapshot.
+    hash: Digest,
+    /// The bytes that have arrived so far.
+    bytes: Vec<u8>,
+}
+
+/// The tasks and handles through which a voter writes its files.
+pub(super) struct Files {
+    writer: JoinHandle<()>,
+    machine: Machine,
+}
 
 impl Files {
+    /// Waits until nothing of a stopped voter can touch its files.
     pub async fn released(self) {
-        self.0.await.ok();
-        self.1.last_handle().await;
+        self.writer.await.ok();
+        self.machine.last_handle().await;
     }
 }
 
@@ -91,7 +104,7 @@ impl Voter {
     pub(super) async fn open(link: &Arc<Link>) -> Result<(Self, Files)> {
         let machine = Machine::open(&link.platform).await?;
         let (log, writer) = Log::open(&link.platform).await?;
-        let snapshot = machine.replica().applied;
+        let snapshot = machine.metadata().applied;
         let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));
         // A recovery writes only the snapshot, and leaves the log of an earlier generation.
         if let Some(snapshot) = snapshot
@@ -104,11 +117,11 @@ impl Voter {
         link.hear_generation(generation);
         let opened_in = link.generation();
         let gate = Arc::new(Gate::default());
-        let dialer = Dialer { link: link.clone(), gate: gate.clone() };
+        let connector = Connector { link: link.clone(), gate: gate.clone() };
         let config = Arc::new(raft_config().validate().expect("the timings are consistent"));
-        let raft = Raft::new(link.me.id.0, config, dialer, log.clone(), machine.clone());
+        let raft = Raft::new(link.me.id.0, config, connector, log.clone(), machine.clone());
         let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
-        let files = Files(writer, machine.clone());
+        let files = Files { writer, machine: machine.clone() };
         let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
         Ok((
             Self { raft, link, log, gate, caller, machine, generation, opened_in, incoming },
@@ -128,11 +141,11 @@ impl Voter {
         Ok(())
     }
 
-    pub fn replica(&self) -> MutexGuard<'_, Replica> {
-        self.machine.replica()
+    pub fn metadata(&self) -> MutexGuard<'_, Metadata> {
+        self.machine.metadata()
     }
 
-    /// The newest in the log, committed or not.
+    /// The newest membership in the log, whether or not it is committed.
     pub fn membership(&self) -> Membership {
         self.raft.metrics().borrow_watched().membership_config.membership().clone()
     }
@@ -142,12 +155,12 @@ impl Voter {
     }
 
     /// Whether the disk is too full for the log to keep its reserve.
-    pub fn is_cramped(&self) -> bool {
-        self.log.is_cramped()
+    pub fn is_low_on_space(&self) -> bool {
+        self.log.is_low_on_space()
     }
 
-    /// Lets this node campaign. It must have caught up, as the gate would not stop it if an old
-    /// log named it the only voter.
+    /// Lets this node campaign. It must have caught up first. If an old log named it as the only
+    /// voter it would need no messages to win, so the gate would not stop it.
     pub(super) async fn stand(&self) {
         self.raft.runtime_config().elect(true);
         if !self.raft.is_leader() && self.membership().voter_ids().eq([self.link.me.id.0]) {
@@ -155,7 +168,8 @@ impl Voter {
         }
     }
 
-    /// Holds back this node's campaigns for a [`timeouts::settling_time`] after each change of leader.
+    /// Holds back this node's campaigns for a [`timeouts::settling_time`] after each change of
+    /// leader.
     pub(super) async fn spare_new_leaders(&self) -> Infallible {
         let mut leaders = self.link.leaders();
         loop {
@@ -225,7 +239,7 @@ impl Voter {
 
     async fn receive(&self, part: SnapshotPart) -> Result<Option<SnapshotResponse<Types>>> {
         let snapshot = {
-            let (hash, bytes) = &mut *self.incoming.lock();
+            let Incoming { hash, bytes } = &mut *self.incoming.lock();
             if *hash != part.hash {
                 (*hash, *bytes) = (part.hash, Vec::new());
             }
@@ -247,7 +261,7 @@ impl Voter {
     }
 
     /// Takes snapshots and restores the log's reserve, until Raft stops.
-    pub(super) async fn upkeep(&self) -> Error {
+    pub(super) async fn maintain(&self) -> Error {
         let mut covered_bytes = 0;
         loop {
             sleep(timeouts::LOG_MAINTENANCE).await;
@@ -255,7 +269,7 @@ impl Voter {
                 return stopped(fatal);
             }
             // Raft does not hear of a failed write that was not its own.
-            if (self.is_cramped() || self.log.is_broken())
+            if (self.is_low_on_space() || self.log.is_broken())
                 && let Err(cause) = self.log.flush().await
             {
                 return stopped(cause);

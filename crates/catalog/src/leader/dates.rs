@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use halocline_core::NodeId;
 
-use super::desk::Desk;
+use super::service::Service;
 use crate::{
     Share, ShareKey,
     state::{AccessChange, Change},
@@ -19,33 +19,33 @@ use crate::{
     wire::Refusal,
 };
 
-/// How far each voter's date was ahead of the catalog's clock at its last heartbeat.
+/// How far each voter's date was ahead of the catalog's clock at that voter's last heartbeat.
 #[derive(Default)]
 pub(super) struct Dates(BTreeMap<NodeId, u64>);
 
-/// What a majority of the voters agree on. No two wrong dates can put `earliest_ms` in the future,
-/// or `latest_ms` in the past.
+/// Bounds on the date that a majority of the voters agree with. Even if two voters have wrong
+/// dates, `earliest_ms` is not in the future, and `latest_ms` is not in the past.
 struct Date {
     earliest_ms: u64,
     latest_ms: u64,
 }
 
-impl Desk {
+impl Service {
     pub fn hear_date(&self, node: NodeId, date_ms: u64) {
-        let (replica, mut dates) = (self.voter.replica(), self.dates.lock());
+        let (metadata, mut dates) = (self.voter.metadata(), self.dates.lock());
         dates.0.insert(node, date_ms.saturating_sub(self.clock_ms()));
-        dates.0.retain(|node, _| replica.membership.voter_ids().any(|voter| voter == node.0));
+        dates.0.retain(|node, _| metadata.membership.voter_ids().any(|voter| voter == node.0));
     }
 
     fn date(&self) -> Result<Option<Date>, Refusal> {
-        let majority = self.voter.replica().membership.voter_ids().count() / 2 + 1;
+        let majority = self.voter.metadata().membership.voter_ids().count() / 2 + 1;
         let clock_ms = self.clock_ms();
         let mut dates = Vec::from_iter(self.dates.lock().0.values().map(|lead| clock_ms + lead));
         dates.sort_unstable();
         if dates.len() >= majority {
             let (earliest_ms, latest_ms) = (dates[dates.len() - majority], dates[majority - 1]);
             Ok(Some(Date { earliest_ms, latest_ms }))
-        } else if self.time_in_office() < timeouts::VOTERS_DATES {
+        } else if self.time_as_leader() < timeouts::VOTERS_DATES {
             Err(Refusal::retry("its new leader has yet to hear from the voters"))
         } else {
             Ok(None)
@@ -59,10 +59,11 @@ impl Desk {
         Ok(())
     }
 
-    /// Removes the shares whose time is up, if this one is among them. With no key, any will do.
+    /// Removes all the expired shares, if the share with this key has expired. With no key, it does
+    /// so if any share has.
     pub async fn expire_shares(&self, key: Option<ShareKey>) -> Result<(), Refusal> {
         let date_ms = self.date()?.map_or(0, |date| date.earliest_ms);
-        if self.voter.replica().state.has_expired_share(key, self.clock_ms(), date_ms) {
+        if self.voter.metadata().state.has_expired_share(key, self.clock_ms(), date_ms) {
             self.write(Change::Access(AccessChange::Expire { date_ms })).await?;
         }
         Ok(())

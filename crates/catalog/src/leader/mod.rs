@@ -1,23 +1,24 @@
-//! The leader's work: answering at its [`Desk`], and looking after nodes, jobs and voters.
+//! The leader's work. Its [`Service`] answers requests, and its background loops look after nodes,
+//! jobs, data and voters.
 
+mod background;
 mod dates;
-mod desk;
 mod health;
+mod heartbeats;
 mod liveness;
-mod parting;
 mod reads;
-mod regroup;
-mod roll_call;
-mod steward;
+mod repairs;
+mod service;
+mod shutdown;
 mod voters;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use desk::Desk;
 use halocline_core::Peer;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
+use service::Service;
 use tokio::{select, time::sleep};
 
 use crate::{
@@ -25,25 +26,33 @@ use crate::{
     link::Link,
     timeouts,
     view::Members,
-    wire::{Errand, Leader, Refusal},
+    wire::{Leader, LeaderRequest, Refusal},
 };
 
-/// Has a desk for as long as this node leads.
+/// Runs a [`Service`] for as long as this node leads.
 #[derive(Default)]
-pub(crate) struct Office {
-    desk: Mutex<Option<Arc<Desk>>>,
+pub(crate) struct Leadership {
+    service: Mutex<Option<Arc<Service>>>,
 }
 
-impl Office {
-    pub async fn handle(&self, from: Peer, errand: Errand) -> Result<Bytes, Refusal> {
-        let desk = self.desk.lock().clone();
-        desk.ok_or_else(|| Refusal::retry("it is electing a leader"))?.handle(from, errand).await
+impl Leadership {
+    pub async fn handle(
+        &self,
+        from: Peer,
+        leader_request: LeaderRequest,
+    ) -> Result<Bytes, Refusal> {
+        let service = self.service.lock().clone();
+        service
+            .ok_or_else(|| Refusal::retry("it is electing a leader"))?
+            .handle(from, leader_request)
+            .await
     }
 
-    /// Asks another voter to lead. False if this node does not lead, or has no heir.
-    pub async fn abdicate(&self) -> bool {
-        let Some(desk) = self.desk.lock().clone() else { return false };
-        desk.abdicate().await
+    /// Asks another voter to lead. Returns false if this node does not lead, or no voter can
+    /// succeed it.
+    pub async fn transfer_leadership(&self) -> bool {
+        let Some(service) = self.service.lock().clone() else { return false };
+        service.transfer_leadership().await
     }
 
     pub async fn run(&self, link: &Arc<Link>, seat: &Seat, members: &Members) {
@@ -61,19 +70,20 @@ impl Office {
                 _ = wait.metrics(|now| !now.state.is_leader() || now.vote != elected.vote, "defeat") => {}
                 () = self.lead(link, voter, elected.current_term, members) => {}
             }
-            *self.desk.lock() = None;
+            *self.service.lock() = None;
         }
     }
 
     async fn lead(&self, link: &Arc<Link>, voter: Arc<Voter>, term: u64, members: &Members) {
-        // The desk's clock carries on from the state's, so all earlier entries must be applied.
+        // The service's clock goes on from the state's, so all earlier entries must be applied
+        // first.
         while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
             sleep(timeouts::RAFT_POLL).await;
         }
         tracing::info!(term, "leading the catalog");
-        let desk = Arc::new(Desk::new(link.clone(), voter, members.silent()));
-        *self.desk.lock() = Some(desk.clone());
+        let service = Arc::new(Service::new(link.clone(), voter, members.silent()));
+        *self.service.lock() = Some(service.clone());
         link.follow(Leader { term, peer: link.me.clone() });
-        tokio::join!(biased; desk.keep_time(), desk.call_back(), desk.steward(), desk.keep_voters());
+        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters());
     }
 }

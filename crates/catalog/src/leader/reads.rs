@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use halocline_core::{Digest, NodeId, Result};
 
-use super::desk::Desk;
+use super::service::Service;
 use crate::{
-    Listing,
+    Listing, ShareList, SharedVersion, UsagePage,
     codec::encode,
-    listing::PAGE_VERSIONS,
+    model::PAGE_VERSIONS,
     state::State,
     wire::read::{
-        FoundNode, Query, Read, ShareList, SharedVersion, SiteFacts, TokenUpdate, UsagePage, {self},
+        FoundNode, Query, Read, SiteFacts, TokenUpdate, {self},
     },
 };
 
@@ -19,11 +19,11 @@ fn reply<R: Read>(read: R, answer: impl FnOnce(R) -> Result<R::Reply>) -> Result
     answer(read).map(|reply| encode(&reply))
 }
 
-impl Desk {
+impl Service {
     /// Answers from this voter's state. The caller must have confirmed that this node still leads.
     pub fn read(&self, from: NodeId, query: Query) -> Result<Bytes> {
-        let replica = self.voter.replica();
-        let (state, clock_ms) = (&replica.state, self.clock_ms());
+        let metadata = self.voter.metadata();
+        let (state, clock_ms) = (&metadata.state, self.clock_ms());
         match query {
             Query::Open(it) => reply(it, |it| state.open(&it.name, it.number).cloned()),
             Query::List(it) => reply(it, |it| Ok(Listing::first_of(state.list(&it.after)))),
@@ -46,9 +46,9 @@ impl Desk {
             Query::Holdings(it) => {
                 reply(it, |it| Ok(state.holdings(from, &it.inquiry, self.liveness.lock().silent())))
             }
-            Query::Ready(it) => reply(it, |_| Ok(self.is_ready(&replica))),
-            Query::Status(it) => reply(it, |_| Ok(self.status(&replica))),
-            Query::Outlook(it) => reply(it, |it| self.outlook(&replica, &it.nodes)),
+            Query::Ready(it) => reply(it, |_| Ok(self.is_ready(&metadata))),
+            Query::Status(it) => reply(it, |_| Ok(self.status(&metadata))),
+            Query::Outlook(it) => reply(it, |it| self.outlook(&metadata, &it.nodes)),
             Query::Clock(it) => reply(it, |_| Ok(clock_ms)),
 
             Query::Tokens(it) => {

@@ -1,5 +1,5 @@
-//! Keeps five voters: a live node becomes a learner, catches up, and takes the place of one that is
-//! lost, draining, or one too many for its rack.
+//! Keeps the catalog at five voters. When a voter is lost, is draining, or is one too many for its
+//! rack, a live node becomes a learner, catches up, and takes that voter's seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,12 +7,12 @@ use halocline_core::NodeId;
 use openraft::{BasicNode, ChangeMembers, RaftMetrics, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
-use super::desk::Desk;
+use super::service::Service;
 use crate::{Racks, config::VOTERS, raft::Types, timeouts};
 
 type Step = ChangeMembers<u64, BasicNode>;
 
-impl Desk {
+impl Service {
     pub async fn keep_voters(&self) {
         loop {
             let metrics = self.voter.raft.metrics().borrow_watched().clone();
@@ -26,10 +26,11 @@ impl Desk {
         }
     }
 
-    /// Decided afresh each time, so a new leader carries on wherever the last one stopped.
+    /// The next change of membership. It depends only on the present state, so a new leader carries
+    /// on wherever the previous one stopped.
     fn next_step(&self, metrics: &RaftMetrics<Types>) -> Option<Step> {
-        let (replica, mut liveness) = (self.voter.replica(), self.liveness.lock());
-        let (state, membership) = (&replica.state, metrics.membership_config.membership());
+        let (metadata, mut liveness) = (self.voter.metadata(), self.liveness.lock());
+        let (state, membership) = (&metadata.state, metrics.membership_config.membership());
         let voters = match membership.get_joint_config().as_slice() {
             [voters] => voters,
             joint => return joint.last().cloned().map(Step::ReplaceAllVoters),
@@ -37,14 +38,14 @@ impl Desk {
         let is_absent = |&id: &u64| {
             let gone = state.incarnation(NodeId(id)).is_none();
             id != self.link.me.id.0
-                && (gone || liveness.pulse(NodeId(id)).absence >= timeouts::VOTER_LOST)
+                && (gone || liveness.health(NodeId(id)).absence >= timeouts::VOTER_LOST)
         };
         // If others have been lost since a drain began, the catalog cannot spare that node.
         let can_spare = state.staying().nth(self.link.config.least_voters() - 1).is_some();
         let is_draining = |&id: &u64| can_spare && state.draining().contains(&NodeId(id));
         let is_lost = |id: &u64| is_absent(id) || is_draining(id);
         let (mut lost, mut sound): (Vec<u64>, Vec<u64>) = voters.iter().copied().partition(is_lost);
-        let (stray, learners): (Vec<u64>, Vec<u64>) =
+        let (lost_learners, learners): (Vec<u64>, Vec<u64>) =
             membership.non_write_voter_ids().partition(is_lost);
         let outside = state
             .active_nodes()
@@ -53,7 +54,7 @@ impl Desk {
             outside.filter_map(|(id, _)| liveness.live(id).map(|_| id.0)).collect();
         let willing = sound.iter().chain(&learners).chain(&candidates);
         let racks = Racks::for_voters(willing.map(|&id| (id, state.rack(NodeId(id)))), VOTERS);
-        // The leader is the last of its rack to give way.
+        // If the leader's rack has too many voters, the others in that rack are replaced first.
         sound.sort_by_key(|&id| id != self.link.me.id.0);
         lost.extend(racks.thin(&mut sound));
         lost.sort_by_key(is_absent);
@@ -69,7 +70,7 @@ impl Desk {
             return Some(Step::SetNodes(moved));
         }
         let surplus: BTreeSet<u64> =
-            stray.iter().chain(learners.iter().skip(wanted)).copied().collect();
+            lost_learners.iter().chain(learners.iter().skip(wanted)).copied().collect();
         if !surplus.is_empty() {
             return Some(Step::RemoveNodes(surplus));
         }
@@ -79,7 +80,8 @@ impl Desk {
             .filter(|id| matched(id) >= *metrics.membership_config.log_id())
             .collect();
         if !ready.is_empty() {
-            // A lost voter stays until it is replaced: it may come back, and removing it gains nothing.
+            // A lost voter stays until it is replaced: it may come back, and removing it gains
+            // nothing.
             let next = sound.iter().chain(ready).chain(&lost).take(VOTERS);
             return Some(Step::ReplaceAllVoters(next.copied().collect()));
         }
@@ -87,19 +89,21 @@ impl Desk {
             return None;
         }
 
-        // Only a cluster that keeps one copy may have fewer voters, and so nobody to seat.
-        let has_no_heir = candidates.is_empty() && learners.is_empty();
-        if has_no_heir
+        // A cluster that keeps one copy may have fewer than five voters, so there a draining voter
+        // can leave without a successor.
+        let has_no_successor = candidates.is_empty() && learners.is_empty();
+        if has_no_successor
             && lost.iter().any(is_draining)
             && sound.len() >= self.link.config.least_voters()
         {
             return Some(Step::ReplaceAllVoters(sound.into_iter().collect()));
         }
-        // At random, so that a node which cannot take its seat is not chosen for ever.
+        // The order is random, so that a node which cannot become a voter is not chosen again and
+        // again.
         candidates.sort_by_cached_key(|_| self.link.platform.host.random());
-        let heirs = choose(candidates, [sound, learners].concat(), &racks);
-        heirs.iter().for_each(|&id| liveness.expect(id));
-        (!heirs.is_empty()).then(|| Step::AddNodes(heirs.into_iter().map(node).collect()))
+        let successors = choose(candidates, [sound, learners].concat(), &racks);
+        successors.iter().for_each(|&id| liveness.expect(id));
+        (!successors.is_empty()).then(|| Step::AddNodes(successors.into_iter().map(node).collect()))
     }
 }
 

@@ -10,17 +10,17 @@ use crate::{
     raft::Position,
     state::Write,
     timeouts,
-    wire::{Beat, Errand, Orders, WrittenAndRead, read::Read},
+    wire::{Heartbeat, HeartbeatReply, LeaderRequest, WrittenAndRead, read::Read},
 };
 
 impl Link {
     /// Asks the leader, which always answers linearizably. Caching is the business of the view.
     pub async fn read<R: Read>(&self, read: R, limit: Duration) -> Result<R::Reply> {
-        self.ask(Errand::Read(read.into()), limit).await
+        self.ask(LeaderRequest::Read(read.into()), limit).await
     }
 
     pub async fn write<W: Write>(&self, write: W) -> Result<W::Reply> {
-        self.ask(Errand::Write(write.into()), timeouts::REQUEST).await
+        self.ask(LeaderRequest::Write(write.into()), timeouts::REQUEST).await
     }
 
     /// Makes a write and then a read, in one round trip. A read that fails gives `None`.
@@ -29,17 +29,21 @@ impl Link {
         write: W,
         read: R,
     ) -> Result<(W::Reply, Option<R::Reply>)> {
-        let errand = Errand::WriteAndRead(write.into(), read.into());
-        let WrittenAndRead { written, read } = self.ask(errand, timeouts::REQUEST).await?;
+        let leader_request = LeaderRequest::WriteAndRead(write.into(), read.into());
+        let WrittenAndRead { written, read } = self.ask(leader_request, timeouts::REQUEST).await?;
         Ok((written, read.map(|bytes| decode(&bytes)).transpose()?))
     }
 
-    pub async fn beat(&self, beat: Beat, limit: Duration) -> Result<Orders> {
-        self.ask(Errand::Beat(beat), limit).await
+    pub async fn send_heartbeat(
+        &self,
+        heartbeat: Heartbeat,
+        limit: Duration,
+    ) -> Result<HeartbeatReply> {
+        self.ask(LeaderRequest::Heartbeat(heartbeat), limit).await
     }
 
     /// Has the leader commit an empty entry, and returns that entry's position.
     pub async fn barrier(&self, limit: Duration) -> Result<Position> {
-        self.ask(Errand::Barrier, limit).await
+        self.ask(LeaderRequest::Barrier, limit).await
     }
 }

@@ -24,7 +24,8 @@ impl Identity {
     }
 }
 
-/// Enough to find the cluster with every seed dead, and to bear witness after a power cut.
+/// What a node remembers of its cluster. The addresses let it find the cluster when every seed is
+/// dead. After a power cut, `seen` shows whether the voters have lost a commit.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memory {
     pub seen: Option<Position>,
@@ -44,7 +45,7 @@ impl Memory {
 
 /// Reads both files. A folder that has none gets a new identity.
 pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
-    // Zero is kept for the votes that belong to nobody.
+    // The id zero is reserved for Raft votes that are cast for no node.
     let (disk, fresh) = (platform.disk.clone(), NodeId(platform.host.random().max(1)));
     let load = move || {
         disk.create_dir(files::FOLDER)?;
@@ -60,7 +61,7 @@ pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
             }
         };
         disk.sync_dir("")?;
-        // The memory is only a help, and is soon learnt again.
+        // A node can start without its memory, and soon learns it again.
         let memory = files::load(&*disk, MEMORY).unwrap_or_else(|error| {
             tracing::warn!(%error, "starting without the addresses of other nodes");
             None

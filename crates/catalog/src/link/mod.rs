@@ -1,9 +1,9 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
 mod calls;
-mod detour;
 mod generation;
 mod identity;
+mod proxy;
 
 mod route;
 
@@ -50,24 +50,27 @@ pub(crate) struct Link {
     /// Set once the catalog knows that this node has started.
     pub registered: SetOnce<()>,
     pub memory: Mutex<Memory>,
-    /// The most nodes that a greeting has told of since the last list of members.
-    rumoured: AtomicUsize,
+    /// The largest size of the cluster that any greeting has reported since this node last got the
+    /// list of members.
+    reported_nodes: AtomicUsize,
     saved: tokio::sync::Mutex<Memory>,
     /// Whether this node has a log, or is to have one.
     pub seated: watch::Sender<bool>,
     /// Why this node cannot join or vote, for the errors that callers see.
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
-    pub summoned: Notify,
+    pub heartbeat_wanted: Notify,
     /// A copy of [`Memory::generation`] that can be waited on.
     generation: watch::Sender<u64>,
     leader: watch::Sender<Option<Leader>>,
-    /// The leader before that, and when this node heard that it had been replaced.
+    /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
-    /// The address of the node that relays calls to the leader, while the direct link is broken.
-    detour: watch::Sender<Option<String>>,
-    /// Woken when a call finds the leader missing or slow.
-    doubt: Notify,
+    /// The address of the proxy that passes requests to the leader, while the direct link is
+    /// broken.
+    proxy: watch::Sender<Option<String>>,
+    /// Notified when a request finds the leader missing or slow, which starts a search for the
+    /// leader.
+    search_wanted: Notify,
 }
 
 impl Link {
@@ -86,14 +89,14 @@ impl Link {
             generation: watch::Sender::new(memory.generation),
             saved: memory.clone().into(),
             memory: Mutex::new(memory),
-            rumoured: AtomicUsize::new(0),
+            reported_nodes: AtomicUsize::new(0),
             seated: watch::Sender::default(),
             trouble: Mutex::default(),
-            summoned: Notify::new(),
+            heartbeat_wanted: Notify::new(),
             leader: watch::Sender::default(),
             deposed: Mutex::default(),
-            detour: watch::Sender::default(),
-            doubt: Notify::new(),
+            proxy: watch::Sender::default(),
+            search_wanted: Notify::new(),
         })
     }
 
@@ -105,7 +108,7 @@ impl Link {
         Ok(())
     }
 
-    /// Tells the operator, once, and callers for as long as it lasts.
+    /// Logs a problem once, and puts it in the errors that callers get until it is cleared.
     pub fn report(&self, trouble: Error) {
         if self.trouble.lock().replace(trouble.clone()).as_ref() != Some(&trouble) {
             tracing::warn!("{trouble}");
@@ -127,7 +130,7 @@ impl Link {
         }
     }
 
-    pub fn witness(&self, position: Option<Position>) {
+    pub fn note_commit(&self, position: Option<Position>) {
         self.hear_generation(position.map_or(0, |it| generation_of(it.leader_id.term)));
         let seen = &mut self.memory.lock().seen;
         *seen = position.max(*seen);
@@ -151,15 +154,15 @@ impl Link {
         all.filter(|addr| **addr != self.me.addr).cloned().collect()
     }
 
-    /// Replaces those addresses with the members'.
+    /// Replaces the addresses that this node has learnt with those of the current members.
     pub fn learn_members(&self, addresses: BTreeSet<String>) {
         self.memory.lock().addresses = addresses;
-        self.rumoured.store(0, Relaxed);
+        self.reported_nodes.store(0, Relaxed);
     }
 
     /// About how many nodes there are. One that is still joining goes by what others say.
     pub fn nodes(&self) -> usize {
-        self.memory.lock().addresses.len().max(self.rumoured.load(Relaxed))
+        self.memory.lock().addresses.len().max(self.reported_nodes.load(Relaxed))
     }
 
     pub fn greeting(&self) -> Greeting {
@@ -184,7 +187,7 @@ impl Link {
         }
     }
 
-    /// Learns what a greeting has to teach.
+    /// Takes in the cluster, the leader and the addresses that a greeting tells of.
     pub fn hear(&self, greeting: &Greeting) {
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
@@ -195,7 +198,7 @@ impl Link {
             (None, Some(theirs)) => drop(self.offered.set(theirs)),
             (_, None) => {}
         }
-        self.rumoured.fetch_max(greeting.nodes, Relaxed);
+        self.reported_nodes.fetch_max(greeting.nodes, Relaxed);
         let mut memory = self.memory.lock();
         if memory.voters.is_empty() && greeting.leader.is_some() {
             memory.voters.clone_from(&greeting.contacts);
@@ -210,7 +213,7 @@ impl Link {
         let hello = self.seal(None, &Request::Hello(self.greeting()));
         let greeting: Greeting =
             timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()?;
-        // The first seed may be this node under another spelling.
+        // The first seed may be another address of this same node.
         if greeting.from.id == self.me.id && self.config.seeds.first() == Some(&addr) {
             self.founder.set(()).ok();
         }
@@ -249,7 +252,7 @@ impl Link {
     ) -> Result<T, Refusal> {
         let reply = self.platform.network.call(addr, Channel::Catalog, request).await;
         let reply: Reply = reply.and_then(|reply| decode(&reply)).map_err(Refusal::retry)?;
-        self.witness(reply.seen);
+        self.note_commit(reply.seen);
         Ok(decode(&reply.body?)?)
     }
 }

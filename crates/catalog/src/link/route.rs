@@ -1,7 +1,8 @@
 //! Finding the leader, and calling it without hanging on one that has stalled.
 //!
-//! A call goes to the newest leader that this node has heard of, and moves on as soon as it hears
-//! of a newer. However many calls are waiting, only the scout asks around.
+//! A request goes to the newest leader that this node has heard of, and is sent again as soon as
+//! the node hears of a newer one. However many requests are waiting, only one task searches for the
+//! leader.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -18,11 +19,12 @@ use super::Link;
 use crate::{
     raft::generation_of,
     timeouts,
-    wire::{Errand, Leader, Refusal, Request},
+    wire::{Leader, LeaderRequest, Refusal, Request},
 };
 
 const MOST_GREETINGS: usize = 64;
-/// With more nodes than this, all of them asking every voter would upset the voters' election.
+/// In a larger cluster, each node asks only some of the voters who leads. If all asked every voter,
+/// the load would disturb the election.
 const CROWD: usize = 64;
 const VOTERS_ASKED_IN_A_CROWD: usize = 2;
 
@@ -47,7 +49,7 @@ impl Link {
                     known.as_ref().map(|it| it.peer.id).filter(|&id| id != leader.peer.id);
                 *self.deposed.lock() = deposed.map(|id| (id, Instant::now()));
                 *known = Some(leader);
-                self.detour.send_replace(None);
+                self.proxy.send_replace(None);
             }
             newer
         });
@@ -62,18 +64,18 @@ impl Link {
         timeouts::retry_pause(self.nodes())
     }
 
-    /// Gets the leader's answer, or `Unavailable` once `patience` has run out.
+    /// Gets the leader's answer, or `Unavailable` once `limit` has run out.
     pub(super) async fn ask<T: DeserializeOwned>(
         &self,
-        errand: Errand,
-        patience: Duration,
+        leader_request: LeaderRequest,
+        limit: Duration,
     ) -> Result<T> {
-        let (request, deadline) = (Request::Leader(errand), Instant::now() + patience);
-        let (mut leaders, mut detours) = (self.leaders(), self.detour.subscribe());
+        let (request, deadline) = (Request::Leader(leader_request), Instant::now() + limit);
+        let (mut leaders, mut proxies) = (self.leaders(), self.proxy.subscribe());
         let (mut allowed, mut cause) = (timeouts::FIRST_ATTEMPT, "it has no leader".to_owned());
         loop {
             let leader = leaders.borrow_and_update().clone();
-            let via = detours.borrow_and_update().clone();
+            let via = proxies.borrow_and_update().clone();
             let attempt = async {
                 if let Some(Leader { peer, .. }) = leader {
                     match timeout(allowed, self.send_via(via.as_deref(), &peer, &request)).await {
@@ -86,32 +88,32 @@ impl Link {
                         }
                     }
                 }
-                self.doubt.notify_one();
+                self.search_wanted.notify_one();
                 sleep(self.retry_pause()).await;
                 None
             };
-            let grow_doubtful = async {
+            let keep_searching = async {
                 loop {
                     sleep(4 * self.retry_pause()).await;
-                    self.doubt.notify_one();
+                    self.search_wanted.notify_one();
                 }
             };
             select! {
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
                 _ = leaders.changed() => {}
-                _ = detours.changed() => {}
+                _ = proxies.changed() => {}
                 () = sleep_until(deadline) => return Err(self.unavailable(&cause)),
-                () = grow_doubtful => {}
+                () = keep_searching => {}
             }
         }
     }
 
-    /// Asks around for the leader, and for a way to it, whenever a call is in doubt.
-    pub async fn scout(self: Arc<Self>) {
+    /// Asks other nodes who leads, and looks for a proxy, whenever a request has failed or is slow.
+    pub async fn search_for_leader(self: Arc<Self>) {
         let (mut greetings, mut search) = (JoinSet::new(), JoinSet::new());
         loop {
-            self.doubt.notified().await;
+            self.search_wanted.notified().await;
             while greetings.try_join_next().is_some() {}
             for addr in self.contacts().into_iter().take(MOST_GREETINGS - greetings.len()) {
                 let link = self.clone();
@@ -119,13 +121,14 @@ impl Link {
             }
             search.try_join_next();
             if search.is_empty() {
-                search.spawn(self.clone().keep_detour());
+                search.spawn(self.clone().keep_proxy());
             }
             sleep(self.retry_pause()).await;
         }
     }
 
-    /// The voters, and in case they have all been replaced, a seed and one other node.
+    /// The addresses at which to ask who leads. They are the voters', and also one seed's and one
+    /// other node's in case all the voters have been replaced.
     pub fn contacts(&self) -> BTreeSet<String> {
         let is_one_of_a_crowd = self.nodes() > CROWD && !*self.seated.borrow();
         let memory = self.memory.lock();

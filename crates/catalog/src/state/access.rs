@@ -16,14 +16,17 @@ pub(super) struct Access {
     /// Raised whenever a token is made or revoked.
     stamp: u64,
     tokens: BTreeMap<Digest, Arc<Token>>,
-    /// Kept for good, so that nothing late brings one back.
+    /// The revoked tokens. They are never forgotten, so that a delayed request cannot add one
+    /// again.
     revoked: BTreeSet<Digest>,
     shares: BTreeMap<ShareKey, Arc<Share>>,
-    /// So that a repeat does not bring back a share that has been revoked.
+    /// The latest shares to be made, so that a repeated request cannot bring back a share that has
+    /// been revoked.
     shared: Recent<()>,
 }
 
-/// `by` is the caller's token, which may have been revoked since its node let the call in.
+/// A change to tokens or shares. `by` is the hash of the caller's token, which may have been
+/// revoked since the caller's node accepted it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AccessChange {
     AddToken {
@@ -31,7 +34,8 @@ pub(crate) enum AccessChange {
         user: User,
         by: Digest,
     },
-    /// `first` is the first administrator's token, which only the nodes' keys record.
+    /// `first` is the hash of the first administrator's token. That token comes from the cluster's
+    /// keys, and is not in the state.
     RevokeTokens {
         hashes: BTreeSet<Digest>,
         first: Digest,
@@ -111,7 +115,8 @@ impl Access {
         Ok(())
     }
 
-    /// Ends every token and share. Nodes may have seen any stamp up to `floor`.
+    /// Revokes every token and share. The new stamp is above `floor`, since nodes may have seen any
+    /// stamp up to that.
     pub fn revoke_all(&mut self, first: Digest, floor: u64) {
         self.revoked.extend(std::mem::take(&mut self.tokens).into_keys().chain([first]));
         self.shares.clear();

@@ -15,7 +15,9 @@ use crate::{Act, Acted, Pruned, PrunedName, Pruning, Scope, Ttl, User, Version};
 const LISTED: usize = 100;
 
 impl State {
-    /// Refusals are remembered too, or a late repeat could remove an array made since.
+    /// Carries out an act, or gives a repeated request its first answer. Refusals are remembered
+    /// too. Otherwise a late repeat of a refused removal could remove an array that has been made
+    /// since.
     pub(super) fn act_once(
         &mut self,
         request_id: &str,
@@ -60,7 +62,8 @@ impl State {
 
     fn remove(&mut self, user: &User, name: &str, purge: bool, wall_ms: u64) -> Result<()> {
         self.check_owner(user, name)?;
-        // A name that nobody owns gives no right over other users' jobs.
+        // Removing a name stops everybody's jobs for it only if the name has an owner, or the user
+        // is an administrator.
         let has_all = user.admin || self.owner(name).is_some();
         let is_affected = |job: &&JobId| {
             let job = &self.jobs[job].submission;
@@ -86,7 +89,8 @@ impl State {
         Ok(())
     }
 
-    /// No cell moves: the new version names the old one's shards, which repair has been keeping.
+    /// Makes an old version current again. No data moves, because the new version refers to the old
+    /// one's shards, which are still being kept and repaired.
     fn restore(
         &mut self,
         user: &User,
@@ -115,7 +119,8 @@ impl State {
         let (restored, charge) = (Some(Arc::new(version.clone())), version.stored_bytes);
         let entry = Entry { restored, charge, superseded_ms: None, ..*old };
 
-        // Its bytes have been charged to the last version with these cells, and to those after it.
+        // These cells are already charged to the last version that has them, and to the later
+        // versions that share their bricks. That charge moves to the new version.
         let last = *self.versions[&entry.cells].numbers.last().expect("the version is readable");
         self.amend(name, |name| {
             let later = Vec::from_iter(name.readable.range(last..).map(|(&number, _)| number));

@@ -47,9 +47,11 @@ macro_rules! changes {
 changes! {
     Register(Register),
     Retire(Retire),
-    Steer(Steer),
+    #[serde(rename = "Steer")]
+    SetDesiredState(SetDesiredState),
     Dismiss(Dismiss),
-    Regroup(Regroup),
+    #[serde(rename = "Regroup")]
+    ChangeReplicas(ChangeReplicas),
     Filled(Filled),
     Damaged(Damaged),
     Access(AccessChange),
@@ -106,7 +108,7 @@ impl Write for Retire {
 
 /// Sets a node's desired state, unless that has been set since the roster had this stamp.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Steer {
+pub(crate) struct SetDesiredState {
     pub node: NodeId,
     pub course: Course,
     pub stamp: u64,
@@ -114,11 +116,11 @@ pub(crate) struct Steer {
     pub silent: BTreeSet<NodeId>,
 }
 
-impl Write for Steer {
+impl Write for SetDesiredState {
     type Reply = ();
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
-        state.steer(self.node, self.course, self.stamp, &self.silent)
+        state.set_desired_state(self.node, self.course, self.stamp, &self.silent)
     }
 }
 
@@ -139,9 +141,9 @@ impl Write for Dismiss {
 
 /// Takes the steps of repair and moving that the leader has planned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Regroup(pub Vec<Step>);
+pub(crate) struct ChangeReplicas(pub Vec<Step>);
 
-impl Write for Regroup {
+impl Write for ChangeReplicas {
     type Reply = ();
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
@@ -155,15 +157,16 @@ impl Write for Regroup {
 pub(crate) struct Filled {
     pub node: NodeId,
     /// Each set, with the epoch that it had when the node listed its shards.
-    pub groups: Vec<(GroupId, u64)>,
+    #[serde(rename = "groups")]
+    pub sets: Vec<(GroupId, u64)>,
 }
 
 impl Write for Filled {
     type Reply = ();
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
-        for (group, epoch) in self.groups {
-            state.filled(self.node, group, epoch);
+        for (set, epoch) in self.sets {
+            state.filled(self.node, set, epoch);
         }
         Ok(())
     }

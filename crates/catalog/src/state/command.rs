@@ -12,8 +12,9 @@ use crate::{Acted, Job, Verdict};
 pub(crate) struct Command {
     /// The date on the leader. It is shown to people, and no rule depends on it.
     pub wall_ms: u64,
-    /// The catalog's clock, which counts how long the catalog has had a leader. Each leader advances
-    /// it with a monotonic clock, so a machine with a wrong date never expires anything early.
+    /// The catalog's clock, which counts how long the catalog has had a leader. Each leader
+    /// advances it with a monotonic clock, so a machine with a wrong date never expires anything
+    /// early.
     pub clock_ms: u64,
     pub change: Change,
 }

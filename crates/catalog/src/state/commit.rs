@@ -9,8 +9,8 @@ use halocline_core::{JobId, NodeId, Result, StageId, ensure};
 
 use super::{
     State,
-    groups::Shard,
     names::{Entry, Stored},
+    sets::Shard,
 };
 use crate::{
     FinishedShard, GroupId, Input, JobState, Outcome, Stats, Submission, Verdict, Version,
@@ -53,7 +53,8 @@ impl State {
         Ok(Verdict::Ended(Box::new(self.jobs[&id].as_ref().clone())))
     }
 
-    /// The name may have changed hands since the job was admitted, and its size was only a guess.
+    /// Repeats the checks of admission. The name may have another owner or version by now, and the
+    /// output's size was only an estimate.
     fn check_commit(&self, id: JobId, shards: &BTreeMap<u32, FinishedShard>) -> Result<()> {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
@@ -64,14 +65,16 @@ impl State {
         self.check_growth(submission, stored - shared)
     }
 
-    /// The version that these shards will replace, and how much of it they are taken to share.
+    /// The number of the version that these shards will replace, and the bytes that they are taken
+    /// to share with it.
     fn overlap(&self, name: &str, shards: &BTreeMap<u32, FinishedShard>) -> Option<(u64, u64)> {
         let (number, entry) = self.current(name)?;
         let linked = shards.values().map(|shard| shard.shared_bytes.min(shard.stored_bytes));
         Some((number, entry.charge.min(linked.sum())))
     }
 
-    /// A job that reads the name it writes would otherwise undo whatever was committed meanwhile.
+    /// Refuses a job that reads the name it writes, if another version has been committed
+    /// meanwhile. Its commit would undo that version.
     fn check_unmoved(&self, submission: &Submission) -> Result<()> {
         let current = self.current(&submission.output).map(|(number, _)| number);
         for (name, number, _) in submission.input.versions() {
@@ -85,7 +88,8 @@ impl State {
         Ok(())
     }
 
-    /// A version that was committed while the job ran may have times that the job would drop.
+    /// Refuses to replace a version that was committed while the job ran, since it may have times
+    /// that the job's output lacks.
     fn check_replacing(&self, submission: &Submission) -> Result<()> {
         let name = &submission.output;
         let (Some(own), Some((number, entry))) = (submission.replacing, self.current(name)) else {
@@ -106,7 +110,7 @@ impl State {
         let copies = self.copies as usize;
         for (index, shard) in shards {
             ensure!(
-                shard.receipts.len() == copies && keepers(shard).len() == copies,
+                shard.receipts.len() == copies && replicas(shard).len() == copies,
                 Invalid,
                 "shard {index} needs receipts from exactly {copies} different nodes"
             );
@@ -143,9 +147,9 @@ impl State {
         let job = self.jobs[&id].clone();
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
             let (nodes, kept) =
-                (keepers(shard), Shard { page: shard.page, bytes: shard.stored_bytes });
-            let home = self.home_for(&job.submission, index, &nodes);
-            (index, self.attach(cells.shard(index), kept, &nodes, home))
+                (replicas(shard), Shard { manifest: shard.page, bytes: shard.stored_bytes });
+            let target = self.target_for(&job.submission, index, &nodes);
+            (index, self.attach(cells.shard(index), kept, &nodes, target))
         };
         let shards = shards.iter().map(attach).collect();
         if matches!(job.submission.input, Input::Fresh(_)) {
@@ -158,21 +162,22 @@ impl State {
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }
 
-    /// The group that a shard belongs in: its source's, or that of the nodes which were to keep it.
-    fn home_for(&mut self, job: &Submission, index: u32, holders: &BTreeSet<NodeId>) -> GroupId {
+    /// The replica set that a shard is meant to end up in. That is its source shard's set, or else
+    /// the set of the nodes that were chosen for it.
+    fn target_for(&mut self, job: &Submission, index: u32, holders: &BTreeSet<NodeId>) -> GroupId {
         let source = job.home().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
-        if let Some(&group) = alike.and_then(|source| source.shards.get(&index)) {
-            return self.groups[&group].home.unwrap_or(group);
+        if let Some(&set) = alike.and_then(|source| source.shards.get(&index)) {
+            return self.sets[&set].target.unwrap_or(set);
         }
         let meant =
             job.input.placement().into_iter().flat_map(|placement| placement.keepers(index));
         let meant = meant.map(|peer| peer.id).filter(|&id| self.incarnation(id).is_some());
         let meant: BTreeSet<_> = meant.collect();
-        self.home_on(if meant.len() == holders.len() { &meant } else { holders })
+        self.target_on(if meant.len() == holders.len() { &meant } else { holders })
     }
 }
 
-fn keepers(shard: &FinishedShard) -> BTreeSet<NodeId> {
+fn replicas(shard: &FinishedShard) -> BTreeSet<NodeId> {
     shard.receipts.iter().map(|receipt| receipt.node).collect()
 }

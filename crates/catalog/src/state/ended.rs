@@ -10,7 +10,8 @@ use crate::codec::encode;
 
 /// A record above this size, as when a plan carries its own arrays, is *large*.
 const USUAL_BYTES: usize = 16 << 10;
-/// The room for large records. They push out only each other.
+/// The total size of the large records that are kept. A new large record evicts only other large
+/// ones.
 const LARGE_BYTES: usize = 64 << 20;
 
 /// Both lists are oldest first.
@@ -47,7 +48,8 @@ impl State {
         {
             self.ended.large.pop_front();
             self.ended.large_bytes -= bytes;
-            // It goes before its time, so a repeat of its request must still start no job.
+            // The record is dropped early, so a refusal takes its place, to keep a repeat of its
+            // request from starting another job.
             if let Some(job) = self.jobs.get(&oldest) {
                 let gone =
                     error!(Gone, "the request made job {oldest}, whose record has been dropped");

@@ -8,14 +8,16 @@ use super::State;
 use crate::{Input, Policy, Quota, Submission, Ttl, User, period_text, timeouts};
 
 impl Submission {
-    /// Whether it goes on from the version that it replaces, and so inherits that one's standing.
+    /// Whether it reads the version that it replaces. Its output then inherits that version's
+    /// expiry, and whether it counts as computed.
     fn is_in_place(&self) -> bool {
         self.input.versions().any(|(name, ..)| name == self.output)
     }
 }
 
 impl State {
-    /// Whether a job's output falls under the policy. What cannot be made again does not.
+    /// Whether a job's output counts as computed, and so falls under the policy. An array that
+    /// cannot be made again from others does not.
     pub(super) fn is_computed(&self, job: &Submission) -> bool {
         match self.current(&job.output).filter(|_| job.is_in_place()) {
             Some((_, entry)) => entry.is_computed,
@@ -72,7 +74,8 @@ impl State {
         Ok(())
     }
 
-    /// It binds later commits only, so a slip of the administrator's removes nothing that exists.
+    /// Sets the policy. It applies only to later commits, so an administrator's mistake cannot
+    /// remove anything that exists.
     pub(super) fn set_policy(
         &mut self,
         default_ttl: Option<Ttl>,
@@ -94,7 +97,8 @@ impl State {
         Ok(())
     }
 
-    /// Removes a name whose time is up. A job that is writing it is neither failed nor undone.
+    /// Removes a name whose ttl has ended. If a job is writing the name, the removal is put off, so
+    /// that the job neither fails nor loses its output.
     pub(super) fn lapse(&mut self, name: &str) {
         let later_ms = self.clock_ms + timeouts::WRITER_REPRIEVE_MS;
         if self.running.keys().any(|job| self.jobs[job].submission.output == name) {

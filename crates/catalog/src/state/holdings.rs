@@ -1,21 +1,22 @@
-//! Telling a node what it must keep, at a cost that follows what has changed for it.
+//! Telling a node what it must keep. The answer's size depends on what has changed for that node,
+//! not on how much it stores.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use halocline_core::{JobId, NodeId, StageId};
 use serde::{Deserialize, Serialize};
 
-use super::{State, groups::Group};
+use super::{State, sets::ReplicaSetRecord};
 use crate::{GroupId, HeldGroup, Holdings, Inquiry};
 
-/// A node that has missed more than this is told everything again.
+/// A node that has missed more discards than this is sent its whole list of shards.
 const DISCARDS_KEPT: usize = 256;
 
 /// The versions that one node kept shards of, and may now delete.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Discards {
     pub count: u64,
-    /// The jobs that made the latest.
+    /// The jobs that made the versions which were discarded most recently.
     latest: VecDeque<JobId>,
 }
 
@@ -35,9 +36,9 @@ impl Discards {
 }
 
 impl State {
-    /// Tells a group's nodes, and no others, that a job's shards are no longer needed.
-    pub(super) fn announce_discard(&mut self, job: JobId, group: GroupId) {
-        for node in self.groups[&group].keepers.keys() {
+    /// Tells a replica set's nodes, and no others, that a job's shards are no longer needed.
+    pub(super) fn announce_discard(&mut self, job: JobId, set: GroupId) {
+        for node in self.sets[&set].replicas.keys() {
             self.nodes.entry(*node).and_modify(|node| node.discards.add(job));
         }
     }
@@ -47,39 +48,40 @@ impl State {
         let discarded =
             node.zip(inquiry.since).and_then(|(node, since)| node.discards.since(since));
         let only: Option<BTreeSet<_>> = discarded.map(|jobs| jobs.chain(asked()).collect());
-        let shards = |group: &Group| -> Vec<_> {
+        let shards = |set: &ReplicaSetRecord| -> Vec<_> {
             let first = |job| StageId { job, index: 0 }.shard(0);
-            let of = |&job: &JobId| group.shards.range(first(job)..first(JobId(job.0 + 1)));
+            let of = |&job: &JobId| set.shards.range(first(job)..first(JobId(job.0 + 1)));
             let found: Vec<_> = match &only {
                 Some(jobs) => jobs.iter().flat_map(of).collect(),
-                None => group.shards.iter().collect(),
+                None => set.shards.iter().collect(),
             };
-            found.into_iter().map(|(&id, shard)| (id, shard.page)).collect()
+            found.into_iter().map(|(&id, shard)| (id, shard.manifest)).collect()
         };
         let held = |&at: &GroupId| {
-            let group = &self.groups[&at];
-            let others = group.sources().filter(|&other| other != id);
+            let set = &self.sets[&at];
+            let others = set.sources().filter(|&other| other != id);
             let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();
             others.sort_by_key(|peer| silent.contains(&peer.id));
             HeldGroup {
                 id: at,
-                epoch: group.epoch,
-                standing: group.keepers[&id],
-                safe_copies: group.safe_copies(silent),
+                epoch: set.epoch,
+                standing: set.replicas[&id],
+                safe_copies: set.safe_copies(silent),
                 others,
-                shards: shards(group),
+                shards: shards(set),
             }
         };
-        let mut groups: Vec<_> = node.iter().flat_map(|node| &node.groups).map(held).collect();
-        groups.retain(|group| only.is_none() || !group.shards.is_empty());
+        let mut sets: Vec<_> = node.iter().flat_map(|node| &node.sets).map(held).collect();
+        sets.retain(|set| only.is_none() || !set.shards.is_empty());
         let kept_stages = |job| match self.reusable.get(&job) {
             Some(work) => Some(work.stages),
             None => self.is_lost_job(job).then_some(u32::MAX),
         };
-        // With every job taken for a running one, the node deletes nothing.
+        // A node that owes an inventory must delete nothing. With a `next_job` of zero, it treats
+        // every job as running.
         let next_job = JobId(if self.owes_inventory(id) { 0 } else { self.last_job + 1 });
         Holdings {
-            groups,
+            groups: sets,
             running: asked().filter(|job| self.running.contains_key(job)).collect(),
             reusable: asked().filter_map(|job| Some((job, kept_stages(job)?))).collect(),
             next_job,

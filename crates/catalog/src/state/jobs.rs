@@ -75,7 +75,8 @@ impl Submission {
         held
     }
 
-    /// Whether it totals bricks that it does not write, on nodes that may keep none of its output.
+    /// Whether it sums bricks that it does not write. Those totals are then stored on nodes that
+    /// may keep none of its output.
     fn has_totals_apart(&self) -> bool {
         self.program.stages.last().and_then(Stage::formula).is_some_and(|formula| {
             let [read, made] =
@@ -195,7 +196,7 @@ impl State {
         self.job(id).cloned()
     }
 
-    /// Fails a job on the catalog's own authority. None of its chunks counts as finished.
+    /// Fails a job without a report from its coordinator. None of its chunks counts as finished.
     pub(super) fn fail(&mut self, id: JobId, error: Error, wall_ms: u64) {
         let output = &self.jobs[&id].submission.program.output;
         let unfinished = vec![output.chunks_of(&output.region)];
@@ -229,9 +230,12 @@ impl State {
         for cells in BTreeSet::from_iter(job.submission.input.versions().map(|(.., cells)| cells)) {
             self.discard_if_unused(cells);
         }
-        // Most jobs commit all that they wrote, and need not send every node looking for leftovers.
+        // Raising this clock makes every node look for work to delete. Most jobs commit all that
+        // they wrote, and so leave the clock alone.
         let is_plain = stages == 0 && job.fence == 1;
-        self.holdings_clock += u64::from(!is_plain);
+        if !is_plain {
+            self.holdings_clock += 1;
+        }
         self.file(id);
     }
 
@@ -260,8 +264,8 @@ impl State {
         self.running.len()
     }
 
-    /// Each running job other than an upload, with its coordinator unless that has since restarted
-    /// or been retired.
+    /// Each running job other than an upload, with its coordinator. The coordinator is `None` if it
+    /// has restarted or been retired since it got the job.
     pub fn coordinated(&self) -> impl Iterator<Item = (&Job, Option<NodeId>)> {
         let jobs = self.running.iter().map(|(id, running)| {
             let holder =
@@ -279,7 +283,14 @@ impl State {
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
         let owes_inventory = self.owes_inventory(node);
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);
-        let (groups_clock, discards) = (node.groups_clock, node.discards.count);
-        Some(Duties { incarnation, jobs, holdings_clock, discards, groups_clock, owes_inventory })
+        let (sets_clock, discards) = (node.sets_clock, node.discards.count);
+        Some(Duties {
+            incarnation,
+            jobs,
+            holdings_clock,
+            discards,
+            groups_clock: sets_clock,
+            owes_inventory,
+        })
     }
 }

@@ -1,8 +1,11 @@
-//! The state machine: everything that the catalog knows, and the rules for changing it.
+//! The state machine, which holds everything that the catalog knows and the rules for changing it.
 //!
-//! It is pure. Time and liveness come in only through a [`Command`], so every voter that applies
-//! the same log holds the same state. Large records are shared, which makes a copy for a snapshot
-//! cheap.
+//! It is pure. Time and the health of nodes come in only through a [`Command`], so every voter that
+//! applies the same log holds the same state. Large records are behind an `Arc`, which makes the
+//! copy for a snapshot cheap.
+//!
+//! A panic here would stop every voter, and again at each replay. So a bad or late request gets an
+//! error, and assertions are kept for what only a bug in this module could cause.
 
 mod access;
 mod acts;
@@ -10,10 +13,9 @@ mod backlog;
 pub(crate) mod change;
 mod command;
 mod commit;
-mod courses;
+mod drains;
 mod ended;
 mod expiry;
-mod groups;
 mod holdings;
 mod jobs;
 mod labels;
@@ -26,6 +28,7 @@ mod racks;
 mod recent;
 mod recovery;
 mod room;
+mod sets;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -64,25 +67,32 @@ pub(crate) struct State {
     access: access::Access,
     recovered: recovery::Recovered,
 
-    /// Raised at each registration, retirement and change of course. Incarnations are drawn from it.
+    /// Raised at each registration, retirement and change of desired state. Incarnations are drawn
+    /// from it.
     roster_stamp: u64,
     /// The stamp of the newest retirement that has been forgotten.
     roster_horizon: u64,
-    nodes: BTreeMap<NodeId, nodes::Node>,
+    nodes: BTreeMap<NodeId, nodes::NodeRecord>,
     /// The active nodes that are giving up their data.
     draining: BTreeSet<NodeId>,
-    /// Those that are still taking their share, and since when.
+    /// The new nodes that are still taking their share of the data, each with the time at which it
+    /// began.
     growing: BTreeMap<NodeId, u64>,
     suspects: suspects::Suspects,
-    last_group: u32,
-    groups: BTreeMap<GroupId, Arc<groups::Group>>,
-    /// The strays, and every group that is short, filling, moving, or has former members.
-    restless: BTreeSet<GroupId>,
+    #[serde(rename = "last_group")]
+    last_set_id: u32,
+    #[serde(rename = "groups")]
+    sets: BTreeMap<GroupId, Arc<sets::ReplicaSetRecord>>,
+    /// The replica sets that the leader still has work to do for: the temporary ones, and those
+    /// that lack a member, are filling or moving, or have former members.
+    #[serde(rename = "restless")]
+    unsettled: BTreeSet<GroupId>,
 
     names: BTreeMap<String, names::Name>,
     /// Every version that is readable, or read by a running job.
     versions: BTreeMap<StageId, Arc<names::Stored>>,
-    /// The versions that are readable but not current: since when, and their names and numbers.
+    /// The versions that are readable but not current. Each is the time at which it was superseded,
+    /// its name and its number.
     superseded: BTreeSet<(u64, String, u64)>,
     /// The names that have a time to live, by when it ends.
     expiring: BTreeSet<(u64, String)>,

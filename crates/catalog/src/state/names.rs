@@ -12,15 +12,15 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::{GroupId, Located, Version};
 
-/// Kept after the name is removed, so that its numbers are never reused. Unnamed results draw
-/// theirs from one count, and so leave nothing behind.
+/// The record of a name. It stays after the name is removed, so that version numbers are never
+/// reused. Unnamed results share one counter instead, and so leave no record behind.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Name {
-    /// It means nothing once no version is readable.
+    /// The owner, for as long as any version is readable.
     pub owner: String,
     last_number: u64,
     pub readable: BTreeMap<u64, Entry>,
-    /// The sum of their charges.
+    /// The sum of the readable versions' charges.
     pub bytes: u64,
     /// When the current version's time is up.
     pub expires_ms: Option<u64>,
@@ -30,7 +30,8 @@ pub(super) struct Name {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub cells: StageId,
-    /// Its record, if that is not the one with which its cells were committed.
+    /// The version's own record, if a restore made it. Otherwise its record is the one stored with
+    /// its cells.
     pub restored: Option<Arc<Version>>,
     /// Its size, less what it shares with later versions.
     pub charge: u64,
@@ -59,7 +60,8 @@ impl Name {
         newest.superseded_ms.is_none().then_some((number, newest))
     }
 
-    /// Takes as much as it can of these bytes off a version's charge, and gives the rest.
+    /// Subtracts as many of these bytes as it can from a version's charge, and returns the number
+    /// that is left over.
     pub fn discharge(&mut self, number: u64, bytes: u64) -> u64 {
         let entry = self.readable.get_mut(&number).expect("the version is readable");
         let taken = bytes.min(entry.charge);
@@ -142,7 +144,7 @@ impl State {
         &mut Arc::make_mut(self.versions.get_mut(&cells).expect("the cells are kept")).numbers
     }
 
-    /// Lets a version's keepers delete it, unless it is readable or a running job reads it.
+    /// Lets a version's replicas delete it, unless it is readable or a running job reads it.
     pub(super) fn discard_if_unused(&mut self, cells: StageId) {
         let stored = self.versions[&cells].clone();
         let mut inputs = self.running.keys().map(|job| &self.jobs[job].submission.input);
@@ -153,9 +155,9 @@ impl State {
         }
         self.versions.remove(&cells);
         self.labels.release(&stored.version.labels, self.clock_ms);
-        for (&index, &group) in &stored.shards {
-            self.announce_discard(cells.job, group);
-            self.detach(cells.shard(index), group);
+        for (&index, &set) in &stored.shards {
+            self.announce_discard(cells.job, set);
+            self.detach(cells.shard(index), set);
         }
     }
 
@@ -208,13 +210,13 @@ impl State {
             Some(wanted) => wanted.iter().filter_map(|index| shards.get_key_value(index)).collect(),
             None => shards.iter().collect(),
         };
-        let groups = || found.iter().map(|&(&index, group)| (index, &self.groups[group]));
+        let sets = || found.iter().map(|&(&index, set)| (index, &self.sets[set]));
         Ok(Located {
-            pages: groups()
-                .map(|(index, group)| (index, group.shards[&cells.shard(index)].page))
+            pages: sets()
+                .map(|(index, set)| (index, set.shards[&cells.shard(index)].manifest))
                 .collect(),
-            placement: groups()
-                .map(|(index, group)| (index, group.sources().map(|id| self.peer(id))))
+            placement: sets()
+                .map(|(index, set)| (index, set.sources().map(|id| self.peer(id))))
                 .collect(),
         })
     }

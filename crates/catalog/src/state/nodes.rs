@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::{State, holdings::Discards};
 use crate::{Badge, Course, GroupId, Standing, USUAL_PACE};
 
-/// How many retired nodes that keep nothing are remembered, so that the leader can call them back.
+/// How many retired nodes that keep no data are remembered. The leader greets their addresses, in
+/// case they come back.
 const RETIRED_KEPT: usize = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Node {
+pub(crate) struct NodeRecord {
     pub addr: String,
     pub badge: Badge,
     /// The roster's stamp when it last registered or was retired.
@@ -20,17 +21,21 @@ pub(crate) struct Node {
     pub retired: bool,
     attempt: u64,
     pub course: Course,
-    /// Its pace over the usual one, as a moving average.
-    lead: i16,
-    /// The roster's stamp when its course was last set.
-    pub(super) steered_at: u64,
-    /// The newest job whose keepers were chosen without it.
+    /// A moving average of its pace minus the usual pace.
+    #[serde(rename = "lead")]
+    pace_offset: i16,
+    /// The roster's stamp when its desired state was last set.
+    #[serde(rename = "steered_at")]
+    pub(super) desired_state_stamp: u64,
+    /// The newest job whose replicas were chosen before this node could take data.
     pub(super) last_job_before: u64,
-    /// Those in which it has any standing, and their size.
-    pub(super) groups: BTreeSet<GroupId>,
+    /// The replica sets in which it is a replica in any state. `bytes` is their total size.
+    #[serde(rename = "groups")]
+    pub(super) sets: BTreeSet<GroupId>,
     pub(super) bytes: u64,
     /// See [`Duties::groups_clock`](crate::Duties::groups_clock).
-    pub(super) groups_clock: u64,
+    #[serde(rename = "groups_clock")]
+    pub(super) sets_clock: u64,
     pub(super) discards: Discards,
 }
 
@@ -59,9 +64,10 @@ impl State {
         if let Some(node) = self.nodes.get(&peer.id).filter(|node| node.attempt == attempt) {
             return Ok(node.incarnation);
         }
-        // Until its groups have been repaired, a removed node may be needed as a source.
-        let is_gone =
-            |node: &Node| node.course == Course::Remove && node.retired && !self.is_needed(peer.id);
+        // Until its replica sets have been repaired, a removed node may be needed as a source.
+        let is_gone = |node: &NodeRecord| {
+            node.course == Course::Remove && node.retired && !self.is_needed(peer.id)
+        };
         ensure!(
             !self.nodes.get(&peer.id).is_some_and(is_gone),
             Gone,
@@ -83,16 +89,16 @@ impl State {
         let node = self.nodes.entry(peer.id).or_default();
         (node.addr, node.attempt) = (peer.addr, attempt);
         (node.incarnation, node.retired) = (self.roster_stamp, false);
-        for group in node.groups.clone() {
-            match self.groups[&group].keepers[&peer.id] {
+        for set in node.sets.clone() {
+            match self.sets[&set].replicas[&peer.id] {
                 Standing::Former => {}
-                Standing::Arriving => self.set_standing(group, peer.id, Standing::Arriving),
+                Standing::Arriving => self.set_standing(set, peer.id, Standing::Arriving),
                 Standing::Settled | Standing::Filling => {
-                    self.set_standing(group, peer.id, Standing::Filling);
+                    self.set_standing(set, peer.id, Standing::Filling);
                 }
             }
         }
-        vacated.into_iter().for_each(|group| self.refill(group, peer.id));
+        vacated.into_iter().for_each(|set| self.refill(set, peer.id));
         if is_new {
             self.enlist(peer.id);
         }
@@ -103,8 +109,8 @@ impl State {
         if self.incarnation(id) != Some(incarnation) {
             return;
         }
-        for group in self.nodes[&id].groups.clone() {
-            self.leave(group, id);
+        for set in self.nodes[&id].sets.clone() {
+            self.leave(set, id);
         }
         self.draining.remove(&id);
         self.growing.remove(&id);
@@ -112,7 +118,7 @@ impl State {
         let node = self.nodes.get_mut(&id).expect("it has an incarnation");
         (node.incarnation, node.retired) = (self.roster_stamp, true);
 
-        let idle = || self.nodes().filter(|(_, node)| node.retired && node.groups.is_empty());
+        let idle = || self.nodes().filter(|(_, node)| node.retired && node.sets.is_empty());
         if idle().count() > RETIRED_KEPT
             && let Some((oldest, node)) = idle().min_by_key(|(_, node)| node.incarnation)
         {
@@ -124,22 +130,24 @@ impl State {
     /// Gives each new measure a fifth of the weight, so that one unlucky job counts for little.
     pub(super) fn note_paces(&mut self, paces: &[(NodeId, u16)]) {
         for &(id, pace) in paces {
-            let lead = pace as i16 - USUAL_PACE as i16;
-            self.nodes.entry(id).and_modify(|node| node.lead += (lead - node.lead) / 5);
+            let pace_offset = pace as i16 - USUAL_PACE as i16;
+            self.nodes
+                .entry(id)
+                .and_modify(|node| node.pace_offset += (pace_offset - node.pace_offset) / 5);
         }
     }
 
     /// See [`NodeStatus::pace`](crate::NodeStatus::pace).
     pub fn pace(&self, id: NodeId) -> u16 {
-        USUAL_PACE.saturating_add_signed(self.nodes[&id].lead)
+        USUAL_PACE.saturating_add_signed(self.nodes[&id].pace_offset)
     }
 
     /// Every node on record, retired or not.
-    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes.iter().map(|(&id, node)| (id, node))
     }
 
-    pub fn active_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+    pub fn active_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes().filter(|(_, node)| !node.retired)
     }
 

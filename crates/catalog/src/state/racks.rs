@@ -1,10 +1,10 @@
-//! How the groups lie across racks.
+//! How the replica sets lie across racks.
 
 use std::collections::BTreeSet;
 
 use halocline_core::NodeId;
 
-use super::{State, groups::Group};
+use super::{State, sets::ReplicaSetRecord};
 use crate::{GroupId, Racks, Spread};
 
 impl State {
@@ -18,30 +18,32 @@ impl State {
         Racks::for_keepers(staying, self.copies as usize)
     }
 
-    /// The homes that will have more members in one rack than they need, once their moves are over.
-    /// This reads every group, but only where there are racks.
+    /// The target sets that will have more members in one rack than they need, once their moves are
+    /// over. This reads every replica set, but only where there are racks.
     pub(super) fn crowded<'a>(
         &'a self,
         racks: &'a Racks,
-    ) -> impl Iterator<Item = (GroupId, &'a Group)> {
-        let groups = self.groups.iter().take_while(|_| !racks.is_empty());
-        groups.map(|(&id, group)| (id, group.as_ref())).filter(|(_, group)| {
-            let crowds = |node| racks.crowds(node, group.destination());
-            group.home.is_none() && group.destination().any(crowds)
+    ) -> impl Iterator<Item = (GroupId, &'a ReplicaSetRecord)> {
+        let sets = self.sets.iter().take_while(|_| !racks.is_empty());
+        sets.map(|(&id, set)| (id, set.as_ref())).filter(|(_, set)| {
+            let crowds = |node| racks.crowds(node, set.destination());
+            set.target.is_none() && set.destination().any(crowds)
         })
     }
 
     /// The most that any one rack has, unless no node has a rack.
     pub fn rack_spread(&self, voters: &BTreeSet<NodeId>) -> Option<Spread> {
         let racks: BTreeSet<_> = self.active_nodes().filter_map(|(id, _)| self.rack(id)).collect();
-        racks.first()?;
+        if racks.is_empty() {
+            return None;
+        }
         let most_together = |nodes: Vec<NodeId>| {
             let racks: Vec<_> = nodes.into_iter().filter_map(|id| self.rack(id)).collect();
             let counts = racks.iter().map(|rack| racks.iter().filter(|it| *it == rack).count());
             counts.max().unwrap_or(1) as u32
         };
-        let groups = self.groups.values().filter(|group| !group.shards.is_empty());
-        let copies = groups.map(|group| most_together(group.members().collect()));
+        let sets = self.sets.values().filter(|set| !set.shards.is_empty());
+        let copies = sets.map(|set| most_together(set.members().collect()));
         Some(Spread {
             racks: racks.len() as u32,
             most_copies: copies.max().unwrap_or(0),

@@ -1,4 +1,5 @@
-//! Going on from a state that lacks the end of its log, after a recovery or a restore from a backup.
+//! Going on from a state that lacks the end of its log, after a recovery or a restore from a
+//! backup.
 //!
 //! Nobody knows what the missing entries did, so each rule here assumes the worst: that they handed
 //! out numbers, revoked tokens, ended jobs, prolonged arrays' lives and moved shards.
@@ -15,7 +16,7 @@ use crate::{Salvage, Standing, timeouts};
 const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
 /// What a restore skips of them: over five years of 5,000 jobs a day.
 const NUMBERS_A_RESTORE: u64 = 10_000_000;
-const SKIPPED_GROUPS: u32 = 1_000_000;
+const SKIPPED_SET_IDS: u32 = 1_000_000;
 /// The arrays that a [`Salvage`] names.
 const LISTED: usize = 100;
 
@@ -65,10 +66,11 @@ impl State {
         self.recovered.inventoried.clear();
         self.access.revoke_all(first, floor);
         self.postpone_expiries();
-        self.doubt_keepers(survivors, floor);
+        self.recheck_replicas(survivors, floor);
     }
 
-    /// Makes up for what has happened since the backup that the cluster was restored from.
+    /// Allows for whatever happened after the backup that the cluster was restored from: it skips
+    /// the numbers that may have been used, and revokes every token.
     pub(super) fn restored(&mut self, attempt: u64, first: Digest) {
         if std::mem::replace(&mut self.recovered.restore_attempt, attempt) != attempt {
             let newest = self.names.values().map(Name::last_number).fold(self.last_job, u64::max);
@@ -77,7 +79,8 @@ impl State {
         }
     }
 
-    /// Even a name that this state has never heard of may have had versions.
+    /// Skips job ids and version numbers up to `floor`. The floor applies to every name, since even
+    /// a name that this state lacks may have had versions.
     fn skip_numbers(&mut self, floor: u64) {
         self.last_job = self.last_job.max(floor);
         self.recovered.version_floor = self.recovered.version_floor.max(floor);
@@ -99,14 +102,14 @@ impl State {
 
     /// Retires the nodes that did not survive. The others must register again and check every
     /// shard, since a move may have let them delete it.
-    fn doubt_keepers(&mut self, survivors: &BTreeSet<NodeId>, floor: u64) {
+    fn recheck_replicas(&mut self, survivors: &BTreeSet<NodeId>, floor: u64) {
         self.roster_stamp = self.roster_stamp.max(floor);
         // Nodes may know of members that this state does not, so each needs the whole list.
         self.roster_horizon = self.roster_stamp;
-        self.last_group += SKIPPED_GROUPS;
-        for id in Vec::from_iter(self.groups.keys().copied()) {
-            self.group_mut(id).epoch += floor;
-            for node in Vec::from_iter(self.groups[&id].with(Standing::Settled)) {
+        self.last_set_id += SKIPPED_SET_IDS;
+        for id in Vec::from_iter(self.sets.keys().copied()) {
+            self.replica_set_mut(id).epoch += floor;
+            for node in Vec::from_iter(self.sets[&id].with(Standing::Settled)) {
                 self.set_standing(id, node, Standing::Filling);
             }
         }
@@ -129,8 +132,8 @@ impl State {
         self.is_recovered() && !self.recovered.inventoried.contains(&node)
     }
 
-    /// Makes a node a former keeper of these shards' groups. Reads and repair can then find its
-    /// copies, and it keeps them until each group has all its own.
+    /// Makes a node a former replica of these shards' sets. Reads and repairs can then find its
+    /// copies, and it keeps them until every member of the set is settled.
     pub(super) fn take_inventory(
         &mut self,
         node: NodeId,
@@ -142,17 +145,17 @@ impl State {
             return;
         }
         for shard in shards {
-            let group = self.versions.get(&shard.stage).and_then(|it| it.shards.get(&shard.index));
-            if let Some(&group) = group
-                && !self.groups[&group].keepers.contains_key(&node)
+            let set = self.versions.get(&shard.stage).and_then(|it| it.shards.get(&shard.index));
+            if let Some(&set) = set
+                && !self.sets[&set].replicas.contains_key(&node)
             {
-                self.set_standing(group, node, Standing::Former);
+                self.set_standing(set, node, Standing::Former);
             }
         }
         if is_last {
             self.recovered.inventoried.retain(|node| self.nodes.contains_key(node));
             self.recovered.inventoried.insert(node);
-            self.node_mut(node).groups_clock += 1;
+            self.node_mut(node).sets_clock += 1;
         }
     }
 
@@ -161,7 +164,7 @@ impl State {
     }
 
     pub fn salvage(&self, survivors: &BTreeSet<NodeId>, last_change_ms: Option<u64>) -> Salvage {
-        let is_kept = |group| self.groups[group].sources().any(|node| survivors.contains(&node));
+        let is_kept = |set| self.sets[set].sources().any(|node| survivors.contains(&node));
         let unkept =
             self.list("").filter(|it| !self.versions[&it.cells].shards.values().all(is_kept));
         let mut unkept: Vec<_> = unkept.map(|version| version.name.clone()).collect();

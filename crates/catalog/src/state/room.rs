@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, jobs::Purpose};
 use crate::{Disks, FIRST_USER, Input, Quota, Submission, Version};
 
-/// A quota may be overrun by this part of it.
+/// A quota may be exceeded by the quota divided by this.
 const SLACK: u64 = 10;
 /// The share of their size that cells from outside are expected to take.
 const USUAL_RATIO: f64 = 0.5;
@@ -78,7 +78,8 @@ impl State {
         theirs.map(|(_, running)| running.reservation.bytes).fold(0, u64::saturating_add)
     }
 
-    /// The room for versions in all, which falls as running jobs write.
+    /// The free space and the committed versions together, for one copy. It falls as running jobs
+    /// write, which shows how much they have written.
     fn capacity(&self, disks: Disks) -> u64 {
         disks.free_bytes / u64::from(self.copies) + self.charged_bytes
     }
@@ -99,7 +100,8 @@ impl State {
     pub(super) fn reserve(&self, job: &Submission, disks: Option<Disks>) -> Result<Reservation> {
         let bytes = self.estimate(job);
         if let Some(quota) = self.quota(&job.user).filter(|_| !job.is_admin) {
-            // Someone who has no room left can still look at the data.
+            // Unnamed results get the slack, so that a user whose quota is full can still look at
+            // the data.
             let most = if is_unnamed(&job.output) { with_slack(quota) } else { quota };
             let (used, reserved) = (self.account(&job.user).bytes, self.reserved_by(&job.user));
             let left = most.saturating_sub(used.saturating_add(reserved));

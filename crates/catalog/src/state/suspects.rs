@@ -91,11 +91,11 @@ impl State {
         self.suspects.nodes.insert(id, Suspicion { job, sanction });
         if sanction == Sanction::SetAside {
             // A cluster that cannot spare the node refuses the drain, and the node keeps its data.
-            drop(self.steer(id, Course::Drain, self.roster_stamp, silent));
+            drop(self.set_desired_state(id, Course::Drain, self.roster_stamp, silent));
         }
         // An operator's order from before this moment must not clear it.
         self.roster_stamp += 1;
-        self.node_mut(id).steered_at = self.roster_stamp;
+        self.node_mut(id).desired_state_stamp = self.roster_stamp;
         true
     }
 

@@ -1,4 +1,4 @@
-//! Letting go of what has been kept long enough.
+//! Dropping versions, work, uploads and labels once they have been kept for long enough.
 
 use halocline_core::{Digest, JobId, error};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,8 @@ enum Kept {
 }
 
 impl State {
-    /// All but versions that is kept for a period, each with the time at which that ends.
+    /// Everything other than versions that is kept for a period, each with the time at which its
+    /// period ends.
     fn deadlines(&self, retention: Retention) -> impl Iterator<Item = (u64, Kept)> {
         let work = self.reusable.iter().map(move |(&job, work)| {
             let period_ms = match work.purpose {

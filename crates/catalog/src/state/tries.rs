@@ -20,7 +20,8 @@ pub(super) struct Try {
     recipe: Digest,
     job: JobId,
     weight: usize,
-    /// Empty if the job committed, since its version says where the cells are now.
+    /// Where the job put its cells. It is empty if the job committed, since its version says where
+    /// the cells are now.
     placement: Arc<Placement>,
 }
 
@@ -41,7 +42,7 @@ impl State {
         self.tries.push_back(Try { recipe, job, weight, placement: Arc::new(placement) });
         let mut total: usize = self.tries.iter().map(|it| it.weight).sum();
         while total > MOST_SHARDS {
-            // Those that committed are the less likely to be tried again.
+            // Jobs that committed are dropped first, since they are less likely to be tried again.
             let spare = self.tries.iter().position(|it| it.placement.nodes().is_empty());
             total -= self.tries.remove(spare.unwrap_or(0)).expect("some try has weight").weight;
         }
@@ -53,8 +54,9 @@ impl State {
         self.tries = tries;
     }
 
-    /// The last try at a recipe, while its work or its version is kept. One that ran out of room is
-    /// passed over once a node has been added, or it would run out again.
+    /// The layout and placement of the last job with this key, while its work or its version is
+    /// kept. A job that ran out of room is ignored once a node has been added, because the same
+    /// placement would run out again.
     pub fn last_try(&self, recipe: Digest) -> Option<(&Layout, Placement)> {
         let Try { job, placement, .. } = self.tries.iter().find(|it| it.recipe == recipe)?;
         if let Some(Version { layout, cells, .. }) = self.made_by(*job) {

@@ -13,8 +13,23 @@ use super::{
 };
 use crate::{Account, Disks, NameUsage, Usage, UserUsage};
 
+/// What one name adds to the accounts and to the index of expiries.
+struct EntryInTotals {
+    owner: String,
+    account: Account,
+    expires_ms: Option<u64>,
+}
+
 impl Name {
-    fn account(&self) -> Account {
+    fn entry_in_totals(&self) -> EntryInTotals {
+        EntryInTotals {
+            owner: self.owner.clone(),
+            account: self.account(),
+            expires_ms: self.expires_ms,
+        }
+    }
+
+    pub(super) fn account(&self) -> Account {
         let current = self.current().map(|(_, entry)| entry.charge);
         let retained_bytes = self.bytes - current.unwrap_or(0);
         Account { arrays: current.is_some().into(), bytes: self.bytes, retained_bytes }
@@ -44,15 +59,17 @@ impl State {
     /// Every change to a name goes through here, which keeps the accounts and deadlines in step.
     pub(super) fn amend<T>(&mut self, name: &str, change: impl FnOnce(&mut Name) -> T) -> T {
         let record = self.names.entry(name.into()).or_default();
-        let before = (record.owner.clone(), record.account(), record.expires_ms);
+        let before = record.entry_in_totals();
         let result = change(record);
-        let after = (record.owner.clone(), record.account(), record.expires_ms);
-        if let Some(at_ms) = before.2 {
+        let after = record.entry_in_totals();
+        if let Some(at_ms) = before.expires_ms {
             self.expiring.remove(&(at_ms, name.into()));
         }
-        self.expiring.extend(after.2.map(|at_ms| (at_ms, name.into())));
-        self.post(before.0, before.1, |sum, part| sum - part);
-        self.post(after.0, after.1, |sum, part| sum + part);
+        if let Some(at_ms) = after.expires_ms {
+            self.expiring.insert((at_ms, name.into()));
+        }
+        self.post(before.owner, before.account, |sum, part| sum - part);
+        self.post(after.owner, after.account, |sum, part| sum + part);
         result
     }
 

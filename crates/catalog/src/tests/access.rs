@@ -167,13 +167,13 @@ const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 #[tokio::test(start_paused = true)]
 async fn an_expired_share_stays_expired_under_a_new_leader_whatever_the_date() {
     // It is read, or listed, the moment that it expires. Or else nobody looks for a while.
-    for witness in ["read", "list", "none"] {
+    for greeting in ["read", "list", "none"] {
         let mut rig = Rig::founded(6, 5).await;
         let (ranks, key) = (rig.by_rank().await, rig.share_for(60).await);
         rig.machines.iter().for_each(|machine| machine.set_clock_skew(-YEAR_MS));
         sleep(seconds(60)).await;
         let node = rig.node(ranks[1]);
-        match witness {
+        match greeting {
             "read" => assert_eq!(node.shared(key).await.unwrap_err().kind, Gone),
             "list" => assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, []),
             _ => sleep(seconds(2)).await,

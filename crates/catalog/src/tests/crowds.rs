@@ -23,7 +23,7 @@ async fn calls_during(rig: &Rig, work: impl Future) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hundreds_join_at_once_and_then_beat_about_a_hundred_times_a_second() {
+async fn hundreds_join_at_once_and_then_heartbeat_about_a_hundred_times_a_second() {
     let rig = crowd(8).await;
     let joining = rig.net.messages() / 2 / NODES as u64;
     assert!(joining <= 20, "joining took {joining} calls a node");
@@ -50,11 +50,11 @@ async fn a_new_leader_hears_from_all_in_a_few_calls_each_and_doubts_only_the_old
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_coordinator_is_missed_sooner_than_a_keeper() {
+async fn a_coordinator_is_missed_sooner_than_a_replica() {
     let mut rig = crowd(10).await;
     let ranks = rig.by_rank().await;
     let mut jobs = Vec::new();
-    // They are at every point of their slow beats.
+    // They are at every point of their slow heartbeats.
     for (index, &at) in ranks[10..30].iter().enumerate() {
         jobs.push(rig.node(at).submit(creation(&index.to_string(), "sst")).await.unwrap());
         rig.crash(at);
@@ -64,7 +64,7 @@ async fn a_coordinator_is_missed_sooner_than_a_keeper() {
         let is_moved = async || rig.node(ranks[0]).job(job.id).await.unwrap().fence > job.fence;
         until("a takeover", async || is_moved().await.then_some(())).await;
     }
-    // A keeper's beat and grace come to six seconds of simulated time.
+    // A replica's heartbeat and grace come to six seconds of simulated time.
     assert!(start.elapsed() < seconds(4), "the jobs moved after {:?}", start.elapsed());
 }
 
@@ -77,14 +77,14 @@ async fn a_new_leader_outlasts_the_rush_to_it_but_not_its_death() {
     };
     rig.crash(ranks[0]);
     until("an election", async || rig.node(ranks[1]).is_ready().await.ok()).await;
-    let [heir] = leading(&rig)[..] else { panic!("no one leader") };
-    rig.isolate(&[heir]);
+    let [successor] = leading(&rig)[..] else { panic!("no one leader") };
+    rig.isolate(&[successor]);
     sleep(seconds(4)).await;
-    assert_eq!(leading(&rig), [heir]);
+    assert_eq!(leading(&rig), [successor]);
 
-    rig.crash(heir);
+    rig.crash(successor);
     let start = Instant::now();
     until("another election", async || leading(&rig).pop()).await;
-    // Two beats of 400 nodes are eight seconds of simulated time, and half of that has passed.
+    // Two heartbeats of 400 nodes are eight seconds of simulated time, and half of that has passed.
     assert!(start.elapsed() < seconds(7), "it took {:?}", start.elapsed());
 }

@@ -81,7 +81,7 @@ async fn a_silent_coordinator_loses_its_job_and_is_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_silent_keeper_is_replaced_and_registers_again_on_return() {
+async fn a_long_silent_replica_is_replaced_and_registers_again_on_return() {
     let rig = Rig::founded(4, 6).await;
     let version = rig.create("sst", &[0, 1, 2]).await;
     let before = rig.receipts(&[2]);
@@ -89,8 +89,8 @@ async fn a_long_silent_keeper_is_replaced_and_registers_again_on_return() {
     sleep(rig.config.dead_after - seconds(5)).await;
     assert_eq!(rig.node(0).members().len(), 6);
     until("retirement", async || (rig.node(0).members().len() == 5).then_some(())).await;
-    let keepers = rig.node(0).locate(version.cells, None).await.unwrap().placement.keepers(0);
-    assert_eq!((keepers.len(), &keepers[3]), (4, rig.node(2).me()));
+    let replicas = rig.node(0).locate(version.cells, None).await.unwrap().placement.keepers(0);
+    assert_eq!((replicas.len(), &replicas[3]), (4, rig.node(2).me()));
 
     rig.net.heal();
     until("a new incarnation", async || (rig.receipts(&[2]) != before).then_some(())).await;

@@ -8,7 +8,7 @@ pub(crate) mod fixtures;
 mod founding;
 mod golden;
 mod losses;
-mod parting;
 mod recovery;
 mod restarts;
 mod rig;
+mod shutdown;

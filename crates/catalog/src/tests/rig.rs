@@ -129,20 +129,20 @@ impl Rig {
         nodes.iter().filter_map(|node| place(&node.peer.addr)).collect()
     }
 
-    pub fn receipts(&self, keepers: &[usize]) -> Vec<Receipt> {
+    pub fn receipts(&self, replicas: &[usize]) -> Vec<Receipt> {
         let receipt = |node: &Catalog| Receipt {
             node: node.me().id,
             incarnation: node.duties().borrow().as_ref().expect("it has registered").incarnation,
         };
-        keepers.iter().map(|&at| receipt(self.node(at))).collect()
+        replicas.iter().map(|&at| receipt(self.node(at))).collect()
     }
 
-    /// Commits a version of one shard, through its first keeper.
-    pub async fn create(&self, name: &str, keepers: &[usize]) -> Version {
-        let node = self.node(keepers[0]);
+    /// Commits a version of one shard, through its first replica.
+    pub async fn create(&self, name: &str, replicas: &[usize]) -> Version {
+        let node = self.node(replicas[0]);
         let request_id = format!("{name} at {}", self.net.messages());
         let job = node.submit(creation(&request_id, name)).await.unwrap();
-        let outcome = commit([self.receipts(keepers)]);
+        let outcome = commit([self.receipts(replicas)]);
         committed(node.finish(job.id, job.fence, outcome, Stats::default()).await.unwrap())
     }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::NodeId;
+use halocline_core::{NodeId, Peer};
 use parking_lot::Mutex;
 
 use crate::{Member, wire::Roster};
@@ -18,6 +18,12 @@ struct Known {
     stamp: u64,
     silent: BTreeSet<NodeId>,
     list: Arc<Vec<Member>>,
+}
+
+/// The parts of a [`Member`] that an update gives only when they change.
+struct Listed {
+    peer: Peer,
+    rack: Option<String>,
 }
 
 impl Members {
@@ -39,14 +45,20 @@ impl Members {
         if update.stamp < known.stamp || update.stamp == known.stamp && silent == known.silent {
             return;
         }
-        let kept = known.list.iter().filter(|_| !update.whole);
-        let kept = kept.map(|member| (member.rack.clone(), member.peer.clone()));
-        let new = update.registered.into_iter().map(|it| (update.racks.get(&it.id).cloned(), it));
-        let mut peers: BTreeMap<NodeId, _> = kept.chain(new).map(|it| (it.1.id, it)).collect();
-        for id in &update.retired {
-            peers.remove(id);
+        let mut nodes = BTreeMap::new();
+        if !update.whole {
+            for Member { peer, rack, .. } in known.list.iter().cloned() {
+                nodes.insert(peer.id, Listed { peer, rack });
+            }
         }
-        let list = peers.into_values().map(|(rack, peer)| Member {
+        for peer in update.registered {
+            let rack = update.racks.get(&peer.id).cloned();
+            nodes.insert(peer.id, Listed { peer, rack });
+        }
+        for id in &update.retired {
+            nodes.remove(id);
+        }
+        let list = nodes.into_values().map(|Listed { peer, rack }| Member {
             alive: !silent.contains(&peer.id),
             draining: update.draining.contains(&peer.id),
             sanction: update.suspects.get(&peer.id).copied(),

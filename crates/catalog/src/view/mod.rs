@@ -10,26 +10,26 @@
 //! | Anything else | Linearizable | Not at all |
 
 mod cache;
+mod coalescer;
 mod members;
-mod rounds;
 mod tokens;
 
 use std::sync::Arc;
 
 use cache::Cache;
+use coalescer::Coalescer;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};
 pub(crate) use members::Members;
-use rounds::Rounds;
 use tokens::Tokens;
 use tokio::time::Instant;
 
 use crate::{
-    LabelsRef, Located, Member, ShareKey, Version,
+    LabelsRef, Located, Member, ShareKey, SharedVersion, Version,
     link::Link,
     timeouts,
     wire::read::{
-        Consistency, Read, SharedVersion, {self},
+        Consistency, Read, {self},
     },
 };
 
@@ -49,11 +49,11 @@ pub(crate) struct View {
     locations: Cache<Located>,
     versions: Cache<Version>,
 
-    opens: Rounds<Digest, Version>,
-    locates: Rounds<Digest, Located>,
-    share_reads: Rounds<ShareKey, SharedVersion>,
-    clock_reads: Rounds<(), u64>,
-    token_reads: Rounds<(), ()>,
+    opens: Coalescer<Digest, Version>,
+    locates: Coalescer<Digest, Located>,
+    share_reads: Coalescer<ShareKey, SharedVersion>,
+    clock_reads: Coalescer<(), u64>,
+    token_reads: Coalescer<(), ()>,
 }
 
 impl View {
@@ -67,11 +67,11 @@ impl View {
             locations: Cache::new(read::LocateRecent::CONSISTENCY, CACHED_SHARDS),
             // Opening is linearizable, but the record that a name and number stand for is fixed.
             versions: Cache::new(Consistency::Immutable, CACHED_VERSIONS),
-            opens: Rounds::default(),
-            locates: Rounds::default(),
-            share_reads: Rounds::default(),
-            clock_reads: Rounds::default(),
-            token_reads: Rounds::default(),
+            opens: Coalescer::default(),
+            locates: Coalescer::default(),
+            share_reads: Coalescer::default(),
+            clock_reads: Coalescer::default(),
+            token_reads: Coalescer::default(),
         }
     }
 

@@ -1,7 +1,8 @@
-//! A node's copy of the tokens, and the lease under which it may believe it.
+//! A node's copy of the tokens, and the lease under which the node may trust that copy.
 //!
-//! Each heartbeat renews the lease, so checking a token usually costs no call. A revocation waits
-//! until every lease from before it has run out, so a node that is cut off cannot miss one.
+//! Each heartbeat renews the lease, so checking a token usually costs no request. A revocation
+//! waits until every earlier lease has run out, so even a node that is cut off stops accepting the
+//! token in time.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ pub(crate) struct Tokens(Mutex<Known>);
 struct Known {
     stamp: u64,
     tokens: BTreeMap<Digest, Token>,
-    /// When the leader was last asked and had this stamp.
+    /// When this node sent the latest request whose reply confirmed `stamp`.
     confirmed: Option<Instant>,
     /// The newest stamp that has been heard of.
     newest: u64,
@@ -33,7 +34,7 @@ impl Tokens {
         self.0.lock().stamp
     }
 
-    /// Takes the leader's answer to a question that was put at `asked`.
+    /// Takes in the leader's reply to a request that was sent at `asked`.
     pub fn hear(&self, asked: Instant, stamp: u64, tokens: Option<Vec<Token>>) {
         let mut known = self.0.lock();
         known.newest = known.newest.max(stamp);
@@ -53,7 +54,7 @@ impl Tokens {
         known.user(hash).filter(|_| holds && known.stamp == known.newest)
     }
 
-    /// A token's holder, if this copy has it and no newer one has been heard of.
+    /// A token's user, even if the lease has run out, unless this copy is known to be out of date.
     pub fn undisputed(&self, hash: Digest) -> Option<User> {
         let known = self.0.lock();
         known.user(hash).filter(|_| known.stamp == known.newest)

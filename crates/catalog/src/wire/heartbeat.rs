@@ -8,18 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::{Duties, raft::Position, state::RosterUpdate};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Beat {
+pub(crate) struct Heartbeat {
     /// The stamp of the node's copy of the list of members.
     pub roster_stamp: u64,
     /// Whether the node takes part in consensus. That needs a log, and a direct link to the leader.
     pub seated: bool,
     /// Whether its disk is so full that its log is using up the room kept in reserve.
-    pub cramped: bool,
+    pub low_on_space: bool,
     /// Whether its last few heartbeats got no reply. A node that cannot hear the leader does not
     /// count as alive.
-    pub deaf: bool,
+    pub gets_no_replies: bool,
     /// Whether it is about to stop, and so should count as silent already.
-    pub parting: bool,
+    pub shutdown: bool,
     pub free_bytes: u64,
     pub total_bytes: u64,
     /// Identifies the file system, so that one which several nodes share is counted once.
@@ -33,7 +33,7 @@ pub(crate) struct Beat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Orders {
+pub(crate) struct HeartbeatReply {
     /// None if the node must register again.
     pub duties: Option<Duties>,
     /// Whether the catalog has enough voters to be used.

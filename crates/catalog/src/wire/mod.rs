@@ -9,7 +9,7 @@ mod voters;
 
 use bytes::Bytes;
 use halocline_core::{Error, NodeId, Peer};
-pub(crate) use heartbeat::{Beat, Orders, Roster};
+pub(crate) use heartbeat::{Heartbeat, HeartbeatReply, Roster};
 use serde::{Deserialize, Serialize};
 pub(crate) use voters::{Message, Rejected, Report, SnapshotPart};
 
@@ -41,10 +41,10 @@ pub(crate) enum Request {
     /// The reply is the other node's greeting.
     Hello(Greeting),
     Voter(Message),
-    Leader(Errand),
-    Recovery(recovery::Order),
+    Leader(LeaderRequest),
+    Recovery(recovery::RecoveryRequest),
     /// An encoded envelope to pass on to the leader, whose reply is passed back unchanged.
-    Relay(Bytes),
+    Proxy(Bytes),
 }
 
 /// What a node knows of the cluster.
@@ -78,9 +78,9 @@ pub(crate) struct Leader {
 
 /// A request that only the leader can answer.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Errand {
-    /// The reply is a [`Orders`].
-    Beat(Beat),
+pub(crate) enum LeaderRequest {
+    /// The reply is a [`HeartbeatReply`].
+    Heartbeat(Heartbeat),
     /// Commits an empty entry. The reply is that entry's [`Position`].
     Barrier,
     Write(Change),

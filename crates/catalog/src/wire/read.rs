@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use self::Consistency::{Immutable, Linearizable, Stale};
 use crate::{
-    Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, Share, ShareFilter, ShareKey,
-    Token, User, Version, timeouts,
+    Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, ShareFilter, ShareKey,
+    ShareList, SharedVersion, Token, UsagePage, User, Version, timeouts,
 };
 
 /// What a read promises about the age of its reply, which decides whether a node may cache it.
@@ -138,31 +138,4 @@ pub(crate) struct TokenUpdate {
     pub stamp: u64,
     /// Every token, unless the caller's copy has this stamp already.
     pub tokens: Option<Vec<Token>>,
-}
-
-/// Some shares, and the time against which to read their expiries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShareList {
-    /// The catalog's [clock](crate::Catalog::clock_ms).
-    pub clock_ms: u64,
-    /// The shares, with the soonest to expire first.
-    pub shares: Vec<Share>,
-}
-
-/// What a share gives access to.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SharedVersion {
-    /// The user who made the share.
-    pub user: String,
-    /// The version that may be read.
-    pub version: Version,
-}
-
-/// One page of a list of names and their space.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UsagePage {
-    /// The names, in order.
-    pub names: Vec<NameUsage>,
-    /// Whether other names follow the last.
-    pub has_more: bool,
 }

@@ -9,7 +9,7 @@ use super::Report;
 use crate::Salvage;
 
 /// One of the requests of a recovery.
-pub(crate) trait RecoveryCall: Into<Order> {
+pub(crate) trait RecoveryCall: Into<RecoveryRequest> {
     type Reply: Serialize + DeserializeOwned;
 }
 
@@ -17,7 +17,7 @@ macro_rules! calls {
     ($($name:ident -> $reply:ty,)*) => {
         /// Any [`RecoveryCall`], as it is sent.
         #[derive(Serialize, Deserialize)]
-        pub(crate) enum Order {
+        pub(crate) enum RecoveryRequest {
             $($name($name),)*
         }
 
@@ -26,7 +26,7 @@ macro_rules! calls {
                 type Reply = $reply;
             }
 
-            impl From<$name> for Order {
+            impl From<$name> for RecoveryRequest {
                 fn from(call: $name) -> Self {
                     Self::$name(call)
                 }

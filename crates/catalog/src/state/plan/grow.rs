@@ -10,7 +10,8 @@ use crate::{GroupId, timeouts};
 const FAR_SHORT: f64 = 0.8;
 
 impl Planner<'_> {
-    /// Has new nodes take places in turn, each until no move is worth making.
+    /// Lets the new nodes take turns at taking over replicas, until no move to them is worth
+    /// making.
     pub fn grow(&mut self, clock_ms: u64) {
         let state = self.state;
         if state.growing.values().any(|since_ms| clock_ms < since_ms + timeouts::GROW_AFTER_MS) {
@@ -23,17 +24,20 @@ impl Planner<'_> {
             if self.queues.get(&to).is_none_or(Queue::is_full) {
                 continue;
             }
-            // The nodes with the most in all nearly always have something to give.
+            // The first measure is the total, and the nodes that are fullest by it nearly always
+            // have something to give.
             let measures = (0..self.loads().measures()).inspect(|_| choices += 1);
             let mut offers = measures.map(|measure| self.offers(measure, to));
             match offers.find(|offers| !offers.is_empty()) {
                 Some(offers) => {
                     let has_begun = offers.into_iter().any(|(id, from)| {
-                        self.is_healthy(&state.groups[&id]) && self.try_move(id, from, to)
+                        self.is_healthy(&state.sets[&id]) && self.try_move(id, from, to)
                     });
-                    waiting.extend(has_begun.then_some(to));
+                    if has_begun {
+                        waiting.push_back(to);
+                    }
                 }
-                None if self.queues[&to].groups == 0 => {
+                None if self.queues[&to].sets == 0 => {
                     let step = self.split_for(to).unwrap_or(Step::Grown(to));
                     self.steps.push(step);
                 }
@@ -42,26 +46,27 @@ impl Planner<'_> {
         }
     }
 
-    /// Splits the largest group of the fullest nodes, if a node that is far short of its share could
-    /// take half. A small cluster has few sets of nodes, and so only a few large groups.
+    /// Splits the largest replica set of the fullest nodes, if a node that is far short of its
+    /// share could take half. A small cluster has few sets of nodes, and so only a few large
+    /// replica sets.
     fn split_for(&mut self, to: NodeId) -> Option<Step> {
         let (state, room) = (self.state, self.queues[&to].room);
         let places = self.donors(0, to).into_iter().flat_map(|from| {
-            state.places_of(from).into_iter().map(move |id| (from, id, &state.groups[&id]))
+            state.places_of(from).into_iter().map(move |id| (from, id, &state.sets[&id]))
         });
         let places: Vec<_> =
             places.filter(|&(from, id, _)| !self.crowds(id, Some(from), to)).collect();
         let loads = self.loads();
-        let (_, id, group) = places
+        let (_, id, set) = places
             .into_iter()
-            .filter(|(from, _, group)| {
+            .filter(|(from, _, set)| {
                 let gap = loads.bytes(*from) - loads.bytes(to);
-                let is_useful = group.bytes / 2 < room.min(gap as u64) && !group.has_member(to);
-                is_useful && state.can_split(group)
+                let is_useful = set.bytes / 2 < room.min(gap as u64) && !set.has_member(to);
+                is_useful && state.can_split(set)
             })
-            .max_by_key(|(.., group)| group.bytes)?;
+            .max_by_key(|(.., set)| set.bytes)?;
         (loads.fullness(to)(0, 0.0) < FAR_SHORT)
-            .then_some(Step::Split { group: id, epoch: group.epoch })
+            .then_some(Step::Split { set: id, epoch: set.epoch })
     }
 
     /// The fullest nodes by a measure, and the fullest in the new node's rack: with three racks,
@@ -79,12 +84,12 @@ impl Planner<'_> {
     fn offers(&mut self, measure: usize, to: NodeId) -> Vec<(GroupId, NodeId)> {
         let (state, mut offers) = (self.state, Vec::new());
         for from in self.donors(measure, to) {
-            for &id in &state.nodes[&from].groups {
-                let group = &state.groups[&id];
-                let is_its = group.home.is_none() && group.destination().any(|it| it == from);
+            for &id in &state.nodes[&from].sets {
+                let set = &state.sets[&id];
+                let is_its = set.target.is_none() && set.destination().any(|it| it == from);
                 let is_welcome =
                     !self.members(id).any(|it| it == to) && !self.crowds(id, Some(from), to);
-                if is_its && is_welcome && self.queues[&to].fits(group) {
+                if is_its && is_welcome && self.queues[&to].fits(set) {
                     offers.extend(self.loads().gain(id, from, to).map(|gain| (gain, id, from)));
                 }
             }

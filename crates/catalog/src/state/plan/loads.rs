@@ -1,7 +1,8 @@
-//! How evenly the nodes are loaded, and what a move would do for that.
+//! How evenly the nodes are loaded, and how much a move would help.
 //!
-//! A job waits for its slowest node, so the largest arrays are each measured, as well as the total.
-//! Every move lowers the sum, over measures and nodes, of load squared over fair load.
+//! A job waits for its slowest node, so it is not enough to even out the total. Load is measured in
+//! several ways: the total is one *measure*, and each of the largest arrays is another. Every move
+//! lowers the sum, over measures and nodes, of the load squared divided by the fair load.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -30,14 +31,22 @@ pub fn share(state: &State) -> impl Fn(NodeId) -> f64 {
     move |node| weight(node) / total
 }
 
-/// Loads as they will be once every move is over and every stray is home.
+/// The loads as they will be once every move is over, and every temporary set has reached its
+/// target.
 pub struct Loads {
-    /// Each staying node's share, and its bytes by each measure. The first is the total.
-    nodes: BTreeMap<NodeId, (f64, Vec<f64>)>,
+    /// The nodes that take data.
+    nodes: BTreeMap<NodeId, NodeLoad>,
     /// Each measure's bytes, counting every copy.
     totals: Vec<f64>,
-    /// Each home's bytes, by the measures that have any there.
+    /// For each target set, the measures that it has bytes of, and how many.
     parts: BTreeMap<GroupId, Vec<(usize, f64)>>,
+}
+
+struct NodeLoad {
+    /// The fraction of all data that the node should keep.
+    share: f64,
+    /// Its bytes by each measure. The first measure is the total.
+    loads: Vec<f64>,
 }
 
 impl Loads {
@@ -45,73 +54,80 @@ impl Loads {
         let arrays = largest_arrays(state);
         let mut parts = BTreeMap::<_, Vec<(usize, f64)>>::new();
         let mut add = |measure, id: GroupId, bytes: f64| {
-            let home = parts.entry(state.groups[&id].home.unwrap_or(id)).or_default();
-            match home.last_mut() {
+            let target = parts.entry(state.sets[&id].target.unwrap_or(id)).or_default();
+            match target.last_mut() {
                 Some((last, sum)) if *last == measure => *sum += bytes,
-                _ => home.push((measure, bytes)),
+                _ => target.push((measure, bytes)),
             }
         };
-        state.groups.iter().for_each(|(&id, group)| add(0, id, group.bytes as f64));
+        state.sets.iter().for_each(|(&id, set)| add(0, id, set.bytes as f64));
         for (measure, (stored, bytes)) in (1..).zip(&arrays) {
             let scale = *bytes as f64 / stored.version.stored_bytes as f64;
             for (&index, id) in &stored.shards {
-                let shard = state.groups[id].shards[&stored.version.cells.shard(index)];
+                let shard = state.sets[id].shards[&stored.version.cells.shard(index)];
                 add(measure, *id, shard.bytes as f64 * scale);
             }
         }
 
         let (share, mut totals) = (share(state), vec![0.0; 1 + arrays.len()]);
-        let nodes = state.staying().map(|id| (id, (share(id), totals.clone()))).collect();
+        let nodes = state
+            .staying()
+            .map(|id| (id, NodeLoad { share: share(id), loads: totals.clone() }))
+            .collect();
         for &(measure, bytes) in parts.values().flatten() {
             totals[measure] += bytes * f64::from(state.copies);
         }
         let mut loads = Self { nodes, totals, parts };
-        for (&id, group) in state.groups.iter().filter(|(_, group)| group.home.is_none()) {
-            group.destination().for_each(|node| loads.add(id, node, 1.0));
+        for (&id, set) in state.sets.iter().filter(|(_, set)| set.target.is_none()) {
+            set.destination().for_each(|node| loads.add(id, node, 1.0));
         }
         loads
     }
 
-    /// Adds a number of copies of a group, which may be negative, to a node.
-    pub fn add(&mut self, group: GroupId, node: NodeId, copies: f64) {
-        if let Some((parts, (_, loads))) = self.parts.get(&group).zip(self.nodes.get_mut(&node)) {
+    /// Adds a number of copies of a replica set, which may be negative, to a node.
+    pub fn add(&mut self, set: GroupId, node: NodeId, copies: f64) {
+        if let Some((parts, NodeLoad { loads, .. })) =
+            self.parts.get(&set).zip(self.nodes.get_mut(&node))
+        {
             parts.iter().for_each(|&(measure, bytes)| loads[measure] += copies * bytes);
         }
     }
 
-    fn parts(&self, group: GroupId) -> &[(usize, f64)] {
-        self.parts.get(&group).map_or(&[], Vec::as_slice)
+    fn parts(&self, set: GroupId) -> &[(usize, f64)] {
+        self.parts.get(&set).map_or(&[], Vec::as_slice)
     }
 
     /// A node's load over its fair load, once it has this many more bytes.
     pub fn fullness(&self, node: NodeId) -> impl Fn(usize, f64) -> f64 {
         let known = self.nodes.get(&node);
         move |measure, more| {
-            known.map_or(f64::MAX, |(share, loads)| {
+            known.map_or(f64::MAX, |NodeLoad { share, loads }| {
                 (loads[measure] + more) / (share * self.totals[measure]).max(1.0)
             })
         }
     }
 
-    /// What it costs for a node to take (1) a copy of a group, or saves for it to give one up (-1).
-    pub fn price(&self, group: GroupId, node: NodeId, copies: f64) -> f64 {
+    /// What it costs for a node to take (1) a copy of a replica set, or saves for it to give one up
+    /// (-1).
+    pub fn price(&self, set: GroupId, node: NodeId, copies: f64) -> f64 {
         let fullness = self.fullness(node);
         let term =
             |&(measure, bytes): &(usize, f64)| bytes * fullness(measure, copies * bytes / 2.0);
-        self.parts(group).iter().map(term).sum()
+        self.parts(set).iter().map(term).sum()
     }
 
-    /// What a move gains, unless that is too little or takes its target well past its share.
-    pub fn gain(&self, group: GroupId, from: NodeId, to: NodeId) -> Option<f64> {
-        let parts = self.parts(group);
+    /// What a move gains, unless that is too little or takes the receiving node well past its
+    /// share.
+    pub fn gain(&self, set: GroupId, from: NodeId, to: NodeId) -> Option<f64> {
+        let parts = self.parts(set);
         let least = LEAST_GAP * parts.iter().map(|(_, bytes)| bytes).sum::<f64>();
-        let gain = self.price(group, from, -1.0) - self.price(group, to, 1.0);
+        let gain = self.price(set, from, -1.0) - self.price(set, to, 1.0);
         (gain > least && self.fullness(to)(0, parts[0].1 / 2.0) < 1.0).then_some(gain)
     }
 
     /// All that a staying node has.
     pub fn bytes(&self, node: NodeId) -> f64 {
-        self.nodes[&node].1[0]
+        self.nodes[&node].loads[0]
     }
 
     pub fn measures(&self) -> usize {
@@ -120,7 +136,8 @@ impl Loads {
 
     /// The nodes that are fullest by one measure, of those that pass a test.
     pub fn donors(&self, measure: usize, test: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let loads = self.nodes.iter().map(|(&id, (share, loads))| (loads[measure] / share, id));
+        let loads =
+            self.nodes.iter().map(|(&id, NodeLoad { share, loads })| (loads[measure] / share, id));
         let mut loads: Vec<_> = loads.filter(|&(_, id)| test(id)).collect();
         if loads.len() > DONORS {
             loads.select_nth_unstable_by(DONORS, |a, b| b.0.total_cmp(&a.0));
@@ -129,7 +146,8 @@ impl Loads {
     }
 }
 
-/// Large versions that lie differently, each with the bytes of all those that lie as it does.
+/// The largest versions, leaving out any whose shards are in the same sets as another's. Each comes
+/// with the total bytes of the versions that are placed as it is.
 fn largest_arrays(state: &State) -> Vec<(&Stored, u64)> {
     let mut versions: Vec<&Stored> = state.versions.values().map(AsRef::as_ref).collect();
     versions.retain(|stored| stored.version.stored_bytes > 0);

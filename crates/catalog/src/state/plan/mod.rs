@@ -1,9 +1,10 @@
-//! Deciding which node copies which group next: repair, then drains, strays, racks and new nodes.
+//! Deciding which node copies which replica set next. Repair comes first, and then drains,
+//! temporary sets, crowded racks and new nodes.
 //!
-//! Data moves only to a new node, off one that is draining or has no room to repair it, home from a
-//! stand-in, or out of a crowded rack. An uneven load alone moves nothing, so no job can set a
-//! cluster churning. Each round is planned afresh from the state, does a bounded amount, and costs
-//! little when there is nothing to do.
+//! Data moves only for those reasons, or off a node that has no room to repair it. An uneven load
+//! alone moves nothing, so no job can make a cluster move data without end. Each round is planned
+//! afresh from the state, does a bounded amount of work, and costs little when there is nothing to
+//! do.
 
 mod grow;
 mod loads;
@@ -15,20 +16,21 @@ use halocline_platform::Space;
 use loads::Loads;
 pub(super) use loads::share;
 
-use super::{State, Step, groups::Group};
+use super::{State, Step, sets::ReplicaSetRecord};
 use crate::{GroupId, Racks, Standing};
 
 /// How often one round may look over every node, for each kind of work.
 const CHOICES: usize = 256;
-/// A node copies one group at a time. It is given the next early, and more only if they are small.
-const QUEUE_GROUPS: std::ops::Range<usize> = 2..16;
+/// A node copies one replica set at a time. It is given the next early, and more only if they are
+/// small.
+const QUEUE_SETS: std::ops::Range<usize> = 2..16;
 const QUEUE_BYTES: u64 = 256 << 20;
 /// The free space that moves leave for jobs and the catalog, on all but small disks.
 const MARGIN_BYTES: u64 = 2 << 30;
 
 /// What a live node has to copy, and the room that it has.
 struct Queue {
-    groups: usize,
+    sets: usize,
     bytes: u64,
     /// How much more it can take.
     room: u64,
@@ -36,15 +38,15 @@ struct Queue {
 
 impl Queue {
     fn is_full(&self) -> bool {
-        self.groups >= if self.bytes < QUEUE_BYTES { QUEUE_GROUPS.end } else { QUEUE_GROUPS.start }
+        self.sets >= if self.bytes < QUEUE_BYTES { QUEUE_SETS.end } else { QUEUE_SETS.start }
     }
 
-    fn fits(&self, group: &Group) -> bool {
-        self.bytes + group.bytes < self.room
+    fn fits(&self, set: &ReplicaSetRecord) -> bool {
+        self.bytes + set.bytes < self.room
     }
 
-    fn push(&mut self, group: &Group) {
-        (self.groups, self.bytes) = (self.groups + 1, self.bytes + group.bytes);
+    fn push(&mut self, set: &ReplicaSetRecord) {
+        (self.sets, self.bytes) = (self.sets + 1, self.bytes + set.bytes);
     }
 }
 
@@ -52,9 +54,9 @@ struct Planner<'a> {
     state: &'a State,
     racks: &'a Racks,
     queues: BTreeMap<NodeId, Queue>,
-    /// Worked out when first needed, since that reads every group.
+    /// Worked out when first needed, since that reads every replica set.
     loads: Option<Loads>,
-    /// The members that each group gains in this round.
+    /// The members that each replica set gains in this round.
     gains: BTreeMap<GroupId, Vec<NodeId>>,
     steps: Vec<Step>,
 }
@@ -70,7 +72,7 @@ impl State {
     ) -> Vec<Step> {
         let racks = &self.racks();
         let is_still =
-            self.restless.is_empty() && self.draining.is_empty() && self.growing.is_empty();
+            self.unsettled.is_empty() && self.draining.is_empty() && self.growing.is_empty();
         if is_still && self.crowded(racks).next().is_none() {
             return Vec::new();
         }
@@ -81,30 +83,31 @@ impl State {
         planner.repair();
         planner.repair_elsewhere(lacks_room);
         planner.drain();
-        planner.fold();
+        planner.move_temporary_sets();
         planner.separate();
         planner.grow(clock_ms);
         planner.steps
     }
 
     fn queues(&self, disks: Vec<(NodeId, Space)>) -> BTreeMap<NodeId, Queue> {
-        // Groups count a brick once for each version that shares it, so room must be counted alike.
+        // A set's size counts a brick once for each version that shares it, so free space is scaled
+        // up by the same factor.
         let counted: f64 = disks.iter().map(|(id, _)| self.nodes[id].bytes as f64).sum();
         let used: f64 =
             disks.iter().map(|(_, disk)| disk.total.saturating_sub(disk.free) as f64).sum();
         let sharing = (counted / used.max(1.0)).max(1.0);
         let queue = |(id, Space { free, total })| {
             let room = free.saturating_sub((total / 16).min(MARGIN_BYTES));
-            (id, Queue { groups: 0, bytes: 0, room: (room as f64 * sharing) as u64 })
+            (id, Queue { sets: 0, bytes: 0, room: (room as f64 * sharing) as u64 })
         };
         disks.into_iter().map(queue).collect()
     }
 }
 
 impl<'a> Planner<'a> {
-    fn restless(&self) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
+    fn unsettled(&self) -> impl Iterator<Item = (GroupId, &'a ReplicaSetRecord)> + use<'a> {
         let state = self.state;
-        state.restless.iter().map(|&id| (id, state.groups[&id].as_ref()))
+        state.unsettled.iter().map(|&id| (id, state.sets[&id].as_ref()))
     }
 
     fn loads(&mut self) -> &mut Loads {
@@ -113,17 +116,17 @@ impl<'a> Planner<'a> {
 
     /// Counts what is under way, and ends what is over or cannot finish.
     fn review(&mut self) {
-        for (id, group) in self.restless() {
-            for node in group.with(Standing::Filling).chain(group.with(Standing::Arriving)) {
-                self.queues.entry(node).and_modify(|queue| queue.push(group));
+        for (id, set) in self.unsettled() {
+            for node in set.with(Standing::Filling).chain(set.with(Standing::Arriving)) {
+                self.queues.entry(node).and_modify(|queue| queue.push(set));
             }
             let is_unfit = |node| {
                 self.state.draining.contains(&node)
                     || self.queues.get(&node).is_some_and(|queue| queue.room == 0)
             };
-            if group.with(Standing::Arriving).any(is_unfit) {
-                self.steps.push(Step::Abandon { group: id, epoch: group.epoch });
-            } else if self.state.needs_review(group) {
+            if set.with(Standing::Arriving).any(is_unfit) {
+                self.steps.push(Step::Abandon { set: id, epoch: set.epoch });
+            } else if self.state.needs_review(set) {
                 self.steps.push(Step::Review(id));
             }
         }
@@ -133,20 +136,21 @@ impl<'a> Planner<'a> {
     fn repair(&mut self) {
         let state = self.state;
         let mut short: Vec<_> =
-            self.restless().filter(|(_, group)| group.vacancies(state.copies) > 0).collect();
-        short.sort_by_cached_key(|(_, group)| {
-            let safe = group.with(Standing::Settled).filter(|node| self.queues.contains_key(node));
-            (safe.count(), group.home.is_some())
+            self.unsettled().filter(|(_, set)| set.vacancies(state.copies) > 0).collect();
+        short.sort_by_cached_key(|(_, set)| {
+            let safe = set.with(Standing::Settled).filter(|node| self.queues.contains_key(node));
+            (safe.count(), set.target.is_some())
         });
-        let senders: BTreeSet<_> = short.iter().flat_map(|(_, group)| group.members()).collect();
+        let senders: BTreeSet<_> = short.iter().flat_map(|(_, set)| set.members()).collect();
         let places =
             short.into_iter().flat_map(|it| std::iter::repeat_n(it, it.1.vacancies(state.copies)));
-        for (id, group) in places.take(CHOICES) {
-            let home: Vec<_> = group.home.iter().flat_map(|&home| self.members(home)).collect();
+        for (id, set) in places.take(CHOICES) {
+            let target: Vec<_> =
+                set.target.iter().flat_map(|&target| self.members(target)).collect();
             let to = self.cheapest(id, None, |node, queue, crowds| {
-                let is_poor = (state.draining.contains(&node), !queue.fits(group));
+                let is_poor = (state.draining.contains(&node), !queue.fits(set));
                 // A former member that has come back probably has the shards already.
-                let is_strange = (!group.keepers.contains_key(&node), !home.contains(&node));
+                let is_strange = (!set.replicas.contains_key(&node), !target.contains(&node));
                 Some((is_poor, crowds, is_strange, queue.bytes, senders.contains(&node)))
             });
             if let Some(to) = to {
@@ -160,12 +164,12 @@ impl<'a> Planner<'a> {
     fn repair_elsewhere(&mut self, lacks_room: impl Fn(NodeId) -> bool) {
         let state = self.state;
         let stuck =
-            self.restless().filter(|(_, it)| it.leaving.is_none()).filter_map(|(id, it)| {
+            self.unsettled().filter(|(_, it)| it.leaving.is_none()).filter_map(|(id, it)| {
                 Some((id, it, it.with(Standing::Filling).find(|&node| lacks_room(node))?))
             });
-        for (id, group, from) in stuck.take(CHOICES) {
+        for (id, set, from) in stuck.take(CHOICES) {
             let to = self.cheapest(id, Some(from), |node, queue, crowds| {
-                let can_take = takes(state, node, queue, group) && !lacks_room(node);
+                let can_take = takes(state, node, queue, set) && !lacks_room(node);
                 can_take.then_some((crowds, queue.bytes))
             });
             if let Some(to) = to {
@@ -174,20 +178,21 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Moves draining nodes' places to the nodes that are least loaded. Strays go home instead.
+    /// Moves the replicas on draining nodes to the least loaded nodes. A temporary set moves to a
+    /// member of its target instead.
     fn drain(&mut self) {
         let state = self.state;
         let places = |&node| state.places_of(node).into_iter().map(move |id| (id, node));
         let is_free = |(id, from): &(GroupId, NodeId)| {
-            let group = &state.groups[id];
-            let follows = |home| state.groups[&home].has_member(*from);
-            group.leaving.is_none() && !group.home.is_some_and(follows)
+            let set = &state.sets[id];
+            let follows = |target| state.sets[&target].has_member(*from);
+            set.leaving.is_none() && !set.target.is_some_and(follows)
         };
         for (id, from) in state.draining.iter().flat_map(places).filter(is_free).take(CHOICES) {
-            let group = &state.groups[&id];
-            let to = self.way_home(group).map(|(_, to)| to).or_else(|| {
+            let set = &state.sets[&id];
+            let to = self.next_move_to_target(set).map(|(_, to)| to).or_else(|| {
                 self.cheapest(id, Some(from), |node, queue, crowds| {
-                    takes(state, node, queue, group).then_some(crowds)
+                    takes(state, node, queue, set).then_some(crowds)
                 })
             });
             if let Some(to) = to {
@@ -196,26 +201,28 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Moves strays towards their homes, one member at a time.
-    fn fold(&mut self) {
-        for (id, group) in self.restless() {
-            if let Some((from, to)) = self.way_home(group).filter(|_| self.is_healthy(group)) {
+    /// Moves temporary sets to the members of their targets, one member at a time.
+    fn move_temporary_sets(&mut self) {
+        for (id, set) in self.unsettled() {
+            if let Some((from, to)) = self.next_move_to_target(set).filter(|_| self.is_healthy(set))
+            {
                 self.try_move(id, from, to);
             }
         }
     }
 
-    /// Moves one member of each crowded group, from its fullest node, to a rack that has room.
+    /// Moves one member of each crowded replica set, from its fullest node, to a rack that has
+    /// room.
     fn separate(&mut self) {
         let (state, racks) = (self.state, self.racks);
         let ready =
             state.crowded(racks).filter(|(_, it)| it.leaving.is_none() && self.is_healthy(it));
-        for (id, group) in ready.take(CHOICES).collect::<Vec<_>>() {
-            let surplus = group.members().filter(|&node| racks.crowds(node, group.members()));
+        for (id, set) in ready.take(CHOICES).collect::<Vec<_>>() {
+            let surplus = set.members().filter(|&node| racks.crowds(node, set.members()));
             let loads = self.loads();
             let from = surplus.max_by(|&a, &b| loads.bytes(a).total_cmp(&loads.bytes(b)));
             let to = self.cheapest(id, from, |node, queue, crowds| {
-                (!crowds && takes(state, node, queue, group)).then_some(())
+                (!crowds && takes(state, node, queue, set)).then_some(())
             });
             if let Some((from, to)) = from.zip(to) {
                 self.try_move(id, from, to);
@@ -223,38 +230,40 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// A member of a stray that its home lacks, and a settled member of that home to replace it.
-    fn way_home(&self, group: &Group) -> Option<(NodeId, NodeId)> {
-        let home = &self.state.groups[&group.home?];
+    /// The next move of a temporary set: from one of its members that the target lacks, to a
+    /// settled member of the target.
+    fn next_move_to_target(&self, set: &ReplicaSetRecord) -> Option<(NodeId, NodeId)> {
+        let target = &self.state.sets[&set.target?];
         let is_ready = |node: &NodeId| {
-            let queue = self.queues.get(node).filter(|_| home.leaving != Some(*node));
-            !group.has_member(*node) && queue.is_some_and(|it| takes(self.state, *node, it, group))
+            let queue = self.queues.get(node).filter(|_| target.leaving != Some(*node));
+            !set.has_member(*node) && queue.is_some_and(|it| takes(self.state, *node, it, set))
         };
-        let to = home.with(Standing::Settled).find(is_ready)?;
-        let astray = group.members().filter(|&node| !home.has_member(node));
-        Some((astray.min_by_key(|&node| !self.racks.are_together(node, to))?, to))
+        let to = target.with(Standing::Settled).find(is_ready)?;
+        let off_target = set.members().filter(|&node| !target.has_member(node));
+        Some((off_target.min_by_key(|&node| !self.racks.are_together(node, to))?, to))
     }
 
-    /// A group's members, and those that are about to be.
+    /// A replica set's members, and those that are about to be.
     fn members(&self, id: GroupId) -> impl Iterator<Item = NodeId> {
-        let group = &self.state.groups[&id];
+        let set = &self.state.sets[&id];
         let gains = self.gains.get(&id).into_iter().flatten().copied();
-        group.members().chain(group.with(Standing::Arriving)).chain(gains)
+        set.members().chain(set.with(Standing::Arriving)).chain(gains)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.
     fn crowds(&self, id: GroupId, from: Option<NodeId>, to: NodeId) -> bool {
-        let leaving = [from, self.state.groups[&id].leaving];
+        let leaving = [from, self.state.sets[&id].leaving];
         self.racks.crowds(to, self.members(id).filter(|&node| !leaving.contains(&Some(node))))
     }
 
-    fn is_healthy(&self, group: &Group) -> bool {
-        group.is_settled(self.state.copies)
-            && group.members().all(|node| self.queues.contains_key(&node))
+    fn is_healthy(&self, set: &ReplicaSetRecord) -> bool {
+        set.is_settled(self.state.copies)
+            && set.members().all(|node| self.queues.contains_key(&node))
     }
 
-    /// The live outsider with the lowest rank, and among those the one that loads stay evenest on.
-    /// `rank` is also told whether the node [`crowds`](Self::crowds).
+    /// Chooses a live node that is not in the set. It takes the lowest `rank`, and among equals the
+    /// node that keeps the loads most even. `rank` is also told whether the node
+    /// [`crowds`](Self::crowds) its rack.
     fn cheapest<R: Ord>(
         &mut self,
         id: GroupId,
@@ -268,16 +277,17 @@ impl<'a> Planner<'a> {
             .filter_map(|(&node, queue)| Some((rank(node, queue, crowds(node))?, node)))
             .collect();
         let best = ranked.iter().map(|(rank, _)| rank).min()?;
-        let (home, loads) = (self.state.groups[&id].home.unwrap_or(id), self.loads());
+        let (target, loads) = (self.state.sets[&id].target.unwrap_or(id), self.loads());
         let level = ranked.iter().filter(|(rank, _)| rank == best);
-        let priced = level.map(|&(_, node)| (loads.price(home, node, 1.0), node));
+        let priced = level.map(|&(_, node)| (loads.price(target, node, 1.0), node));
         priced.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, node)| node)
     }
 
-    /// Starts a move, unless it has to wait for the group or for its target.
+    /// Starts a move, unless it has to wait for the replica set or for the node that is to receive
+    /// it.
     fn try_move(&mut self, id: GroupId, from: NodeId, to: NodeId) -> bool {
         let is_free = !self.gains.contains_key(&id) && !self.queues[&to].is_full();
-        let can_start = is_free && self.state.can_move(&self.state.groups[&id], from, to);
+        let can_start = is_free && self.state.can_move(&self.state.sets[&id], from, to);
         if can_start {
             self.assign(id, Some(from), to);
         }
@@ -285,22 +295,22 @@ impl<'a> Planner<'a> {
     }
 
     fn assign(&mut self, id: GroupId, from: Option<NodeId>, to: NodeId) {
-        let group = &self.state.groups[&id];
-        self.queues.entry(to).and_modify(|queue| queue.push(group));
+        let set = &self.state.sets[&id];
+        self.queues.entry(to).and_modify(|queue| queue.push(set));
         self.gains.entry(id).or_default().push(to);
-        // A stray counts as being at its home already.
-        if group.home.is_none() {
+        // The loads already count a temporary set as if it were on its target's nodes.
+        if set.target.is_none() {
             self.loads().add(id, to, 1.0);
             from.inspect(|&from| self.loads().add(id, from, -1.0));
         }
         self.steps.push(match from {
-            Some(from) => Step::Move { group: id, epoch: group.epoch, from, to },
-            None => Step::Refill { group: id, to },
+            Some(from) => Step::Move { set: id, epoch: set.epoch, from, to },
+            None => Step::Refill { set: id, to },
         });
     }
 }
 
-/// Whether a group may be moved to a node.
-fn takes(state: &State, node: NodeId, queue: &Queue, group: &Group) -> bool {
-    !state.draining.contains(&node) && queue.fits(group)
+/// Whether a replica set may be moved to a node.
+fn takes(state: &State, node: NodeId, queue: &Queue, set: &ReplicaSetRecord) -> bool {
+    !state.draining.contains(&node) && queue.fits(set)
 }

@@ -11,12 +11,12 @@ fn ask(state: &State, jobs: &[JobId], since: u64) -> Holdings {
 }
 
 fn listed(holdings: &Holdings) -> Vec<JobId> {
-    let shards = holdings.groups.iter().flat_map(|group| &group.shards);
+    let shards = holdings.groups.iter().flat_map(|set| &set.shards);
     shards.map(|(shard, _)| shard.stage.job).collect()
 }
 
 #[test]
-fn a_purge_disturbs_only_its_keepers_who_hear_only_of_it_and_of_what_they_ask() {
+fn a_purge_disturbs_only_its_replicas_who_hear_only_of_it_and_of_what_they_ask() {
     let mut state = State::with_nodes(4);
     let [_, asked, purged] =
         ["a", "b", "c"].map(|name| state.create(name, &[[1, 2, 3]; 2]).cells.job);
@@ -31,7 +31,7 @@ fn a_purge_disturbs_only_its_keepers_who_hear_only_of_it_and_of_what_they_ask() 
 }
 
 #[test]
-fn a_keeper_that_has_missed_too_many_discards_hears_everything() {
+fn a_replica_that_has_missed_too_many_discards_hears_everything() {
     let mut state = State::with_nodes(3);
     let kept = state.create("kept", &[[1, 2, 3]]).cells.job;
     for _ in 0..257 {

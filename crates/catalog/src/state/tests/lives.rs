@@ -146,7 +146,7 @@ fn a_restored_version_has_a_new_number_and_outlives_the_old_one() {
     assert!(state.locate(first.cells, None).is_ok());
     assert_eq!([Some(1), None].map(|number| kind(state.bring_back("a", number))), [Some(Gone); 2]);
     state.rm("r", "a", true).unwrap();
-    assert_eq!(state.group_count(), 0);
+    assert_eq!(state.replica_set_count(), 0);
 }
 
 #[test]

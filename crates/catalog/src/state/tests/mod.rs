@@ -1,4 +1,3 @@
-mod groups;
 mod holdings;
 mod jobs;
 mod lives;
@@ -8,6 +7,7 @@ mod owners;
 mod plans;
 mod racks;
 mod room;
+mod sets;
 mod suspects;
 
 use std::sync::Arc;

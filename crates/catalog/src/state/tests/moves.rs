@@ -1,4 +1,4 @@
-//! One group's moves, step by step.
+//! One replica set's moves, step by step.
 
 use std::collections::BTreeSet;
 
@@ -17,12 +17,17 @@ use crate::{
 impl State {
     pub(super) fn order(&mut self, node: u64, course: Course, silent: &[u64]) -> Result<Applied> {
         let silent = silent.iter().map(|&id| NodeId(id)).collect();
-        self.run(change::Steer { node: NodeId(node), course, stamp: self.roster_stamp, silent })
+        self.run(change::SetDesiredState {
+            node: NodeId(node),
+            course,
+            stamp: self.roster_stamp,
+            silent,
+        })
     }
 
-    fn keepers(&self, version: &Version) -> Vec<u64> {
-        let keepers = self.locate(version.cells, None).unwrap().placement.keepers(0);
-        keepers.iter().map(|peer| peer.id.0).collect()
+    fn replicas(&self, version: &Version) -> Vec<u64> {
+        let replicas = self.locate(version.cells, None).unwrap().placement.keepers(0);
+        replicas.iter().map(|peer| peer.id.0).collect()
     }
 
     fn derive(&mut self, source: &Version, output: &str, nodes: [u64; 3]) -> Version {
@@ -36,7 +41,7 @@ fn moving() -> (State, Version) {
     let mut state = State::with_nodes(6);
     let version = state.create("a", &[[1, 2, 3]]);
     state.order(3, Course::Drain, &[]).unwrap();
-    state.regroup(&[5, 6]);
+    state.repairs(&[5, 6]);
     assert_eq!((state.standings(3), state.standings(4)), (vec![Settled], vec![Arriving]));
     (state, version)
 }
@@ -45,14 +50,14 @@ fn moving() -> (State, Version) {
 fn a_moved_member_keeps_its_copy_until_the_new_one_is_whole_and_its_readers_have_ended() {
     let (mut state, version) = moving();
     let reader = state.start(derivation("early", &version, "b")).unwrap();
-    assert_eq!((state.keepers(&version), state.backlog(&BTreeSet::new()).1), (vec![1, 2, 3], 3));
+    assert_eq!((state.replicas(&version), state.backlog(&BTreeSet::new()).1), (vec![1, 2, 3], 3));
     state.run(state.filling_done(4)).unwrap();
     state.start(derivation("late", &version, "c")).unwrap();
-    state.regroup(&[]);
-    assert_eq!((state.keepers(&version), state.standings(3)), (vec![1, 2, 4, 3], vec![Former]));
+    state.repairs(&[]);
+    assert_eq!((state.replicas(&version), state.standings(3)), (vec![1, 2, 4, 3], vec![Former]));
     state.run(change::Cancel { job: reader.id, user: user("ann") }).unwrap();
-    state.regroup(&[]);
-    assert_eq!(state.keepers(&version), [1, 2, 4]);
+    state.repairs(&[]);
+    assert_eq!(state.replicas(&version), [1, 2, 4]);
     assert_eq!(state.phase(NodeId(3), false), Phase::Drained);
 }
 
@@ -62,21 +67,21 @@ fn an_output_that_commits_during_a_move_follows_its_source() {
     let vouched = state.filling_done(4);
     let output = state.derive(&version, "b", [1, 2, 3]);
     state.run(vouched).unwrap();
-    assert_eq!((state.keepers(&version), state.keepers(&output)), (vec![1, 2, 4], vec![1, 2, 3]));
+    assert_eq!((state.replicas(&version), state.replicas(&output)), (vec![1, 2, 4], vec![1, 2, 3]));
     state.settle(&[]);
-    assert_eq!((state.keepers(&output), state.group_count()), (vec![1, 2, 4], 1));
+    assert_eq!((state.replicas(&output), state.replica_set_count()), (vec![1, 2, 4], 1));
 }
 
 #[test]
-fn a_stand_in_gives_way_once_the_keeper_is_back_even_if_the_source_has_gone() {
+fn a_stand_in_gives_way_once_the_replica_is_back_even_if_the_source_has_gone() {
     let mut state = State::with_nodes(5);
     let version = state.create("a", &[[1, 2, 3]]);
     let output = state.derive(&version, "b", [1, 2, 5]);
     state.derive(&output, "c", [1, 4, 5]);
     state.rm("r", "a", true).unwrap();
-    assert_eq!(state.regroup(&[2, 3]), []);
+    assert_eq!(state.repairs(&[2, 3]), []);
     state.settle(&[]);
-    assert_eq!((state.keepers(&output), state.group_count()), (vec![1, 2, 3], 1));
+    assert_eq!((state.replicas(&output), state.replica_set_count()), (vec![1, 2, 3], 1));
     assert_eq!([3, 5].map(|node| state.stored_bytes(NodeId(node))), [800, 0]);
 }
 
@@ -89,7 +94,7 @@ fn a_move_starts_again_if_its_target_restarts_and_goes_elsewhere_if_that_is_lost
     assert_eq!(state.standings(4), [Arriving]);
     state.lose(4);
     state.settle(&[]);
-    assert_eq!(state.keepers(&version), [1, 2, 5]);
+    assert_eq!(state.replicas(&version), [1, 2, 5]);
 }
 
 #[test]
@@ -105,7 +110,7 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
     let space =
         |id| (NodeId(id), Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40 });
     for _ in 0..2 {
-        state.run(change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
+        state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     }
     assert_eq!((state.standings(4), state.standings(5)), (vec![], vec![Arriving]));
 }
@@ -116,7 +121,7 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
     state.order(3, Course::Drain, &[]).unwrap();
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
-    state.run(change::Regroup(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
+    state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.standings(4), [Arriving]);
 }
 
@@ -153,7 +158,8 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
 fn a_late_copy_of_a_drain_does_not_undo_its_undoing() {
     let mut state = State::with_nodes(6);
     let (node, stamp) = (state.find_node("n3:1").unwrap(), state.roster_stamp());
-    let drain = change::Steer { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
+    let drain =
+        change::SetDesiredState { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
     state.run(drain.clone()).unwrap();
     state.order(3, Course::Stay, &[]).unwrap();
     assert_eq!((kind(state.run(drain)), state.draining().len()), (Some(Conflict), 0));

@@ -25,7 +25,7 @@ fn a_superseded_version_is_readable_for_a_day_and_its_number_is_never_reused() {
     assert_eq!(kind(state.locate(first.cells, None)), Some(Gone));
 
     state.rm("s", "a", true).unwrap();
-    assert_eq!((kind(state.open("a", Some(2))), state.group_count()), (Some(Gone), 0));
+    assert_eq!((kind(state.open("a", Some(2))), state.replica_set_count()), (Some(Gone), 0));
     assert_eq!(state.create("a", &[[1, 2, 3]]).number, 3);
 }
 

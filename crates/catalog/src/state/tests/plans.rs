@@ -23,10 +23,10 @@ impl State {
     pub(super) fn spread(&mut self, name: &str, stride: u64) -> Version {
         let count = self.active_nodes().count() as u64;
         let spacings = [[0, 1, 3], [0, 4, 9], [0, 5, 7], [0, 2, 8]];
-        let groups = spacings.iter().flat_map(|spacing| {
+        let sets = spacings.iter().flat_map(|spacing| {
             (0..count).map(move |first| spacing.map(|step| 1 + (first + step) * stride % count))
         });
-        let outcome = commit(groups.map(|nodes| self.receipts(&nodes)));
+        let outcome = commit(sets.map(|nodes| self.receipts(&nodes)));
         let job = self.submit(creation(name, name), FIRST_NODE, None, 0).unwrap();
         committed(self.finish(job.id, job.fence, outcome, <_>::default(), 0).unwrap())
     }
@@ -35,11 +35,12 @@ impl State {
     pub(super) fn settle(&mut self, silent: &[u64]) -> Vec<Step> {
         let mut copies = Vec::new();
         for _ in 0..100 {
-            copies.extend(self.regroup(silent).into_iter().filter(|step| step.target().is_some()));
-            for id in self.restless.clone() {
-                let Some(group) = self.groups.get(&id).cloned() else { continue };
-                for node in group.with(Standing::Filling).chain(group.with(Standing::Arriving)) {
-                    self.filled(node, id, group.epoch);
+            copies
+                .extend(self.repairs(silent).into_iter().filter(|step| step.receiver().is_some()));
+            for id in self.unsettled.clone() {
+                let Some(set) = self.sets.get(&id).cloned() else { continue };
+                for node in set.with(Standing::Filling).chain(set.with(Standing::Arriving)) {
+                    self.filled(node, id, set.epoch);
                 }
             }
             if self.backlog(&BTreeSet::new()).0.is_clear {
@@ -53,8 +54,8 @@ impl State {
     fn most_shards(&self, version: &Version) -> usize {
         let placement = self.locate(version.cells, None).unwrap().placement;
         let mut counts = BTreeMap::<_, usize>::new();
-        for keeper in placement.shards().flat_map(|shard| placement.keepers(shard)) {
-            *counts.entry(keeper.id).or_default() += 1;
+        for replica in placement.shards().flat_map(|shard| placement.keepers(shard)) {
+            *counts.entry(replica.id).or_default() += 1;
         }
         counts.into_values().max().unwrap()
     }
@@ -73,7 +74,7 @@ fn new_nodes_take_their_share_of_each_array_and_nothing_else_moves() {
         let arrays = [state.spread("a", 1), state.spread("b", 7)];
         state.add_nodes(before + 1..=after);
         let moves = state.settle(&[]);
-        assert!(moves.iter().all(|step| step.target().unwrap().0 > before));
+        assert!(moves.iter().all(|step| step.receiver().unwrap().0 > before));
         let total: u64 = (1..=after).map(|node| state.stored_bytes(NodeId(node))).sum();
         for node in before + 1..=after {
             let part = (state.stored_bytes(NodeId(node)) * after) as f64 / total as f64;
@@ -87,13 +88,13 @@ fn new_nodes_take_their_share_of_each_array_and_nothing_else_moves() {
 }
 
 #[test]
-fn a_small_cluster_s_groups_are_split_until_its_new_nodes_have_their_share() {
+fn a_small_cluster_s_sets_are_split_until_its_new_nodes_have_their_share() {
     let mut state = cluster(3);
     let array = state.create("a", &[[1, 2, 3]; 12]);
     state.add_nodes(4..=12);
     state.settle(&[]);
     assert!((1..=12).all(|node| state.stored_bytes(NodeId(node)) == 3 * 400));
-    assert_eq!((state.most_shards(&array), state.group_count()), (3, 4));
+    assert_eq!((state.most_shards(&array), state.replica_set_count()), (3, 4));
 }
 
 #[test]
@@ -146,10 +147,10 @@ fn each_lost_place_is_repaired_on_another_node_the_most_endangered_first() {
     let (backlog, fewest) = state.backlog(&BTreeSet::new());
     assert_eq!((backlog.repair_bytes, fewest), (2 * 12 * 8 * 400, 1));
 
-    let places: u64 = [1, 2].map(|id| state.nodes[&NodeId(id)].groups.len() as u64).iter().sum();
-    let steps = state.regroup(&[]);
-    let targets: BTreeSet<_> = steps.iter().filter_map(Step::target).collect();
+    let places: u64 = [1, 2].map(|id| state.nodes[&NodeId(id)].sets.len() as u64).iter().sum();
+    let steps = state.repairs(&[]);
+    let targets: BTreeSet<_> = steps.iter().filter_map(Step::receiver).collect();
     assert_eq!(targets.len() as u64, places);
-    let Step::Refill { group, .. } = steps[0] else { panic!("{steps:?}") };
-    assert_eq!(state.groups[&group].safe_copies(&BTreeSet::new()), 1);
+    let Step::Refill { set, .. } = steps[0] else { panic!("{steps:?}") };
+    assert_eq!(state.sets[&set].safe_copies(&BTreeSet::new()), 1);
 }

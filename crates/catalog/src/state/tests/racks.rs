@@ -1,4 +1,4 @@
-//! Repair and moves keep a group's members in different racks.
+//! Repair and moves keep a replica set's members in different racks.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -36,7 +36,7 @@ fn racked(nodes: u64, racks: u64) -> State {
 }
 
 #[test]
-fn crowded_groups_move_apart_and_stay_even() {
+fn crowded_sets_move_apart_and_stay_even() {
     for (nodes, racks) in [(12, 3), (30, 3), (32, 4), (300, 3)] {
         let mut state = racked(nodes, racks);
         let (least, most) = state.shares(1..=nodes);
@@ -60,7 +60,7 @@ fn new_nodes_take_their_share_without_crowding_a_rack() {
     let mut state = racked(30, 3);
     state.add_nodes(31..=33);
     state.put_in_racks(31..=33, |id| id % 3);
-    assert!(state.settle(&[]).iter().all(|step| step.target().unwrap().0 > 30));
+    assert!(state.settle(&[]).iter().all(|step| step.receiver().unwrap().0 > 30));
     assert_eq!(state.most_copies(), 1);
     assert!(state.shares(31..=33).0 > 0.8, "{:?}", state.shares(31..=33));
 }

@@ -30,7 +30,7 @@ impl State {
 
     fn undo_drain(&mut self, id: u64, stamp: u64) -> halocline_core::Result<Applied> {
         let (node, silent) = (NodeId(id), BTreeSet::new());
-        self.run(change::Steer { node, course: Course::Stay, stamp, silent })
+        self.run(change::SetDesiredState { node, course: Course::Stay, stamp, silent })
     }
 }
 

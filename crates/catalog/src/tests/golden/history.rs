@@ -178,31 +178,36 @@ impl History {
         self.run(Change::Tidy(Retention { version_ms: 1 << 30, work_ms: 1 << 30 }));
     }
 
-    fn steer(&mut self, id: u64, course: Course) {
+    fn set_desired_state(&mut self, id: u64, course: Course) {
         let (stamp, silent) = (self.state.roster_stamp(), BTreeSet::from([NodeId(9)]));
-        self.run(change::Steer { node: NodeId(id), course, stamp, silent });
+        self.run(change::SetDesiredState { node: NodeId(id), course, stamp, silent });
     }
 
     /// Leaves replicas that are settled, filling, arriving and former.
     fn move_data(&mut self, version: &Version) {
         let [one, three, four, six, eight] = [1, 3, 4, 6, 8].map(NodeId);
-        let group = GroupId(1);
+        let set = GroupId(1);
         self.register(8);
         self.register(9);
-        self.run(change::Regroup(vec![
-            Step::Split { group, epoch: 0 },
-            Step::Move { group, epoch: 0, from: one, to: four },
-            Step::Abandon { group, epoch: 1 },
-            Step::Move { group, epoch: 1, from: one, to: six },
-            Step::Review(group),
-            Step::Refill { group, to: eight },
+        self.run(change::ChangeReplicas(vec![
+            Step::Split { set, epoch: 0 },
+            Step::Move { set, epoch: 0, from: one, to: four },
+            Step::Abandon { set, epoch: 1 },
+            Step::Move { set, epoch: 1, from: one, to: six },
+            Step::Review(set),
+            Step::Refill { set, to: eight },
             Step::Grown(eight),
         ]));
-        self.run(change::Filled { node: six, groups: vec![(group, 2)] });
-        self.run(change::Regroup(vec![Step::Move { group, epoch: 3, from: three, to: eight }]));
+        self.run(change::Filled { node: six, sets: vec![(set, 2)] });
+        self.run(change::ChangeReplicas(vec![Step::Move {
+            set,
+            epoch: 3,
+            from: three,
+            to: eight,
+        }]));
         self.run(change::Damaged { node: three, shard: version.cells.shard(1) });
-        self.steer(1, Course::Drain);
-        self.steer(7, Course::Remove);
+        self.set_desired_state(1, Course::Drain);
+        self.set_desired_state(7, Course::Remove);
         self.run(change::Dismiss { node: NodeId(7) });
         self.run(change::Retire { node: four, incarnation: 4 });
     }

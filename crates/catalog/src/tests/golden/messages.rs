@@ -18,18 +18,18 @@ use super::{
 };
 use crate::{
     Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
-    Status, Verdict,
+    ShareList, SharedVersion, Status, UsagePage, Verdict,
     config::Cluster,
     raft::{Entry, Membership, Meta, Position, Types, Vote},
     state::{Applied, State},
     tests::fixtures::user,
     wire::{
-        Beat, Envelope, Errand, Greeting, Leader, Message, Orders, Recipient, Refusal, Rejected,
-        Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
+        Envelope, Greeting, Heartbeat, HeartbeatReply, Leader, LeaderRequest, Message, Recipient,
+        Refusal, Rejected, Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
         read::{
             Query, Read, {self},
         },
-        recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild},
+        recovery::{Assess, Fence, Finding, Inspect, Rebuild, RecoveryRequest},
     },
 };
 
@@ -40,23 +40,26 @@ fn the_messages_of_this_protocol_have_not_changed() {
     let History { log, state } = History::restored();
     let reads = Reads::on(&History::new().state);
     assert_every_variant(&reads.queries);
-    let (messages, orders) = (voter_messages(), recovery_orders());
+    let (messages, recoveries) = (voter_messages(), recovery_requests());
     assert_every_variant(&messages);
-    assert_every_variant(&orders);
+    assert_every_variant(&recoveries);
 
-    let mut errands = vec![
-        Errand::Beat(Beat { oldest_check: Some(Duration::from_secs(1)), ..Beat::default() }),
-        Errand::Barrier,
-        Errand::WriteAndRead(log[0].change.clone(), read::Clock {}.into()),
+    let mut leader_requests = vec![
+        LeaderRequest::Heartbeat(Heartbeat {
+            oldest_check: Some(Duration::from_secs(1)),
+            ..Heartbeat::default()
+        }),
+        LeaderRequest::Barrier,
+        LeaderRequest::WriteAndRead(log[0].change.clone(), read::Clock {}.into()),
     ];
-    errands.extend(log.into_iter().map(|command| Errand::Write(command.change)));
-    errands.extend(reads.queries.into_iter().map(Errand::Read));
-    assert_every_variant(&errands);
+    leader_requests.extend(log.into_iter().map(|command| LeaderRequest::Write(command.change)));
+    leader_requests.extend(reads.queries.into_iter().map(LeaderRequest::Read));
+    assert_every_variant(&leader_requests);
 
-    let mut requests = vec![Request::Hello(greeting()), Request::Relay(PIECE)];
+    let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE)];
     requests.extend(messages.into_iter().map(Request::Voter));
-    requests.extend(orders.into_iter().map(Request::Recovery));
-    requests.extend(errands.into_iter().map(Request::Leader));
+    requests.extend(recoveries.into_iter().map(Request::Recovery));
+    requests.extend(leader_requests.into_iter().map(Request::Leader));
     assert_every_variant(&requests);
 
     let to = Some(Recipient { cluster: 7, node: NODE });
@@ -128,7 +131,7 @@ fn voter_messages() -> Vec<Message> {
     ]
 }
 
-fn recovery_orders() -> Vec<Order> {
+fn recovery_requests() -> Vec<RecoveryRequest> {
     vec![
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
@@ -142,7 +145,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
     let reply = |body| Reply { seen, body };
     let refusals =
         [Refusal::retry("it has no leader"), Refusal::Final(error!(Gone, "it has gone"))];
-    let orders = Orders {
+    let to_heartbeat = HeartbeatReply {
         duties: state.duties(NodeId(1)),
         established: true,
         roster: roster(state),
@@ -163,7 +166,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
     vec![
         Sample::new("reply", &reply(Ok(PIECE))),
         Sample::new("refusals", &refusals.map(|refusal| reply(Err(refusal)))),
-        Sample::new("reply to a heartbeat", &orders),
+        Sample::new("reply to a heartbeat", &to_heartbeat),
         Sample::new("replies to writes", &[Applied::Done, Applied::Incarnation(1)]),
         Sample::new("verdicts", &verdicts.map(Applied::Verdict)),
         Sample::new("replies to acts", &acted.map(Applied::Acted)),
@@ -240,12 +243,12 @@ impl Reads {
         let shares = state.find_shares(&filter);
         let version = state.open("sst", None).unwrap().clone();
         let usage = state.usage_of("mean", 0).unwrap();
-        let page = read::UsagePage { names: vec![usage.clone()], has_more: false };
+        let page = UsagePage { names: vec![usage.clone()], has_more: false };
         let pruning = Pruning { scope: Scope::All, keep: 0 };
         let pruned = state.rehearse(&user("admin"), &pruning).unwrap();
         self.add(read::Tokens { known: 0 }, read::TokenUpdate { stamp: 4, tokens });
-        self.add(read::Shares { filter }, read::ShareList { clock_ms: 1000, shares });
-        self.add(read::Shared { key: SHARE }, read::SharedVersion { user: "ann".into(), version });
+        self.add(read::Shares { filter }, ShareList { clock_ms: 1000, shares });
+        self.add(read::Shared { key: SHARE }, SharedVersion { user: "ann".into(), version });
         self.add(read::Usage {}, state.usage(Disks::default()));
         self.add(read::UsageOf { name: "mean".into() }, usage);
         self.add(read::UsageByName { owner: None, after: String::new() }, page);

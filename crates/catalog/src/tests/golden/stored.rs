@@ -38,7 +38,7 @@ fn the_history_has_every_kind_of_change() {
     for change in changes {
         match change {
             Change::Act(change) => acts.push(change.act),
-            Change::Regroup(change) => steps.extend(change.0),
+            Change::ChangeReplicas(change) => steps.extend(change.0),
             Change::Access(access) => accesses.push(access),
             _ => {}
         }

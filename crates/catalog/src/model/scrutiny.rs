@@ -40,7 +40,8 @@ pub struct Scrutiny {
 }
 
 impl Scrutiny {
-    /// The job's `disagreements`: the nodes that were outvoted, or its new starts if those are more.
+    /// The job's `disagreements`: the nodes that were outvoted, or its new starts if those are
+    /// more.
     pub fn disagreements(&self) -> u64 {
         (self.outvoted.len() as u64).max(self.own_restarts.into())
     }

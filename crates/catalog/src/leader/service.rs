@@ -1,4 +1,4 @@
-//! Answers heartbeats, reads and writes, for one term.
+//! The leader's service, which answers heartbeats, reads and writes during one term.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,52 +12,73 @@ use super::{dates::Dates, liveness::Liveness};
 use crate::{
     Outcome,
     codec::encode,
-    consensus::{Replica, Voter},
+    consensus::{Metadata, Voter},
     link::Link,
     state::{AccessChange, Applied, Change, Command, State},
-    wire::{Errand, Refusal, Roster, WrittenAndRead, read::Query},
+    wire::{LeaderRequest, Refusal, Roster, WrittenAndRead, read::Query},
 };
 
-pub(super) struct Desk {
+pub(super) struct Service {
     pub link: Arc<Link>,
     pub voter: Arc<Voter>,
-    /// Taken after the replica's lock, never before it.
+    /// To avoid deadlock, this lock is taken after that of the voter's metadata, and never before
+    /// it.
     pub liveness: Mutex<Liveness>,
-    /// Also taken after the replica's lock.
+    /// This lock too is taken after that of the metadata.
     pub dates: Mutex<Dates>,
-    /// When its lease was last confirmed.
+    /// When Raft last confirmed that this node leads.
     pub leased: Mutex<Instant>,
-    /// When this term began, and the catalog's clock at the time.
-    began: (Instant, u64),
+    /// When this term began.
+    began: Instant,
+    /// The catalog's clock at that time.
+    first_clock_ms: u64,
 }
 
-impl Desk {
+impl Service {
     pub fn new(link: Arc<Link>, voter: Arc<Voter>, silent: BTreeSet<NodeId>) -> Self {
-        let began = (Instant::now(), voter.replica().state.clock_ms());
-        // A follower may have told this node of its own election already.
+        let began = Instant::now();
+        let first_clock_ms = voter.metadata().state.clock_ms();
+        // If a follower has already told this node that it leads, the previous leader is on record
+        // as deposed.
         let last = link.leader().map(|leader| leader.peer.id).filter(|&id| id != link.me.id);
         let predecessor = last.or(link.deposed());
         let liveness = Liveness::new(silent, predecessor).into();
-        Self { link, voter, liveness, dates: Mutex::default(), leased: Mutex::new(began.0), began }
+        Self {
+            link,
+            voter,
+            liveness,
+            dates: Mutex::default(),
+            leased: Mutex::new(began),
+            began,
+            first_clock_ms,
+        }
     }
 
     /// See [`Command::clock_ms`].
     pub fn clock_ms(&self) -> u64 {
-        self.began.1 + self.time_in_office().as_millis() as u64
+        self.first_clock_ms + self.time_as_leader().as_millis() as u64
     }
 
-    pub fn time_in_office(&self) -> Duration {
-        self.began.0.elapsed()
+    pub fn time_as_leader(&self) -> Duration {
+        self.began.elapsed()
     }
 
-    pub async fn handle(&self, from: Peer, errand: Errand) -> Result<Bytes, Refusal> {
-        let answer = match errand {
-            Errand::Beat(beat) => Ok(encode(&self.answer_beat(from.id, beat).await?)),
-            Errand::Barrier => {
+    pub async fn handle(
+        &self,
+        from: Peer,
+        leader_request: LeaderRequest,
+    ) -> Result<Bytes, Refusal> {
+        let answer = match leader_request {
+            LeaderRequest::Heartbeat(heartbeat) => {
+                Ok(encode(&self.answer_heartbeat(from.id, heartbeat).await?))
+            }
+            LeaderRequest::Barrier => {
                 Ok(encode(&self.voter.raft.write_blank().await.map_err(Refusal::retry)?.log_id))
             }
-            Errand::Write(change) => self.accept(change).await.map(|applied| encode(&applied)),
-            Errand::Read(query) => {
+            LeaderRequest::Write(change) => {
+                self.accept(change).await.map(|applied| encode(&applied))
+            }
+            LeaderRequest::Read(query) => {
                 self.confirm(ReadPolicy::ReadIndex).await?;
                 match query {
                     Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
@@ -67,11 +88,13 @@ impl Desk {
                 Ok(self.read(from.id, query)?)
             }
             // The write has just proved that this node leads, so the read need not ask the voters.
-            Errand::WriteAndRead(change, query) => self.accept(change).await.map(|written| {
-                encode(&WrittenAndRead { written, read: self.read(from.id, query).ok() })
-            }),
+            LeaderRequest::WriteAndRead(change, query) => {
+                self.accept(change).await.map(|written| {
+                    encode(&WrittenAndRead { written, read: self.read(from.id, query).ok() })
+                })
+            }
         };
-        self.link.witness(self.voter.replica().applied);
+        self.link.note_commit(self.voter.metadata().applied);
         answer
     }
 
@@ -81,16 +104,16 @@ impl Desk {
     }
 
     async fn accept(&self, mut change: Change) -> Result<Applied, Refusal> {
-        if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.replica()) {
+        if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.metadata()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
         if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
-            let replica = self.voter.replica();
-            self.check_voters(&replica)?;
-            self.check_room(&replica)?;
+            let metadata = self.voter.metadata();
+            self.check_voters(&metadata)?;
+            self.check_room(&metadata)?;
         }
         if let Change::Submit(submit) = &mut change {
-            let disks = self.disks(&self.voter.replica().state);
+            let disks = self.disks(&self.voter.metadata().state);
             submit.disks = disks.is_whole.then_some(disks.known);
         }
         if let Change::Access(AccessChange::Share(share)) = &mut change {
@@ -98,10 +121,14 @@ impl Desk {
         }
         let commits =
             matches!(&change, Change::Finish(it) if matches!(it.outcome, Outcome::Commit { .. }));
-        let mark = |step| commits.then(|| self.link.platform.host.reached(step));
-        mark("catalog.before_commit");
+        let reach = |step| {
+            if commits {
+                self.link.platform.host.reached(step);
+            }
+        };
+        reach("catalog.before_commit");
         let applied = self.write(change).await?;
-        mark("catalog.after_commit");
+        reach("catalog.after_commit");
         Ok(applied)
     }
 
@@ -115,20 +142,21 @@ impl Desk {
         Ok(written.map_err(|_| Refusal::retry("its leader has stepped down"))?.data?)
     }
 
-    pub fn is_established(&self, replica: &Replica) -> bool {
-        let sets = replica.membership.get_joint_config();
+    pub fn is_established(&self, metadata: &Metadata) -> bool {
+        let sets = metadata.membership.get_joint_config();
         sets.iter().all(|voters| voters.len() >= self.link.config.least_voters())
     }
 
-    /// Whether nodes may read and repair. A recovered catalog allows that with however few voters.
-    pub fn is_open(&self, replica: &Replica) -> bool {
-        self.is_established(replica) || replica.state.is_recovered()
+    /// Whether nodes may read and repair. A recovered catalog allows that however few voters it
+    /// has.
+    pub fn is_open(&self, metadata: &Metadata) -> bool {
+        self.is_established(metadata) || metadata.state.is_recovered()
     }
 
     /// Refuses new work while its commit would not survive two losses.
-    fn check_voters(&self, replica: &Replica) -> Result<()> {
+    fn check_voters(&self, metadata: &Metadata) -> Result<()> {
         ensure!(
-            self.is_established(replica),
+            self.is_established(metadata),
             Unavailable,
             "the recovered cluster takes jobs once it has {} nodes; add some",
             self.link.config.least_voters()
@@ -136,14 +164,16 @@ impl Desk {
         Ok(())
     }
 
-    /// Refuses new work once a quorum would need its reserve, which is kept for making room.
-    pub fn check_room(&self, replica: &Replica) -> Result<()> {
-        let voters: Vec<_> = replica.membership.voter_ids().map(NodeId).collect();
+    /// Refuses new work once half of the voters are using up their logs' reserves. The reserve is
+    /// needed to record the removals that free space.
+    pub fn check_room(&self, metadata: &Metadata) -> Result<()> {
+        let voters: Vec<_> = metadata.membership.voter_ids().map(NodeId).collect();
         let liveness = self.liveness.lock();
-        let cramped =
-            voters.iter().filter(|&&id| liveness.live(id).is_some_and(|beat| beat.cramped));
+        let low_on_space = voters
+            .iter()
+            .filter(|&&id| liveness.live(id).is_some_and(|heartbeat| heartbeat.low_on_space));
         ensure!(
-            2 * cramped.count() < voters.len(),
+            2 * low_on_space.count() < voters.len(),
             Full,
             "the catalog's disks are full; free space with `halocline rm --purge`"
         );

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use halocline_core::{NodeId, Result};
 use openraft::async_runtime::WatchReceiver;
 
-use super::desk::Desk;
-use crate::{Outlook, consensus::Replica};
+use super::service::Service;
+use crate::{Outlook, consensus::Metadata};
 
-impl Desk {
+impl Service {
     /// What would be left if the nodes with these ids or addresses stopped now.
-    pub fn outlook(&self, replica: &Replica, names: &[String]) -> Result<Outlook> {
-        let (state, liveness) = (&replica.state, self.liveness.lock());
+    pub fn outlook(&self, metadata: &Metadata, names: &[String]) -> Result<Outlook> {
+        let (state, liveness) = (&metadata.state, self.liveness.lock());
         let named = names.iter().map(|name| state.find_node(name));
         let named = named.collect::<Result<BTreeSet<_>>>()?;
         let active = || state.active_nodes().map(|(id, _)| id);
@@ -21,8 +21,8 @@ impl Desk {
         let is_seated =
             |id: &NodeId| up.contains(id) && liveness.live(*id).is_some_and(|it| it.seated);
         // A learner is about to vote.
-        let has_seat = named.iter().any(|id| replica.membership.get_node(&id.0).is_some());
-        let spare_voters = replica.membership.get_joint_config().iter().map(|set| {
+        let has_seat = named.iter().any(|id| metadata.membership.get_node(&id.0).is_some());
+        let spare_voters = metadata.membership.get_joint_config().iter().map(|set| {
             let seated = set.iter().map(|&id| NodeId(id)).filter(is_seated).count();
             seated as i32 - (set.len() / 2 + 1) as i32
         });
@@ -34,15 +34,15 @@ impl Desk {
     }
 
     /// Asks the live voter with the longest log to lead. False if there is none.
-    pub async fn abdicate(&self) -> bool {
+    pub async fn transfer_leadership(&self) -> bool {
         let metrics = self.voter.raft.metrics().borrow_watched().clone();
         let is_fit = |&id: &u64| {
             id != self.link.me.id.0
-                && self.liveness.lock().live(NodeId(id)).is_some_and(|beat| beat.seated)
+                && self.liveness.lock().live(NodeId(id)).is_some_and(|heartbeat| heartbeat.seated)
         };
         let voters = metrics.membership_config.membership().voter_ids().filter(is_fit);
         match voters.max_by_key(|id| *metrics.replication.as_ref()?.get(id)?) {
-            Some(heir) => self.voter.raft.trigger().transfer_leader(heir).await.is_ok(),
+            Some(successor) => self.voter.raft.trigger().transfer_leader(successor).await.is_ok(),
             None => false,
         }
     }

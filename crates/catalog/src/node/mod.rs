@@ -1,4 +1,8 @@
-//! The catalog's part of one node: its pieces, the messages that it answers, and its heartbeat.
+//! The part of the catalog that runs on every node. It joins the cluster, sends heartbeats, and
+//! passes each incoming message to the component that answers it.
+
+mod founding;
+mod recovery;
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,45 +20,54 @@ use crate::{
     Badge, Config, Duties,
     codec::{decode, encode},
     consensus::Seat,
-    leader::Office,
+    leader::Leadership,
     link::Link,
     state::change,
     timeouts,
     view::View,
-    wire::{Beat, Envelope, Orders, Recipient, Refusal, Reply, Request},
+    wire::{Envelope, Heartbeat, HeartbeatReply, Recipient, Refusal, Reply, Request},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const DEAF_AFTER_BEATS: u64 = 3;
+const MOST_UNANSWERED_HEARTBEATS: u64 = 3;
 
-/// What the engine last said of its repairs and its scrub, for the heartbeat.
+/// What the engine's replicator last reported about its repairs and its scrub. Heartbeats pass it
+/// on.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Upkeep {
+pub(crate) struct ReplicatorReport {
     pub lacks_room: bool,
     /// The age of the oldest check, and when it was that old.
     pub oldest_check: Option<(Duration, Instant)>,
 }
 
-pub(crate) struct Node {
+/// The times of the first and the last reply in an unbroken run of replies to heartbeats.
+#[derive(Clone, Copy)]
+struct Contact {
+    first: Instant,
+    last: Instant,
+}
+
+pub(crate) struct LocalNode {
     pub link: Arc<Link>,
     pub seat: Arc<Seat>,
     pub view: View,
     pub duties: watch::Sender<Option<Duties>>,
-    /// Set if the cluster will not have this node.
+    /// Set if the cluster refuses this node for good.
     pub refusal: SetOnce<Error>,
-    /// The first and last answers in the latest unbroken run of heartbeats.
-    contact: Mutex<Option<(Instant, Instant)>>,
+    /// The latest unbroken run of replies to heartbeats.
+    contact: Mutex<Option<Contact>>,
     /// Set once the node is about to stop.
-    pub parting: SetOnce<()>,
-    pub office: Office,
+    pub shutdown: SetOnce<()>,
+    pub leadership: Leadership,
     space: Mutex<Space>,
     volume: u64,
-    pub upkeep: Mutex<Upkeep>,
-    /// Woken to save the voters at once. After a power cut they may be the only way to the leader.
+    pub replicator: Mutex<ReplicatorReport>,
+    /// Notified when the voters change, so that their addresses are saved at once. After a power
+    /// cut they may be the only way to find the leader.
     new_voters: Notify,
 }
 
-impl Node {
+impl LocalNode {
     /// The node runs until its tasks are dropped.
     pub async fn start(platform: Platform, config: Config) -> Result<(Arc<Self>, JoinSet<()>)> {
         config.check()?;
@@ -69,22 +82,22 @@ impl Node {
             duties: watch::Sender::default(),
             refusal: SetOnce::new(),
             contact: Mutex::default(),
-            parting: SetOnce::new(),
-            office: Office::default(),
+            shutdown: SetOnce::new(),
+            leadership: Leadership::default(),
             space: Mutex::default(),
             volume,
-            upkeep: Mutex::default(),
+            replicator: Mutex::default(),
             new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(link.scout());
+        tasks.spawn(link.search_for_leader());
         tasks.spawn(seat.run());
-        tasks.spawn(node.clone().remember());
-        tasks.spawn(node.clone().belong());
-        tasks.spawn(node.clone().keep_in_touch());
+        tasks.spawn(node.clone().save_periodically());
+        tasks.spawn(node.clone().stay_registered());
+        tasks.spawn(node.clone().keep_voters_connected());
         let leader = node.clone();
         tasks.spawn(async move {
-            leader.office.run(&leader.link, &leader.seat, &leader.view.members).await
+            leader.leadership.run(&leader.link, &leader.seat, &leader.view.members).await
         });
         Ok((node, tasks))
     }
@@ -105,30 +118,30 @@ impl Node {
             Request::Hello(greeting) => {
                 link.hear(&greeting);
                 if greeting.leader.is_some_and(|leader| leader.peer == from) {
-                    link.summoned.notify_one();
+                    link.heartbeat_wanted.notify_one();
                 }
                 Ok(encode(&link.greeting()))
             }
-            Request::Relay(envelope) => return link.relay(envelope).await,
+            Request::Proxy(envelope) => return link.pass_to_leader(envelope).await,
             _ if !is_for_me => {
                 Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
             }
             Request::Voter(message) => self.seat.handle(from, message).await,
-            Request::Leader(errand) => self.office.handle(from, errand).await,
-            Request::Recovery(order) => self.carry_out(order).await.map_err(Refusal::Final),
+            Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
+            Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
         };
         Ok(encode(&Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }))
     }
 
     /// Joins, registers and sends heartbeats, and registers again whenever it has been retired.
-    async fn belong(self: Arc<Self>) {
+    async fn stay_registered(self: Arc<Self>) {
         let run = async {
             self.join().await?;
             loop {
                 let incarnation = self.register().await?;
                 tracing::info!(incarnation, node = %self.link.me.id, "registered");
                 self.link.registered.set(()).ok();
-                self.beat_while(incarnation).await;
+                self.send_heartbeats(incarnation).await;
             }
         };
         let Err::<(), Error>(refusal) = run.await else { return };
@@ -149,63 +162,64 @@ impl Node {
         }
     }
 
-    async fn beat_while(&self, incarnation: u64) {
-        let (mut patience, mut unanswered) = (timeouts::REQUEST, 0);
+    async fn send_heartbeats(&self, incarnation: u64) {
+        let (mut limit, mut unanswered) = (timeouts::REQUEST, 0);
         loop {
-            let beat = self.beat(unanswered >= DEAF_AFTER_BEATS);
+            let heartbeat = self.heartbeat(unanswered >= MOST_UNANSWERED_HEARTBEATS);
             let asked = Instant::now();
-            let Ok(orders) = self.link.beat(beat, patience).await else {
-                (patience, unanswered) = (timeouts::REQUEST.min(2 * patience), unanswered + 1);
+            let Ok(reply) = self.link.send_heartbeat(heartbeat, limit).await else {
+                (limit, unanswered) = (timeouts::REQUEST.min(2 * limit), unanswered + 1);
                 continue;
             };
             unanswered = 0;
-            self.view.tokens.hear(asked, orders.token_stamp, None);
-            let since = self.steady_since().unwrap_or_else(Instant::now);
-            *self.contact.lock() = Some((since, Instant::now()));
-            let Orders { established, pause, .. } = orders;
-            let duties = orders.duties.clone();
-            self.obey(orders);
+            self.view.tokens.hear(asked, reply.token_stamp, None);
+            let first = self.steady_since().unwrap_or_else(Instant::now);
+            *self.contact.lock() = Some(Contact { first, last: Instant::now() });
+            let HeartbeatReply { established, pause, .. } = reply;
+            let duties = reply.duties.clone();
+            self.take_reply(reply);
             if duties.as_ref().is_none_or(|duties| duties.incarnation != incarnation) {
-                // Two nodes that claim one address would otherwise retire each other without rest.
+                // The pause keeps two nodes that claim one address from retiring each other in a
+                // tight loop.
                 return sleep(timeouts::FASTEST_HEARTBEAT).await;
             }
             if established {
                 self.duties
                     .send_if_modified(|known| std::mem::replace(known, duties.clone()) != duties);
             }
-            patience = timeouts::heartbeat_reply(self.link.nodes());
+            limit = timeouts::heartbeat_reply(self.link.nodes());
             let pause = if established { pause } else { self.link.retry_pause() };
-            timeout(pause, self.link.summoned.notified()).await.ok();
+            timeout(pause, self.link.heartbeat_wanted.notified()).await.ok();
         }
     }
 
     pub fn steady_since(&self) -> Option<Instant> {
         let gap =
             timeouts::CONTACT_LOST + timeouts::heartbeat_interval(self.view.members.list().len());
-        let contact = self.contact.lock().filter(|(_, last)| last.elapsed() < gap);
-        contact.map(|(since, _)| since)
+        let contact = self.contact.lock().filter(|it| it.last.elapsed() < gap);
+        contact.map(|contact| contact.first)
     }
 
-    pub fn beat(&self, deaf: bool) -> Beat {
+    pub fn heartbeat(&self, gets_no_replies: bool) -> Heartbeat {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
-        let upkeep = *self.upkeep.lock();
-        Beat {
+        let replicator = *self.replicator.lock();
+        Heartbeat {
             roster_stamp: self.view.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
-                && !self.link.is_relayed(),
-            cramped: voter.is_some_and(|voter| voter.is_cramped()),
-            deaf,
-            parting: self.parting.initialized(),
+                && !self.link.uses_proxy(),
+            low_on_space: voter.is_some_and(|voter| voter.is_low_on_space()),
+            gets_no_replies,
+            shutdown: self.shutdown.initialized(),
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
-            lacks_room: upkeep.lacks_room,
-            oldest_check: upkeep.oldest_check.map(|(age, then)| age + then.elapsed()),
+            lacks_room: replicator.lacks_room,
+            oldest_check: replicator.oldest_check.map(|(age, then)| age + then.elapsed()),
             date_ms: self.link.platform.host.now_ms(),
         }
     }
 
-    fn obey(&self, Orders { roster, seats, position, .. }: Orders) {
+    fn take_reply(&self, HeartbeatReply { roster, seats, position, .. }: HeartbeatReply) {
         let changed = roster.update.stamp != self.view.members.stamp();
         self.view.members.update(roster);
         if changed {
@@ -224,7 +238,7 @@ impl Node {
     }
 
     /// Keeps the voters connected to each other, so that an election waits for no handshake.
-    async fn keep_in_touch(self: Arc<Self>) {
+    async fn keep_voters_connected(self: Arc<Self>) {
         loop {
             self.seat.taken().await;
             sleep(timeouts::VOTER_KEEPALIVE).await;
@@ -236,14 +250,14 @@ impl Node {
     }
 
     /// Does the disk work that a heartbeat must not wait for.
-    async fn remember(self: Arc<Self>) {
+    async fn save_periodically(self: Arc<Self>) {
         let platform = &self.link.platform;
         loop {
             let disk = platform.disk.clone();
             let space = platform.workers.io(move || disk.space()).await;
             *self.space.lock() = space.unwrap_or_default();
             timeout(timeouts::SAVE_MEMORY, self.new_voters.notified()).await.ok();
-            // On a full disk the old memory stays, and this is tried again.
+            // If the disk is full, the old file stays, and the next round tries again.
             self.link.save_memory().await.ok();
         }
     }

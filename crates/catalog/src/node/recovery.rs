@@ -1,72 +1,42 @@
-//! Rebuilding the catalog, at an operator's word, when most of its voters are lost for good.
+//! Rebuilding the catalog, on an operator's command, when most of its voters are lost for good.
 //!
-//! The node that the operator asks does it in three steps.
+//! The node that gets the command works in three steps.
 //!
 //! 1. It inspects every node that it can reach, and refuses if the catalog may still be alive.
-//! 2. It *fences* them: each durably takes up a new [generation](crate::link::generation). From then
-//!    on the old catalog gets no vote from them, and stops as soon as it hears from one.
-//! 3. The node with the newest log makes that the first snapshot of the new generation, and leads.
+//! 2. It fences those nodes: each durably records a new generation. From then on they give the old
+//!    catalog no vote, and the old catalog stops as soon as it hears from one of them.
+//! 3. The node with the newest log saves its state as the first snapshot of the new generation, and
+//!    leads.
 //!
-//! No log is touched until the new generation has a leader, so a recovery that is cut short can be
-//! run again.
+//! No log is changed until the new generation has a leader, so an interrupted recovery can be run
+//! again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, stream};
-use halocline_core::{Error, JobId, NodeId, Peer, Result, ensure, error};
-use serde::{Deserialize, Serialize};
+use halocline_core::{Error, NodeId, Peer, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    Recovery,
     codec::encode,
-    node::Node,
+    node::LocalNode,
     raft::{Position, generation_of, peer},
     timeouts,
     wire::{
         Report, Request,
-        recovery::{Assess, Fence, Finding, Inspect, Order, Rebuild, RecoveryCall},
+        recovery::{Assess, Fence, Finding, Inspect, Rebuild, RecoveryCall, RecoveryRequest},
     },
 };
 
 const INSPECTIONS_AT_ONCE: usize = 256;
 
-/// What a recovery does, or would do.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Recovery {
-    /// The address of the node whose log it goes on from.
-    pub source: String,
-    /// The number of nodes that answered.
-    pub survivors: usize,
-    /// The addresses of the voters that did not.
-    pub silent_voters: Vec<String>,
-    /// How many committed changes are known to be missing from that log. There may be more.
-    pub known_missing: u64,
-    /// What that log holds.
-    pub salvage: Salvage,
-}
-
-/// What the newest surviving log holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvage {
-    /// The date of its last change, unless that is only in a snapshot.
-    pub last_change_ms: Option<u64>,
-    /// The newest job that it records.
-    pub last_job: Option<JobId>,
-    /// The number of arrays.
-    pub arrays: u64,
-    /// The jobs that it records as running, which a recovery fails.
-    pub running_jobs: Vec<JobId>,
-    /// The first hundred arrays that have a shard which no surviving node is known to keep.
-    pub unkept: Vec<String>,
-    /// The number of such arrays.
-    pub unkept_count: u64,
-}
-
 /// What all the nodes that answered have said.
 struct Census {
     findings: BTreeMap<NodeId, Finding>,
-    /// The newest position that any knew to be committed, before they described their logs.
+    /// The newest position that any node knew to be committed, before the nodes described their
+    /// logs.
     seen: Option<Position>,
 }
 
@@ -92,14 +62,16 @@ impl Census {
     fn has_quorum(&self, newest: &Report) -> bool {
         let has_answered = |id: &&u64| self.findings.contains_key(&NodeId(**id));
         let mut sets = newest.membership.get_joint_config().iter();
-        // They never will if an earlier recovery has fenced them, or if they all lack a commit.
+        // They can never elect one if an earlier recovery has fenced them, or if all their logs
+        // lack an entry that was committed.
         let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
         !is_stuck && sets.all(|set| 2 * set.iter().filter(has_answered).count() > set.len())
     }
 }
 
-impl Node {
-    /// Recovers the catalog if `lost` names the silent voters. With none, it only says what it would do.
+impl LocalNode {
+    /// Recovers the catalog, provided that `lost` names exactly the silent voters. If `lost` is
+    /// `None`, it changes nothing and reports what it would do.
     pub async fn recover(&self, lost: Option<&[String]>) -> Result<Recovery> {
         let census = self.census_without_leader().await?;
         let (source, newest) = census.newest().ok_or_else(|| {
@@ -122,21 +94,23 @@ impl Node {
             silent_voters: census.silent_voters(),
             known_missing: missing
                 .map_or(0, |(seen, last)| seen.index.saturating_sub(last.index).max(1)),
-            salvage: self.order(source, Assess { survivors: survivors.clone() }).await?,
+            salvage: self.call_peer(source, Assess { survivors: survivors.clone() }).await?,
         };
         let Some(lost) = lost else { return Ok(recovery) };
         check_lost(lost, &recovery.silent_voters)?;
 
-        // Adding the source's rank keeps apart two recoveries that cannot hear each other.
+        // Two recoveries that cannot hear each other have different sources. Adding the source's
+        // rank among the voters gives them different generations.
         let rank = newest.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
         let generation = census.generation() + 1 + rank as u64;
         let peers = census.findings.values().map(|finding| &finding.peer);
-        try_join_all(peers.map(|peer| self.order(peer, Fence { generation }))).await?;
-        self.order(source, Rebuild { generation, survivors }).await?;
+        try_join_all(peers.map(|peer| self.call_peer(peer, Fence { generation }))).await?;
+        self.call_peer(source, Rebuild { generation, survivors }).await?;
         Ok(recovery)
     }
 
-    /// Nodes believe in their leader for a few seconds after its loss, so this waits for that.
+    /// Takes a census in which no node has a leader. Nodes go on believing in a leader for a few
+    /// seconds after it is lost, so this retries for a while.
     async fn census_without_leader(&self) -> Result<Census> {
         ensure!(
             self.link.cluster.initialized(),
@@ -179,7 +153,7 @@ impl Node {
         greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
         let inspect = |peer: Peer| async move {
-            let finding = timeout(timeouts::INSPECTION, self.order(&peer, Inspect {}));
+            let finding = timeout(timeouts::INSPECTION, self.call_peer(&peer, Inspect {}));
             Some((peer.id, finding.await.ok()?.ok()?))
         };
         let peers = BTreeSet::from_iter(greetings.into_iter().map(|greeting| greeting.from));
@@ -187,7 +161,7 @@ impl Node {
         Census { findings: findings.filter_map(std::future::ready).collect().await, seen }
     }
 
-    async fn order<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
+    async fn call_peer<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
         let request = Request::Recovery(call.into());
         let answer = timeout(timeouts::RECOVERY_STEP, self.link.send(to, &request)).await;
         let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
@@ -196,21 +170,23 @@ impl Node {
         })
     }
 
-    pub async fn carry_out(&self, order: Order) -> Result<Bytes> {
+    pub async fn answer_recovery(&self, request: RecoveryRequest) -> Result<Bytes> {
         let (link, seat) = (&self.link, &self.seat);
-        Ok(match order {
-            Order::Inspect(call) => {
+        Ok(match request {
+            RecoveryRequest::Inspect(call) => {
                 let (peer, generation) = (link.me.clone(), link.generation());
                 let has_leader = self.steady_since().is_some();
                 reply(&call, Finding { peer, generation, has_leader, log: seat.report().await })
             }
-            Order::Assess(call) => reply(&call, seat.taken().await.salvage(&call.survivors).await),
-            Order::Fence(call) => {
+            RecoveryRequest::Assess(call) => {
+                reply(&call, seat.taken().await.salvage(&call.survivors).await)
+            }
+            RecoveryRequest::Fence(call) => {
                 link.hear_generation(call.generation);
                 link.save_memory().await?;
                 reply(&call, ())
             }
-            Order::Rebuild(call) => {
+            RecoveryRequest::Rebuild(call) => {
                 seat.rebuild(call.generation, &call.survivors).await?;
                 reply(&call, ())
             }
@@ -223,7 +199,8 @@ fn reply<C: RecoveryCall>(_: &C, answer: C::Reply) -> Bytes {
     encode(&answer)
 }
 
-/// A voter that is only cut off looks like one that is lost, so the operator must vouch for each.
+/// A voter that is only cut off looks the same as one that is lost, so the operator must confirm
+/// the loss of each.
 fn check_lost(lost: &[String], silent_voters: &[String]) -> Result<()> {
     ensure!(
         BTreeSet::from_iter(lost) == BTreeSet::from_iter(silent_voters),

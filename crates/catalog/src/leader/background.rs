@@ -1,6 +1,7 @@
-//! The leader's rounds: retiring the dead, refilling groups, handing jobs on, and tidying.
+//! The leader's background loop. It retires dead nodes, plans repairs, gives jobs new coordinators,
+//! and drops what has expired.
 //!
-//! Each change is conditional on the state that prompted it, so one that lands late does no harm.
+//! Each change is conditional on the state that prompted it, so one that commits late does no harm.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,28 +9,28 @@ use futures::future::join_all;
 use halocline_core::NodeId;
 use tokio::time::sleep;
 
-use super::{desk::Desk, liveness::Liveness, regroup};
+use super::{liveness::Liveness, repairs, service::Service};
 use crate::{
     Config, Job,
     state::{Applied, Change, Retention, State, change},
     timeouts,
 };
 
-impl Desk {
-    pub async fn steward(&self) {
+impl Service {
+    pub async fn run_background_loop(&self) {
         for tick in 0.. {
             sleep(timeouts::TICK).await;
             let changes = {
-                let (replica, liveness) = (self.voter.replica(), self.liveness.lock());
-                let (state, config) = (&replica.state, &self.link.config);
+                let (metadata, liveness) = (self.voter.metadata(), self.liveness.lock());
+                let (state, config) = (&metadata.state, &self.link.config);
                 let mut changes = handovers(state, &liveness);
                 if tick % timeouts::SLOW_ROUND_TICKS == 0 {
-                    changes.extend(regroup::retirements(&replica, &liveness, config.dead_after));
+                    changes.extend(repairs::retirements(&metadata, &liveness, config.dead_after));
                     changes.extend(tidying(state, self.clock_ms(), config));
                 }
                 changes
             };
-            // A change that fails is still called for at the next round.
+            // A change that fails is proposed again in the next round, if it is still needed.
             let applied = join_all(changes.into_iter().map(|change| self.write(change))).await;
             let coordinators = applied.into_iter().filter_map(|applied| match applied {
                 Ok(Applied::Job(job)) => job.coordinator.clone().map(|peer| peer.addr),
@@ -37,7 +38,7 @@ impl Desk {
             });
             self.link.greet_all(coordinators.collect()).await;
             if tick % timeouts::SLOW_ROUND_TICKS == 0 {
-                self.regroup().await;
+                self.plan_repairs().await;
                 self.expire_shares(None).await.ok();
             }
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// The [`NodeStatus::pace`] of the median node, and of one that has not been measured.
 pub const USUAL_PACE: u16 = 100;
-/// A node at this pace or better keeps its full share, so noise changes no group.
+/// A node at this pace or better keeps its full share, so noise changes no replica set.
 pub const FULL_PACE: u16 = 90;
 
 /// The cluster's health.
@@ -25,7 +25,7 @@ pub struct Status {
     pub catalog_losses_tolerable: u32,
     /// How the data and the voters lie across racks, if any node has one.
     pub spread: Option<Spread>,
-    /// The groups of keepers.
+    /// The number of replica sets.
     pub groups: u64,
     /// The repair and moving that is left.
     pub backlog: Backlog,
@@ -44,14 +44,14 @@ impl Status {
     }
 }
 
-/// The most that any one rack has.
+/// How much of the data and of the catalog is in any one rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     /// The number of racks.
     pub racks: u32,
-    /// Of the copies of one shard.
+    /// The most copies of one shard that are in one rack.
     pub most_copies: u32,
-    /// Of the voters.
+    /// The most voters that are in one rack.
     pub most_voters: u32,
 }
 
@@ -60,7 +60,8 @@ pub struct Spread {
 pub struct Outlook {
     /// The fewest good copies of any data that they keep. None if they keep nothing.
     pub copies: Option<u32>,
-    /// The voters beyond a majority, which may be negative. None if they have no seat.
+    /// How many voters would be left beyond a majority, which may be negative. None if none of the
+    /// nodes is a voter or a learner.
     pub spare_voters: Option<i32>,
     /// The live nodes.
     pub nodes: u32,
@@ -69,7 +70,7 @@ pub struct Outlook {
 /// What a node says of itself each time that it registers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Badge {
-    /// What it may fail together with.
+    /// Its rack. Nodes in one rack may fail together.
     pub rack: Option<String>,
     /// The version of Halocline that it runs.
     pub release: String,
@@ -78,13 +79,13 @@ pub struct Badge {
 /// The repair and moving that is left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {
-    /// Whether there is none: every copy is on a live node, and none is to move or be let go.
+    /// Whether nothing is left: every copy is on a live node, and none has to be moved or released.
     pub is_clear: bool,
-    /// The groups that lack a member, or have one that is still checking or filling.
+    /// The replica sets that lack a member, or have one that is still checking or filling.
     pub groups_filling: u64,
-    /// Those with no live member that is known to have every shard.
+    /// The sets with no live member that is known to have every shard.
     pub groups_unavailable: u64,
-    /// Those to which a new member is arriving.
+    /// The sets to which a new member is arriving.
     pub groups_moving: u64,
     /// The size of the copies that are missing, unchecked, or on silent nodes.
     pub repair_bytes: u64,
@@ -101,7 +102,7 @@ pub enum Phase {
     Serving,
     /// It is giving up its data, and its copy of the catalog.
     Draining,
-    /// It has given up both.
+    /// It holds no data and no copy of the catalog.
     Drained,
     /// It is about to be retired for good.
     Leaving,
@@ -128,7 +129,7 @@ pub struct NodeStatus {
     pub suspicion: Option<crate::Suspicion>,
     /// Its speed in recent large jobs, in percent of the median node's.
     pub pace: u16,
-    /// The size of the groups that it keeps, or is copying.
+    /// The size of the replica sets that it keeps, or is copying.
     pub stored_bytes: u64,
     /// The free space that it last reported, or 0.
     pub free_bytes: u64,

@@ -1,4 +1,4 @@
-//! What placing new cells needs to know.
+//! What a coordinator needs to know to place new cells.
 
 use halocline_core::{Digest, Layout, Op, Peer, Placement, Program, StageId};
 
@@ -20,7 +20,8 @@ pub struct Sites {
     pub last_try: Option<(Layout, Placement)>,
 }
 
-/// What two tries at making the same new cells share. `base` is the version that an edit changes.
+/// The key under which a job's placement is remembered. It is the same for two tries at making the
+/// same new cells. `base` is the version that an edit changes.
 pub fn recipe(program: &Program, base: Option<StageId>) -> Digest {
     let stage = program.stages.first();
     let output = stage.map(|stage| &stage.output);

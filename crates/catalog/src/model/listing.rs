@@ -1,4 +1,5 @@
-//! Long lists of versions and jobs, in pages that hold the leader for a millisecond or two.
+//! Long lists of versions and jobs, in pages that are small enough for the leader to make in a
+//! millisecond or two.
 
 use std::sync::Arc;
 
@@ -7,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, JobState, Version};
 
 pub(crate) const PAGE_VERSIONS: usize = 1000;
-/// Only a version's description can be long.
+/// The most bytes of descriptions in a page. No other part of a version can be long.
 const PAGE_TEXT_BYTES: usize = 1 << 20;
 
 /// One page of a list.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    /// At least one, unless the list has ended.
+    /// The versions. There is at least one, unless the list has ended.
     pub versions: Vec<Version>,
     /// Whether others follow the last.
     pub has_more: bool,
@@ -36,7 +37,7 @@ impl Listing {
 /// Which jobs to list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobFilter {
-    /// The most.
+    /// The most jobs to list.
     pub limit: usize,
     /// Only those with lower ids.
     pub before: Option<u64>,

@@ -1,4 +1,4 @@
-//! Draining and removing nodes, at an operator's word.
+//! Draining and removing nodes, as an operator asks.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ impl State {
         Ok(id)
     }
 
-    pub(super) fn steer(
+    pub(super) fn set_desired_state(
         &mut self,
         id: NodeId,
         course: Course,
@@ -31,7 +31,11 @@ impl State {
             return Ok(());
         }
         let addr = &node.addr;
-        ensure!(node.steered_at <= stamp, Conflict, "node {addr} has newer orders; try again");
+        ensure!(
+            node.desired_state_stamp <= stamp,
+            Conflict,
+            "node {addr} has been drained, resumed or removed meanwhile; try again"
+        );
         ensure!(
             node.course != Course::Remove,
             Conflict,
@@ -46,7 +50,7 @@ impl State {
         }
         self.roster_stamp += 1;
         let (stamp, node) = (self.roster_stamp, self.node_mut(id));
-        (node.course, node.steered_at) = (course, stamp);
+        (node.course, node.desired_state_stamp) = (course, stamp);
         if clears_suspicion {
             self.clear_suspect(id);
         }
@@ -56,19 +60,22 @@ impl State {
         Ok(())
     }
 
-    /// Has an active node take its share, or give up all that it has, as its course says.
+    /// Starts to move data to an active node or off it, according to its desired state.
     pub(super) fn enlist(&mut self, id: NodeId) {
         self.node_mut(id).last_job_before = self.last_job;
         if self.nodes[&id].course == Course::Stay {
             self.draining.remove(&id);
-            self.growing.extend((!self.groups.is_empty()).then_some((id, self.clock_ms)));
+            if !self.sets.is_empty() {
+                self.growing.insert(id, self.clock_ms);
+            }
         } else {
             self.draining.insert(id);
             self.growing.remove(&id);
         }
     }
 
-    /// Gives a claim on a new array to the nodes that came after its keepers were chosen.
+    /// Marks the nodes that joined after a new array's replicas were chosen, so that they get their
+    /// share of it.
     pub(super) fn grow_latecomers(&mut self, job: JobId) {
         let late = self.staying().filter(|id| self.nodes[id].last_job_before >= job.0);
         let late: Vec<_> = late.map(|id| (id, self.clock_ms)).collect();
@@ -96,12 +103,12 @@ impl State {
         let node = &self.nodes[&id];
         let (addr, copies) = (&node.addr, self.copies);
         if node.retired || silent.contains(&id) {
-            let mut groups = node.groups.iter().map(|group| &self.groups[group]);
+            let mut sets = node.sets.iter().map(|set| &self.sets[set]);
             ensure!(
-                groups.all(|group| group.shards.is_empty() || group.safe_copies(silent) > 0),
+                sets.all(|set| set.shards.is_empty() || set.safe_copies(silent) > 0),
                 Conflict,
                 "node {addr} may have the last copy of some data; start it or another of that \
-                 data's keepers, or purge the arrays that `halocline verify` finds lost"
+                 data's replicas, or purge the arrays that `halocline verify` finds lost"
             );
         } else {
             ensure!(
@@ -117,7 +124,7 @@ impl State {
 
     /// Whether a node keeps anything, or is to keep part of an array that is being made.
     pub fn is_needed(&self, id: NodeId) -> bool {
-        !self.nodes[&id].groups.is_empty() || self.running.keys().any(|job| self.places(job, id))
+        !self.nodes[&id].sets.is_empty() || self.running.keys().any(|job| self.places(job, id))
     }
 
     /// The running jobs that write to a draining node, or read what has since moved off it.
@@ -125,9 +132,9 @@ impl State {
         if !self.draining.contains(&id) {
             return Vec::new();
         }
-        let groups = self.nodes[&id].groups.iter().map(|group| &self.groups[group]);
-        let left = groups.filter(|group| group.keepers.get(&id) == Some(&Standing::Former));
-        let readers: BTreeSet<_> = left.flat_map(|group| &group.readers).collect();
+        let sets = self.nodes[&id].sets.iter().map(|set| &self.sets[set]);
+        let left = sets.filter(|set| set.replicas.get(&id) == Some(&Standing::Former));
+        let readers: BTreeSet<_> = left.flat_map(|set| &set.readers).collect();
         let holds = |job: &&JobId| readers.contains(job) || self.places(job, id);
         self.running.keys().filter(holds).copied().collect()
     }
@@ -152,7 +159,7 @@ impl State {
         &self.draining
     }
 
-    /// Where an active node is in its life. `is_seated` says whether it holds the catalog.
+    /// An active node's phase. `is_seated` says whether it is a voter or a learner.
     pub fn phase(&self, id: NodeId, is_seated: bool) -> Phase {
         match self.nodes[&id].course {
             Course::Stay if self.growing.contains_key(&id) => Phase::Joining,

@@ -8,10 +8,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Version;
 
-/// How long a name's current version stays so.
+/// How long a name's current version is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ttl {
-    /// Then the name is removed.
+    /// The name is removed after this many milliseconds.
     Ms(u64),
     /// Until a user replaces or removes it.
     Never,
@@ -29,7 +29,8 @@ pub fn period_text(period: Duration) -> String {
     }
 }
 
-/// The administrator's rules. Those about time bind only arrays that are computed from others.
+/// The administrator's rules. The rules about time apply only to arrays that are computed from
+/// others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// The life of an output that asks for none.
@@ -49,7 +50,7 @@ impl Default for Policy {
 /// The most bytes that a user's names may take, if there is a limit.
 pub type Quota = Option<u64>;
 
-/// A change to names or rules, which is no job.
+/// A change to names or rules that needs no job.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
@@ -88,7 +89,7 @@ fn given<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Quota>, D::Error> 
 /// What an [`Act`] did.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Acted {
-    /// What was asked.
+    /// It succeeded, and has nothing to report.
     Done,
     /// It made this version.
     Restored(Box<Version>),
@@ -99,7 +100,7 @@ pub enum Acted {
 /// Which versions to drop. A current version is never one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pruning {
-    /// Whose.
+    /// The names whose versions are dropped.
     pub scope: Scope,
     /// How many of each name's newest versions stay, counting the current one.
     pub keep: u64,
@@ -134,7 +135,7 @@ pub struct Pruned {
 pub struct PrunedName {
     /// The name.
     pub name: String,
-    /// How many.
+    /// The number of versions.
     pub versions: u64,
     /// The number of the newest of them.
     pub through: u64,
@@ -154,7 +155,7 @@ pub struct Disks {
 /// The cluster's space, and who has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
-    /// What there is.
+    /// The size and free space of the disks.
     pub disks: Disks,
     /// The largest job that would fit now.
     pub room_bytes: u64,
@@ -167,22 +168,23 @@ pub struct Usage {
 /// One user's space.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserUsage {
-    /// Who.
+    /// The user's name.
     pub user: String,
     /// What their names take.
     pub account: Account,
     /// What their running jobs are expected to write.
     pub reserved_bytes: u64,
-    /// Their own, or else the default.
+    /// Their own quota, or else the default.
     pub quota: Quota,
 }
 
 /// What some names take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
-    /// Those that have a current version.
+    /// The number of names that have a current version.
     pub arrays: u64,
-    /// All their readable versions. What one shares with the next counts once.
+    /// The size of all their readable versions. Bricks that one version shares with the next count
+    /// once.
     pub bytes: u64,
     /// The part that only replaced and removed versions take.
     pub retained_bytes: u64,
@@ -203,4 +205,13 @@ pub struct NameUsage {
     pub account: Account,
     /// How long until it is removed.
     pub expires_in_ms: Option<u64>,
+}
+
+/// One page of a list of names and their space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsagePage {
+    /// The names, in order.
+    pub names: Vec<NameUsage>,
+    /// Whether other names follow the last.
+    pub has_more: bool,
 }

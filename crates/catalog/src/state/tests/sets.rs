@@ -18,16 +18,16 @@ impl State {
     }
 
     pub(super) fn standings(&self, node: u64) -> Vec<Standing> {
-        self.held(node).iter().map(|group| group.standing).collect()
+        self.held(node).iter().map(|set| set.standing).collect()
     }
 
     pub(super) fn filling_done(&self, node: u64) -> Change {
-        let groups = self.held(node).iter().map(|group| (group.id, group.epoch)).collect();
-        change::Filled { node: NodeId(node), groups }.into()
+        let sets = self.held(node).iter().map(|set| (set.id, set.epoch)).collect();
+        change::Filled { node: NodeId(node), sets }.into()
     }
 
     /// One of the steward's rounds, a minute on, with these nodes silent.
-    pub(super) fn regroup(&mut self, silent: &[u64]) -> Vec<Step> {
+    pub(super) fn repairs(&mut self, silent: &[u64]) -> Vec<Step> {
         self.clock_ms += 60_000;
         let live = self.active_nodes().filter(|(id, _)| !silent.contains(&id.0));
         let space = Space { free: 1 << 50, total: 1 << 50 };
@@ -43,12 +43,12 @@ impl State {
 }
 
 #[test]
-fn shards_with_the_same_keepers_share_a_group() {
+fn shards_with_the_same_replicas_share_a_set() {
     let mut state = State::with_nodes(4);
     state.create("a", &[[1, 2, 3], [3, 2, 1], [1, 2, 4]]);
     state.create("b", &[[1, 2, 3]]);
     let sizes =
-        |state: &State| state.held(1).iter().map(|group| group.shards.len()).collect::<Vec<_>>();
+        |state: &State| state.held(1).iter().map(|set| set.shards.len()).collect::<Vec<_>>();
     assert_eq!(sizes(&state), [3, 1]);
     state.rm("r", "a", true).unwrap();
     assert_eq!((sizes(&state), state.held(4)), (vec![1], vec![]));
@@ -82,27 +82,27 @@ fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
 }
 
 #[test]
-fn the_least_loaded_live_node_replaces_a_keeper_who_is_let_go_only_afterwards() {
+fn the_least_loaded_live_node_replaces_a_replica_who_is_let_go_only_afterwards() {
     let mut state = State::with_nodes(6);
     state.create("a", &[[1, 2, 3], [1, 2, 4]]);
     state.lose(3);
-    state.regroup(&[5]);
+    state.repairs(&[5]);
     assert_eq!([3, 5, 6].map(|node| state.standings(node)), [vec![Former], vec![], vec![Filling]]);
     let clock = state.duties(NodeId(6)).unwrap().groups_clock;
     assert!(clock > state.duties(NodeId(4)).unwrap().groups_clock);
     state.run(state.filling_done(6)).unwrap();
-    assert!(state.held(3).is_empty() && state.restless.is_empty());
+    assert!(state.held(3).is_empty() && state.unsettled.is_empty());
 }
 
 #[test]
-fn an_empty_place_waits_for_a_node_and_former_keepers_stay_meanwhile() {
+fn an_empty_place_waits_for_a_node_and_former_replicas_stay_meanwhile() {
     let mut state = State::with_nodes(3);
     state.create("a", &[[1, 2, 3]]);
     state.lose(3);
     state.run(state.filling_done(1)).unwrap();
-    assert!(state.regroup(&[]).is_empty() && state.standings(3) == [Former]);
+    assert!(state.repairs(&[]).is_empty() && state.standings(3) == [Former]);
     state.start_node(4, 4);
-    state.regroup(&[]);
+    state.repairs(&[]);
     assert_eq!(state.standings(4), [Filling]);
 }
 
@@ -116,11 +116,11 @@ fn an_emptied_node_takes_the_places_of_its_predecessor() {
 }
 
 #[test]
-fn a_keeper_that_returns_is_a_source_after_all_three_were_lost() {
+fn a_replica_that_returns_is_a_source_after_all_three_were_lost() {
     let mut state = State::with_nodes(6);
     let version = state.create("a", &[[1, 2, 3]]);
     (1..=3).for_each(|node| state.lose(node));
-    state.regroup(&[]);
+    state.repairs(&[]);
     state.start_node(2, 20);
     let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
     assert!(state.held(4)[0].others.contains(&returned));

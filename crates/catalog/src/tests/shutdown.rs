@@ -20,8 +20,8 @@ async fn a_parting_leader_is_replaced_sooner_than_any_timeout() {
             let start = Instant::now();
             rig.node(leader).part().await;
             rig.crash(leader);
-            let heir = rig.node(rig.running()[0]).job(job.id).await.unwrap().coordinator;
-            assert_ne!(heir, job.coordinator);
+            let successor = rig.node(rig.running()[0]).job(job.id).await.unwrap().coordinator;
+            assert_ne!(successor, job.coordinator);
             assert!(start.elapsed() < Duration::from_millis(1000), "{seed}: {:?}", start.elapsed());
             until("one node leads", async || {
                 (rig.running().iter().filter(|&&at| rig.node(at).leads()).count() == 1)

@@ -18,7 +18,7 @@ pub struct Racks<N = NodeId> {
 }
 
 impl<N: Copy + Ord> Racks<N> {
-    /// The tightest limit that these nodes allow for the `copies` keepers of a group.
+    /// The tightest limit that these nodes allow for the `copies` replicas of a replica set.
     pub fn for_keepers<'a>(
         nodes: impl IntoIterator<Item = (N, Option<&'a str>)>,
         copies: usize,
@@ -34,7 +34,8 @@ impl<N: Copy + Ord> Racks<N> {
         Self::new(nodes, voters, usize::MAX)
     }
 
-    /// A set has `size` places. No node may be in more than `places` of every `count` sets.
+    /// Finds the limit for sets of `size` nodes. If there were as many sets as nodes, no node may
+    /// have to be in more than `places` of them.
     fn new<'a>(
         nodes: impl IntoIterator<Item = (N, Option<&'a str>)>,
         size: usize,
@@ -110,8 +111,8 @@ mod tests {
             ("aaaa..", 1, 3),
             ("aabbccddee", 1, 1),
         ];
-        for (racks, keepers, voters) in cases {
-            assert_eq!(Racks::for_keepers(nodes(racks), 3).limit, keepers, "{racks}");
+        for (racks, replicas, voters) in cases {
+            assert_eq!(Racks::for_keepers(nodes(racks), 3).limit, replicas, "{racks}");
             assert_eq!(Racks::for_voters(nodes(racks), 5).limit, voters, "{racks}");
         }
     }

@@ -1,7 +1,9 @@
-//! Heartbeats, from the leader's side: setting each node's pace, and calling those that it misses.
+//! Heartbeats, from the leader's side. The leader tells each node when to send its next heartbeat,
+//! and greets the nodes whose heartbeats are late.
 //!
-//! Jobs find silent keepers for themselves, so most nodes can beat slowly. Only the loss of a voter
-//! or a coordinator needs the leader at once, and only those beat quickly.
+//! A job finds out for itself that a replica is silent, so most nodes can send heartbeats slowly.
+//! The leader must act quickly only when a voter or a coordinator is lost, so only those nodes send
+//! them often.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,34 +17,39 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::desk::Desk;
+use super::service::Service;
 use crate::{
     Course,
-    consensus::Replica,
+    consensus::Metadata,
     raft::peer,
     timeouts,
-    wire::{Beat, Orders, Refusal},
+    wire::{Heartbeat, HeartbeatReply, Refusal},
 };
 
 const RETIRED_AT_ONCE: usize = 32;
 
-impl Desk {
-    pub async fn answer_beat(&self, node: NodeId, beat: Beat) -> Result<Orders, Refusal> {
+impl Service {
+    pub async fn answer_heartbeat(
+        &self,
+        node: NodeId,
+        heartbeat: Heartbeat,
+    ) -> Result<HeartbeatReply, Refusal> {
         let is_first = self.liveness.lock().live(node).is_none();
-        self.liveness.lock().hear(node, beat);
-        self.hear_date(node, beat.date_ms);
-        // Orders are hints, so a recent lease is proof enough of leading.
+        self.liveness.lock().hear(node, heartbeat);
+        self.hear_date(node, heartbeat.date_ms);
+        // The reply is only a hint, so a recent confirmation that this node leads is enough.
         if self.leased.lock().elapsed() > timeouts::LEADERSHIP_TRUSTED {
             self.confirm(ReadPolicy::LeaseRead).await?;
         }
-        let replica = self.voter.replica();
-        let (duties, nodes) = (replica.state.duties(node), self.liveness.lock().count());
-        let pause = if replica.membership.get_node(&node.0).is_some() {
+        let metadata = self.voter.metadata();
+        let (duties, nodes) = (metadata.state.duties(node), self.liveness.lock().count());
+        let pause = if metadata.membership.get_node(&node.0).is_some() {
             timeouts::FASTEST_HEARTBEAT
         } else if duties.as_ref().is_some_and(|duties| !duties.jobs.is_empty()) {
-            coordinators_pause(&replica, nodes)
+            coordinator_interval(&metadata, nodes)
         } else if is_first {
-            // Nodes that come together would otherwise beat together ever after.
+            // A random first pause spreads out the heartbeats of nodes that joined at the same
+            // time.
             let draw = self.link.platform.host.random() % 1000;
             timeouts::FASTEST_HEARTBEAT
                 + (timeouts::heartbeat_interval(nodes) - timeouts::FASTEST_HEARTBEAT) * draw as u32
@@ -50,42 +57,44 @@ impl Desk {
         } else {
             timeouts::heartbeat_interval(nodes)
         };
-        // Waking costs more than answering, so heartbeats are made to come in bunches.
+        // Waking up costs the leader more than answering does, so heartbeats are timed to arrive in
+        // batches, on ticks.
         let pause = pause
             - Duration::from_millis(
                 (self.clock_ms() + timeouts::ms(pause)) % timeouts::ms(timeouts::TICK),
             );
         self.liveness.lock().allow(node, pause);
-        Ok(Orders {
+        Ok(HeartbeatReply {
             duties,
-            established: self.is_open(&replica),
-            roster: self.roster(&replica.state, beat.roster_stamp),
-            token_stamp: replica.state.token_stamp(),
-            seats: replica.membership.nodes().map(peer).collect(),
-            position: replica.applied,
+            established: self.is_open(&metadata),
+            roster: self.roster(&metadata.state, heartbeat.roster_stamp),
+            token_stamp: metadata.state.token_stamp(),
+            seats: metadata.membership.nodes().map(peer).collect(),
+            position: metadata.applied,
             pause,
         })
     }
 
-    /// Counts silence, and greets the nodes whose heartbeats are wanted. A greeting also tells of a
-    /// new leader, and brings back an emptied node that has nobody to ask.
-    pub async fn keep_time(&self) {
+    /// Counts silence, and greets the nodes whose heartbeats are wanted. A greeting also tells a
+    /// node of the new leader, and lets a node that has lost its disk find the cluster again.
+    pub async fn watch_heartbeats(&self) {
         let (mut greetings, mut newest_job, mut stamp) = (JoinSet::new(), None, 0);
         loop {
             while greetings.try_join_next().is_some() {}
             {
-                let (replica, mut liveness) = (self.voter.replica(), self.liveness.lock());
-                let state = &replica.state;
+                let (metadata, mut liveness) = (self.voter.metadata(), self.liveness.lock());
+                let state = &metadata.state;
                 if std::mem::replace(&mut stamp, state.roster_stamp()) != stamp {
                     liveness.enrol(&state.active_nodes().map(|(id, _)| id).collect());
                 }
-                // Most jobs end within a tick, and their coordinators are left in peace.
+                // Most jobs end within a tick, so only the coordinators of older jobs are asked for
+                // faster heartbeats.
                 let lasting = state.coordinated().filter(|(job, _)| Some(job.id) <= newest_job);
-                let pause = coordinators_pause(&replica, liveness.count());
+                let pause = coordinator_interval(&metadata, liveness.count());
                 let mut wanted: BTreeMap<_, _> =
                     lasting.filter_map(|(_, holder)| Some((holder?, pause))).collect();
                 wanted.extend(
-                    replica
+                    metadata
                         .membership
                         .nodes()
                         .map(|(&id, _)| (NodeId(id), timeouts::FASTEST_HEARTBEAT)),
@@ -107,10 +116,10 @@ impl Desk {
     }
 
     /// Greets the addresses of retired nodes, in case one has come back empty.
-    pub async fn call_back(&self) {
+    pub async fn greet_retired_nodes(&self) {
         loop {
             let mut retired: Vec<_> = {
-                let state = &self.voter.replica().state;
+                let state = &self.voter.metadata().state;
                 let retired =
                     state.nodes().filter(|(_, node)| node.retired && node.course == Course::Stay);
                 let mut unclaimed: BTreeSet<_> = retired.map(|(_, node)| &node.addr).collect();
@@ -126,6 +135,6 @@ impl Desk {
     }
 }
 
-fn coordinators_pause(replica: &Replica, nodes: usize) -> Duration {
-    timeouts::heartbeat_interval(replica.state.running_count().min(nodes))
+fn coordinator_interval(metadata: &Metadata, nodes: usize) -> Duration {
+    timeouts::heartbeat_interval(metadata.state.running_count().min(nodes))
 }

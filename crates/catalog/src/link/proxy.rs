@@ -1,7 +1,7 @@
-//! A way round a broken link to the leader.
+//! Reaching the leader through a proxy, when the direct link to it is broken.
 //!
-//! A leader needs only two other voters, so it can keep its office while healthy nodes cannot
-//! reach it. Those pass their calls through a node that can, in one hop.
+//! A leader needs only two other voters, so it can stay leader while healthy nodes cannot reach it.
+//! Those nodes send their requests through one other node that can.
 
 use std::sync::Arc;
 
@@ -19,12 +19,12 @@ use crate::{
 };
 
 impl Link {
-    pub fn is_relayed(&self) -> bool {
-        self.detour.borrow().is_some()
+    pub fn uses_proxy(&self) -> bool {
+        self.proxy.borrow().is_some()
     }
 
     /// Passes another node's envelope to the leader, which answers only if it is the one meant.
-    pub async fn relay(&self, envelope: Bytes) -> Result<Bytes, Refusal> {
+    pub async fn pass_to_leader(&self, envelope: Bytes) -> Result<Bytes, Refusal> {
         let leader = self.leader().ok_or_else(|| Refusal::retry("it has no leader"))?;
         let reply = self.platform.network.call(&leader.peer.addr, Channel::Catalog, envelope);
         timeout(timeouts::REQUEST, reply).await.map_err(Refusal::retry)?.map_err(Refusal::retry)
@@ -40,42 +40,44 @@ impl Link {
         let Some(via) = via else { return self.send(leader, request).await };
         let to = Recipient { cluster: self.cluster.wait().await.id, node: leader.id };
         let envelope = self.seal(Some(to), request);
-        self.exchange(via, self.seal(None, &Request::Relay(envelope))).await
+        self.exchange(via, self.seal(None, &Request::Proxy(envelope))).await
     }
 
-    /// Keeps a detour for as long as one is both needed and to be had.
-    pub(super) async fn keep_detour(self: Arc<Self>) {
+    /// Uses a proxy for as long as the direct link is broken and some proxy works.
+    pub(super) async fn keep_proxy(self: Arc<Self>) {
         while let Some(leader) = self.leader() {
-            let via = self.find_detour(&leader.peer).await;
-            if self.leader() == Some(leader) && *self.detour.borrow() != via {
+            let via = self.find_proxy(&leader.peer).await;
+            if self.leader() == Some(leader) && *self.proxy.borrow() != via {
                 tracing::info!(?via, "changing the way to the catalog's leader");
-                self.detour.send_replace(via);
+                self.proxy.send_replace(via);
             }
-            if !self.is_relayed() {
+            if !self.uses_proxy() {
                 return;
             }
             sleep(timeouts::grace(self.nodes())).await;
         }
     }
 
-    async fn find_detour(&self, leader: &Peer) -> Option<String> {
-        let present = self.detour.borrow().clone();
-        if self.is_way(None, leader).await {
+    async fn find_proxy(&self, leader: &Peer) -> Option<String> {
+        let present = self.proxy.borrow().clone();
+        if self.reaches_leader(None, leader).await {
             return None;
         }
-        // A change of way restarts every call, so one that works is kept.
-        if present.is_some() && self.is_way(present.as_deref(), leader).await {
+        // Changing the proxy restarts every request, so a proxy that works is kept.
+        if present.is_some() && self.reaches_leader(present.as_deref(), leader).await {
             return present;
         }
         let others = self.contacts().into_iter().filter(|addr| *addr != leader.addr);
-        let probe = |addr: String| async { self.is_way(Some(&addr), leader).await.then_some(addr) };
+        let probe =
+            |addr: String| async { self.reaches_leader(Some(&addr), leader).await.then_some(addr) };
         let probes: FuturesUnordered<_> = others.map(probe).collect();
         probes.filter_map(std::future::ready).next().await
     }
 
-    async fn is_way(&self, via: Option<&str>, leader: &Peer) -> bool {
+    async fn reaches_leader(&self, via: Option<&str>, leader: &Peer) -> bool {
         let hello = Request::Hello(self.greeting());
-        // A leader that is only busy must not be probed through others as well.
+        // The limit is generous, so that a leader that is only busy is not probed through proxies
+        // as well.
         let answer =
             timeout(timeouts::grace(self.nodes()), self.send_via::<Greeting>(via, leader, &hello))
                 .await;

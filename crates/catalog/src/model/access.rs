@@ -3,10 +3,19 @@
 use halocline_core::{Digest, StageId};
 use serde::{Deserialize, Serialize};
 
-use crate::User;
+use crate::Version;
 
 /// The user of the token that was made with the cluster's keys.
 pub const FIRST_USER: &str = "admin";
+
+/// The holder of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// Their name.
+    pub name: String,
+    /// Whether they are the administrator.
+    pub admin: bool,
+}
 
 /// What is kept of a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,4 +91,22 @@ impl ShareFilter {
             && self.name.as_ref().is_none_or(|name| *name == share.name)
             && self.version.is_none_or(|version| version == share.version)
     }
+}
+
+/// Some shares, and the time against which to read their expiries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareList {
+    /// The catalog's [clock](crate::Catalog::clock_ms).
+    pub clock_ms: u64,
+    /// The shares, with the soonest to expire first.
+    pub shares: Vec<Share>,
+}
+
+/// What a share gives access to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SharedVersion {
+    /// The user who made the share.
+    pub user: String,
+    /// The version that may be read.
+    pub version: Version,
 }

@@ -1,17 +1,18 @@
-//! How an empty node comes to belong to a cluster.
+//! How a node with an empty disk joins a cluster, or founds one.
 //!
-//! An empty disk is no reason to found one: the node may have been emptied. The founder waits
-//! until it is one of `founders` empty nodes, and none that it can reach knows of a cluster. No
-//! more than two nodes are emptied at a time, so they never found a second one.
+//! An empty disk is not enough reason to found a cluster, because the node may belong to one and
+//! have lost its disk. The first seed founds a cluster only when it has found `founders` empty
+//! nodes, counting itself, and no node that it can reach knows of a cluster. At most two nodes lose
+//! their disks at a time, so such nodes never found a second cluster.
 
 use std::collections::BTreeSet;
 
 use halocline_core::{Result, error};
 use tokio::time::sleep;
 
-use crate::{config::Cluster, node::Node, timeouts};
+use crate::{config::Cluster, node::LocalNode, timeouts};
 
-impl Node {
+impl LocalNode {
     /// Returns once this node belongs to a cluster, or with the reason why it never will.
     pub async fn join(&self) -> Result<()> {
         let link = &self.link;

@@ -14,8 +14,8 @@ impl Catalog {
         self.read(read::Outlook { nodes }).await
     }
 
-    /// Greets every node that is thought alive, and gives those that have died or restarted since
-    /// their last heartbeats. The leader takes a second or more to miss them.
+    /// Greets every node that is thought to be alive, and returns those that have died or restarted
+    /// since their last heartbeats. The leader would take a second or more to notice them.
     pub async fn call_roll(&self) -> Result<BTreeSet<NodeId>> {
         let members = self.fresh_members().await?;
         let alive = members.iter().filter(|member| member.alive).map(|member| &member.peer);
@@ -29,18 +29,19 @@ impl Catalog {
         Ok(missing)
     }
 
-    /// Passes the lead on, has the leader count this node as silent, and returns once others have
-    /// its jobs. That only spares the cluster its timeouts, so it may be cut short at any point.
+    /// Prepares this node to stop. It transfers the leadership if it has it, tells the leader to
+    /// count it as silent, and returns once other nodes coordinate its jobs. This only saves the
+    /// cluster from waiting for timeouts, so it is safe to interrupt.
     pub async fn part(&self) {
         let node = &self.0.node;
-        node.parting.set(()).ok();
+        node.shutdown.set(()).ok();
         if self.duties().borrow().is_none() {
             return;
         }
         if let Some(voter) = node.seat.voter() {
             voter.raft.runtime_config().elect(false);
         }
-        if node.office.abdicate().await {
+        if node.leadership.transfer_leadership().await {
             let succession = async {
                 while self.leads() {
                     sleep(timeouts::SHUTDOWN_POLL).await;
@@ -48,14 +49,15 @@ impl Catalog {
             };
             timeout(timeouts::SUCCESSION, succession).await.ok();
         }
-        let farewell = || node.link.beat(node.beat(false), timeouts::REQUEST);
-        while farewell().await.is_ok_and(|it| it.duties.is_some_and(|it| !it.jobs.is_empty())) {
+        let last_heartbeat = || node.link.send_heartbeat(node.heartbeat(false), timeouts::REQUEST);
+        while last_heartbeat().await.is_ok_and(|it| it.duties.is_some_and(|it| !it.jobs.is_empty()))
+        {
             sleep(timeouts::SHUTDOWN_POLL).await;
         }
     }
 
     /// Waits until this node has begun to [`part`](Self::part).
     pub async fn parting(&self) {
-        self.0.node.parting.wait().await;
+        self.0.node.shutdown.wait().await;
     }
 }

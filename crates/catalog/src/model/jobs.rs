@@ -1,121 +1,27 @@
-//! The records that the catalog keeps and hands out.
+//! Jobs: what is submitted, what is recorded, and how a job ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use halocline_core::{
-    Digest, Error, JobId, Layout, NodeId, Peer, Placement, Program, Region, Schema, ShardId, Stage,
-    StageId,
+    Digest, Error, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage, StageId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Scrutiny, Ttl};
-
-/// A set of keepers. Versions name groups, so losing a node changes a few groups and no version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u32);
-
-/// The holder of a token.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct User {
-    /// Their name.
-    pub name: String,
-    /// Whether they are the administrator.
-    pub admin: bool,
-}
-
-/// A node of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// Who and where it is.
-    pub peer: Peer,
-    /// Whether the leader has heard from it lately. A hint, never a proof.
-    pub alive: bool,
-    /// Whether its data is being moved off.
-    pub draining: bool,
-    /// What is done about it, if it has miscalculated.
-    pub sanction: Option<crate::Sanction>,
-    /// What it may fail together with.
-    pub rack: Option<String>,
-}
-
-impl Member {
-    /// Whether it may be given new data.
-    pub fn takes_data(&self) -> bool {
-        self.alive && !self.draining
-    }
-}
-
-/// What an operator wants of a node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Course {
-    /// It keeps its share of the data.
-    #[default]
-    Stay,
-    /// It gets no new data, and gives up what it has.
-    Drain,
-    /// It leaves the cluster for good.
-    Remove,
-}
-
-/// The root of one version's manifest.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Version {
-    /// The array's name.
-    pub name: String,
-    /// Counted from 1 for each name, and never reused, even after the name is removed.
-    pub number: u64,
-    /// What the array is.
-    pub schema: Schema,
-    /// How it is stored.
-    pub layout: Layout,
-    /// The stage whose shards hold its cells.
-    pub cells: StageId,
-    /// Its coordinates and attributes.
-    pub labels: LabelsRef,
-    /// Who made it.
-    pub user: String,
-    /// How it was made: a copy of [`Submission::description`].
-    pub description: String,
-    /// When it was committed.
-    pub created_ms: u64,
-    /// The size of one copy on disk.
-    pub stored_bytes: u64,
-    /// Whether an append or a region write made it, so that more are likely to follow.
-    pub is_edited: bool,
-    /// The version whose cells it brought back, if a restore made it.
-    pub restored_from: Option<u64>,
-}
-
-/// Stored labels. Outputs share their source's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LabelsRef {
-    /// The hashes of the pieces of their stored form, in order.
-    pub pieces: Vec<Digest>,
-    /// The region that they label, which may be wider than the array.
-    pub region: Region,
-}
-
-/// Where some shards of a version are now.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Located {
-    /// The hash of each shard's page.
-    pub pages: BTreeMap<u32, Digest>,
-    /// Its group's settled members, then those still filling, then former members that may have it.
-    pub placement: Placement,
-}
+use crate::{LabelsRef, Scrutiny, Ttl, User, Version};
 
 /// Where a job's cells come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Input {
     /// Versions, which stay readable to the job until it ends.
     Versions(Vec<Source>),
-    /// Nowhere: the job makes a new array on these keepers. Emptied when the job ends.
+    /// The job reads no version, and makes a new array on these replicas. The placement is emptied
+    /// when the job ends.
     Fresh(Placement),
-    /// Partly nowhere, and partly the current version of its output.
+    /// The job lays new cells over the current version of its output, or appends them to it.
     Edit {
         /// That version, which stays readable to the job until the job ends.
         base: Box<Version>,
-        /// As for a new array.
+        /// The replicas for the new cells. The placement is emptied when the job ends.
         placement: Placement,
     },
 }
@@ -161,7 +67,7 @@ impl Input {
         self.sources().iter().any(|source| source.is_edited)
     }
 
-    /// The keepers that were chosen for its new cells.
+    /// The replicas that were chosen for its new cells.
     pub fn placement(&self) -> Option<&Placement> {
         match self {
             Self::Fresh(placement) | Self::Edit { placement, .. } => Some(placement),
@@ -175,7 +81,7 @@ impl Input {
 pub struct Submission {
     /// Submitting the same user's same id again returns the first job.
     pub request_id: String,
-    /// Who asks.
+    /// The user who submits it.
     pub user: String,
     /// Whether they ask as an administrator.
     pub is_admin: bool,
@@ -200,8 +106,8 @@ pub struct Submission {
     pub replacing: Option<Replacing>,
 }
 
-/// The record that a new array has been found to hold every time that its name has. The catalog
-/// cannot read dates, so it lets the job replace only what that finding covers.
+/// Records that a new array was found to contain every time that its name's current version has.
+/// The catalog cannot read dates, so it lets the job replace only the version that was compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacing {
     /// The version that was compared, unless the name had none.
@@ -221,14 +127,14 @@ impl Submission {
         formula.map_or(&self.layout, |formula| &self.input.sources()[formula.grid].layout)
     }
 
-    /// The version whose shards the output's lie beside, unless it has been laid out afresh.
+    /// The version whose replicas the output goes on, unless the output has another layout.
     pub fn home(&self) -> Option<StageId> {
         let formula = self.program.stages.last().and_then(Stage::formula);
         self.input.versions().nth(formula.map_or(0, |it| it.grid)).map(|(.., cells)| cells)
     }
 
-    /// A number that a stage shares with the same stage of the same steps on any versions of the
-    /// same names, whatever span of time they select.
+    /// A stage's lineage key. It is the same for the same stage of the same steps on any versions
+    /// of the same names, whatever span of time they select.
     pub fn lineage(&self, stage: u32) -> u64 {
         let Input::Versions(sources) = &self.input else {
             return Digest::of_value(&self.output).number() as u64;
@@ -253,7 +159,7 @@ pub struct Job {
     pub id: JobId,
     /// What was asked.
     pub submission: Submission,
-    /// When.
+    /// When it was submitted.
     pub submitted_ms: u64,
     /// When it ended.
     pub ended_ms: Option<u64>,
@@ -265,7 +171,7 @@ pub struct Job {
     /// What it knows about nodes that miscalculate.
     #[serde(default)]
     pub scrutiny: Scrutiny,
-    /// How it stands.
+    /// Whether it is running, or how it ended.
     pub state: JobState,
     /// What it cost. Filled in when it ends.
     pub stats: Stats,
@@ -280,7 +186,7 @@ pub enum JobState {
     Committed(Box<Version>),
     /// It can no longer commit.
     Failed {
-        /// Why.
+        /// The cause of the failure.
         error: Error,
         /// Boxes of chunk indices, counted from the output's first chunk.
         unfinished: Vec<Region>,
@@ -300,25 +206,25 @@ pub struct Stats {
     pub timing: crate::Timing,
 }
 
-/// A node's word that it has synced a whole shard.
+/// A node's confirmation that it has synced a whole shard to its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The node.
     pub node: NodeId,
-    /// Its [`Duties::incarnation`] at the time.
+    /// Its [`Duties::incarnation`](crate::Duties::incarnation) at the time.
     pub incarnation: u64,
 }
 
 /// One shard of a finished output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedShard {
-    /// The hash of its page.
+    /// The hash of its manifest.
     pub page: Digest,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
     /// How much of that is in files that were linked from earlier work.
     pub shared_bytes: u64,
-    /// One for each copy.
+    /// A receipt from each replica.
     pub receipts: Vec<Receipt>,
 }
 
@@ -334,7 +240,7 @@ pub enum Outcome {
     },
     /// See [`JobState::Failed`].
     Fail {
-        /// Why.
+        /// The cause of the failure.
         error: Error,
         /// The chunks that were not finished.
         unfinished: Vec<Region>,
@@ -350,78 +256,4 @@ pub enum Verdict {
     Stale(Vec<NodeId>),
     /// Another coordinator has the job.
     Fenced,
-}
-
-/// What the leader last told this node.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duties {
-    /// Raised each time that this node registers: at every start, and on return from retirement.
-    pub incarnation: u64,
-    /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
-    pub jobs: BTreeMap<JobId, u64>,
-    /// Changes when some job's uncommitted work may be ready to delete, on any node.
-    pub holdings_clock: u64,
-    /// How many versions that it kept shards of have been discarded.
-    pub discards: u64,
-    /// Changes when it has a group to fill, or has been let go from one.
-    pub groups_clock: u64,
-    /// Whether the catalog has been recovered, and has yet to hear which shards this node has.
-    pub owes_inventory: bool,
-}
-
-/// What a node wants to know of its [`Holdings`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inquiry {
-    /// The jobs that left work on it which it does not know to be in a version.
-    pub jobs: BTreeSet<JobId>,
-    /// The last [`Holdings::discards`], if it wants to hear only of these jobs and later discards.
-    pub since: Option<u64>,
-}
-
-/// What one node must keep, from one snapshot of the catalog.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
-    /// The jobs whose shards are listed, unless all are.
-    pub only: Option<BTreeSet<JobId>>,
-    /// See [`Duties::discards`].
-    pub discards: u64,
-    /// The groups in which it has any standing, or else those that have the listed shards.
-    pub groups: Vec<HeldGroup>,
-    /// Of the jobs asked about, those that may still commit. All that they wrote must stay.
-    pub running: BTreeSet<JobId>,
-    /// And those that ended with uncommitted work worth reusing: all stages of a failed job, and the
-    /// stages before the last of a committed one. Each has the number of such stages.
-    pub reusable: BTreeMap<JobId, u32>,
-    /// Jobs from this one on are newer than the snapshot, and so count as running.
-    pub next_job: JobId,
-}
-
-/// A group, as one of its nodes sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldGroup {
-    /// Which.
-    pub id: GroupId,
-    /// Raised when its members change or one restarts.
-    pub epoch: u64,
-    /// This node's part in it.
-    pub standing: Standing,
-    /// The number of members that are settled and alive. The lowest is the most endangered.
-    pub safe_copies: u32,
-    /// The other nodes that may have its shards, best first.
-    pub others: Vec<Peer>,
-    /// Its shards in every version that is readable or read by a running job, with their pages.
-    pub shards: Vec<(ShardId, Digest)>,
-}
-
-/// A node's part in a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It has every shard.
-    Settled,
-    /// It is new to the group, has restarted, or has found damage. It must check and fill.
-    Filling,
-    /// It must fill, and will then take a member's place.
-    Arriving,
-    /// It has left, and keeps what it has until every member is settled.
-    Former,
 }

@@ -1,0 +1,27 @@
+//! The records that the catalog keeps and hands out. They are the public types of the crate.
+
+mod access;
+mod jobs;
+mod listing;
+mod nodes;
+mod racks;
+mod recovery;
+mod scrutiny;
+mod sites;
+mod space;
+mod status;
+mod timing;
+mod versions;
+
+pub use access::*;
+pub use jobs::*;
+pub use listing::*;
+pub use nodes::*;
+pub use racks::*;
+pub use recovery::*;
+pub use scrutiny::*;
+pub use sites::*;
+pub use space::*;
+pub use status::*;
+pub use timing::*;
+pub use versions::*;

@@ -1,0 +1,125 @@
+//! The nodes of the cluster, and what each must do and keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{Digest, JobId, Peer, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// Names a replica set. Versions refer to sets and not to nodes, so losing a node changes a few
+/// sets and no version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Who and where it is.
+    pub peer: Peer,
+    /// Whether the leader has heard from it lately. This is only a hint.
+    pub alive: bool,
+    /// Whether its data is being moved off.
+    pub draining: bool,
+    /// What is done about it, if it has miscalculated.
+    pub sanction: Option<crate::Sanction>,
+    /// Its rack. Nodes in one rack may fail together.
+    pub rack: Option<String>,
+}
+
+impl Member {
+    /// Whether it may be given new data.
+    pub fn takes_data(&self) -> bool {
+        self.alive && !self.draining
+    }
+}
+
+/// What an operator wants of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Course {
+    /// It keeps its share of the data.
+    #[default]
+    Stay,
+    /// It gets no new data, and gives up what it has.
+    Drain,
+    /// It leaves the cluster for good.
+    Remove,
+}
+
+/// What the leader last told this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// Raised each time that this node registers: at every start, and on return from retirement.
+    pub incarnation: u64,
+    /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
+    pub jobs: BTreeMap<JobId, u64>,
+    /// Changes when some job's uncommitted work may be ready to delete, on any node.
+    pub holdings_clock: u64,
+    /// How many versions that it kept shards of have been discarded.
+    pub discards: u64,
+    /// Changes when the node has a replica set to fill, or has been released from one.
+    pub groups_clock: u64,
+    /// Whether the catalog has been recovered, and has yet to hear which shards this node has.
+    pub owes_inventory: bool,
+}
+
+/// What a node wants to know of its [`Holdings`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The jobs that have files on the node which it does not know to be part of a version.
+    pub jobs: BTreeSet<JobId>,
+    /// The [`Holdings::discards`] of the last answer. If it is given, the answer covers only `jobs`
+    /// and the versions that have been discarded since.
+    pub since: Option<u64>,
+}
+
+/// What one node must keep, from one snapshot of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The jobs whose shards are listed, unless all are.
+    pub only: Option<BTreeSet<JobId>>,
+    /// See [`Duties::discards`].
+    pub discards: u64,
+    /// The replica sets that the node is in. If `only` is given, just the sets that have shards of
+    /// those jobs.
+    pub groups: Vec<HeldGroup>,
+    /// Those of the jobs asked about that may still commit. The node must keep everything that they
+    /// wrote.
+    pub running: BTreeSet<JobId>,
+    /// Those of the jobs asked about that have ended, and whose uncommitted work is kept for reuse.
+    /// Each has the number of stages to keep: all stages of a failed job, or all but the last of a
+    /// committed one.
+    pub reusable: BTreeMap<JobId, u32>,
+    /// Jobs from this one on are newer than the snapshot, and so count as running.
+    pub next_job: JobId,
+}
+
+/// A replica set, as one of its nodes sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldGroup {
+    /// The set's id.
+    pub id: GroupId,
+    /// Raised when its members change or one restarts.
+    pub epoch: u64,
+    /// This node's state in it.
+    pub standing: Standing,
+    /// The number of members that are settled and alive. The lowest is the most endangered.
+    pub safe_copies: u32,
+    /// The other nodes that may have its shards, best first.
+    pub others: Vec<Peer>,
+    /// Its shards in every version that is readable or read by a running job, with the hashes of
+    /// their manifests.
+    pub shards: Vec<(ShardId, Digest)>,
+}
+
+/// The state of one replica in a replica set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has every shard.
+    Settled,
+    /// It is new to the set, has restarted, or has found damage. It must check its shards, and
+    /// fetch what it lacks.
+    Filling,
+    /// It must fetch every shard, and will then replace a member.
+    Arriving,
+    /// It has left, and keeps what it has until every member is settled.
+    Former,
+}

@@ -1,0 +1,54 @@
+//! The versions of arrays, and where their shards are.
+
+use std::collections::BTreeMap;
+
+use halocline_core::{Digest, Layout, Placement, Region, Schema, StageId};
+use serde::{Deserialize, Serialize};
+
+/// One version of an array.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// The array's name.
+    pub name: String,
+    /// Counted from 1 for each name, and never reused, even after the name is removed.
+    pub number: u64,
+    /// What the array is.
+    pub schema: Schema,
+    /// How it is stored.
+    pub layout: Layout,
+    /// The stage whose shards hold its cells.
+    pub cells: StageId,
+    /// Its coordinates and attributes.
+    pub labels: LabelsRef,
+    /// Who made it.
+    pub user: String,
+    /// How it was made: a copy of [`Submission::description`](crate::Submission::description).
+    pub description: String,
+    /// When it was committed.
+    pub created_ms: u64,
+    /// The size of one copy on disk.
+    pub stored_bytes: u64,
+    /// Whether an append or a region write made it, so that more are likely to follow.
+    pub is_edited: bool,
+    /// The version whose cells it brought back, if a restore made it.
+    pub restored_from: Option<u64>,
+}
+
+/// Stored labels. Outputs share their source's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabelsRef {
+    /// The hashes of the pieces of their stored form, in order.
+    pub pieces: Vec<Digest>,
+    /// The region that they label, which may be wider than the array.
+    pub region: Region,
+}
+
+/// Where some shards of a version are now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    /// The hash of each shard's manifest.
+    pub pages: BTreeMap<u32, Digest>,
+    /// For each shard, its settled replicas, then those that are still filling, and then former
+    /// replicas that may still have it.
+    pub placement: Placement,
+}

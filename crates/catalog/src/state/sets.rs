@@ -1,0 +1,229 @@
+//! Replica sets, which record the nodes that have each shard and the nodes that must fetch it.
+//!
+//! A shard joins a set only if all the set's members have given receipts for it. When a job has had
+//! to use a substitute, those nodes are not the ones that were meant to keep the shard. The shard
+//! then joins a *temporary set*, which remembers the *target set* that the shard is to be moved to.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use halocline_core::{Digest, JobId, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{State, nodes::NodeRecord};
+use crate::{GroupId, Standing};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaSetRecord {
+    pub(super) epoch: u64,
+    #[serde(rename = "keepers")]
+    pub(super) replicas: BTreeMap<NodeId, Standing>,
+    /// A set is dropped once it has no shards, and is the target of no temporary set.
+    pub(super) shards: BTreeMap<ShardId, Shard>,
+    /// The size of one copy of them all.
+    pub(super) bytes: u64,
+    /// The member that the arriving node will replace. Until it has, the set takes no new shards.
+    pub(super) leaving: Option<NodeId>,
+    /// The running jobs that may still be reading from a member that has since been replaced.
+    pub(super) readers: BTreeSet<JobId>,
+    #[serde(rename = "home")]
+    pub(super) target: Option<GroupId>,
+    #[serde(rename = "strays")]
+    pub(super) temporaries: BTreeSet<GroupId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Shard {
+    #[serde(rename = "page")]
+    pub manifest: Digest,
+    pub bytes: u64,
+}
+
+impl ReplicaSetRecord {
+    pub(super) fn with(&self, standing: Standing) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().filter(move |(_, has)| **has == standing).map(|(&id, _)| id)
+    }
+
+    pub(super) fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.keys().copied().filter(|&id| self.has_member(id))
+    }
+
+    pub(super) fn has_member(&self, node: NodeId) -> bool {
+        matches!(self.replicas.get(&node), Some(Standing::Settled | Standing::Filling))
+    }
+
+    /// Its members as they will be once its move is over.
+    pub(super) fn destination(&self) -> impl Iterator<Item = NodeId> {
+        self.members().filter(|&id| Some(id) != self.leaving).chain(self.with(Standing::Arriving))
+    }
+
+    /// The nodes that may have its shards, best first.
+    pub(super) fn sources(&self) -> impl Iterator<Item = NodeId> {
+        let states = [Standing::Settled, Standing::Filling, Standing::Former];
+        states.into_iter().flat_map(|standing| self.with(standing))
+    }
+
+    /// The members that have every shard, leaving out these nodes.
+    pub(super) fn safe_copies(&self, silent: &BTreeSet<NodeId>) -> u32 {
+        self.with(Standing::Settled).filter(|id| !silent.contains(id)).count() as u32
+    }
+
+    pub(super) fn is_settled(&self, copies: u32) -> bool {
+        self.with(Standing::Settled).count() == copies as usize
+    }
+
+    /// Whether all its members are settled, and it has no arriving or former replica.
+    pub(super) fn is_still(&self, copies: u32) -> bool {
+        self.is_settled(copies) && self.replicas.len() == copies as usize
+    }
+
+    pub(super) fn vacancies(&self, copies: u32) -> usize {
+        copies as usize - self.members().count()
+    }
+
+    /// Whether it can take a shard that exactly these nodes have.
+    pub(super) fn admits(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.leaving.is_none() && self.members().eq(nodes.iter().copied())
+    }
+}
+
+impl State {
+    pub(super) fn replica_set_mut(&mut self, id: GroupId) -> &mut ReplicaSetRecord {
+        Arc::make_mut(self.sets.get_mut(&id).expect("a set outlives its shards"))
+    }
+
+    pub(super) fn node_mut(&mut self, node: NodeId) -> &mut NodeRecord {
+        self.nodes.get_mut(&node).expect("a replica stays on record")
+    }
+
+    /// The replica sets of which a node is a member.
+    pub(super) fn places_of(&self, node: NodeId) -> Vec<GroupId> {
+        let sets = self.nodes[&node].sets.iter().copied();
+        sets.filter(|id| self.sets[id].has_member(node)).collect()
+    }
+
+    /// Finds or creates the target set whose members are exactly these nodes. It may be in the
+    /// middle of a move.
+    pub(super) fn target_on(&mut self, nodes: &BTreeSet<NodeId>) -> GroupId {
+        let first = nodes.first().expect("there is at least one copy");
+        let is_it = |set: &ReplicaSetRecord| {
+            set.target.is_none() && set.members().eq(nodes.iter().copied())
+        };
+        let known = self.nodes[first].sets.iter().copied().find(|id| is_it(&self.sets[id]));
+        known.unwrap_or_else(|| self.create_set(nodes, None))
+    }
+
+    /// Adds a shard that all these nodes have to its target set. If that set has other members or
+    /// is moving, the shard goes to one of its temporary sets.
+    pub(super) fn attach(
+        &mut self,
+        id: ShardId,
+        shard: Shard,
+        nodes: &BTreeSet<NodeId>,
+        target: GroupId,
+    ) -> GroupId {
+        let mut family = [target].into_iter().chain(self.sets[&target].temporaries.iter().copied());
+        let known = family.find(|set| self.sets[set].admits(nodes));
+        let set = known.unwrap_or_else(|| self.create_set(nodes, Some(target)));
+        self.add_shard(set, id, shard);
+        set
+    }
+
+    pub(super) fn create_set(
+        &mut self,
+        nodes: &BTreeSet<NodeId>,
+        target: Option<GroupId>,
+    ) -> GroupId {
+        self.last_set_id += 1;
+        let id = GroupId(self.last_set_id);
+        let replicas = nodes.iter().map(|&node| (node, Standing::Settled)).collect();
+        self.sets.insert(
+            id,
+            Arc::new(ReplicaSetRecord { replicas, target, ..ReplicaSetRecord::default() }),
+        );
+        for &node in nodes {
+            self.node_mut(node).sets.insert(id);
+        }
+        if let Some(target) = target {
+            self.replica_set_mut(target).temporaries.insert(id);
+            self.unsettled.insert(id);
+        }
+        id
+    }
+
+    fn add_shard(&mut self, set: GroupId, id: ShardId, shard: Shard) {
+        self.replica_set_mut(set).shards.insert(id, shard);
+        self.resize(set, |bytes| bytes + shard.bytes);
+    }
+
+    pub(super) fn detach(&mut self, id: ShardId, set: GroupId) {
+        let shard = self.replica_set_mut(set).shards.remove(&id).expect("the shard is in the set");
+        self.resize(set, |bytes| bytes - shard.bytes);
+        self.drop_if_unused(set);
+    }
+
+    /// Passes a shard to another replica set on the same nodes. Nothing changes on their disks.
+    pub(super) fn move_shard_between_sets(&mut self, id: ShardId, from: GroupId, to: GroupId) {
+        self.add_shard(to, id, self.sets[&from].shards[&id]);
+        let stored = self.versions.get_mut(&id.stage).expect("a shard is a version's");
+        Arc::make_mut(stored).shards.insert(id.index, to);
+        self.detach(id, from);
+    }
+
+    fn resize(&mut self, id: GroupId, change: impl Fn(u64) -> u64) {
+        let set = Arc::make_mut(self.sets.get_mut(&id).expect("a set outlives its shards"));
+        set.bytes = change(set.bytes);
+        for replica in set.replicas.keys() {
+            self.nodes.entry(*replica).and_modify(|node| node.bytes = change(node.bytes));
+        }
+    }
+
+    fn drop_if_unused(&mut self, id: GroupId) {
+        if !self.sets[&id].shards.is_empty() || !self.sets[&id].temporaries.is_empty() {
+            return;
+        }
+        let set = self.sets.remove(&id).expect("it was just read");
+        self.unsettled.remove(&id);
+        for &node in set.replicas.keys() {
+            self.node_mut(node).sets.remove(&id);
+        }
+        if let Some(target) = set.target {
+            self.replica_set_mut(target).temporaries.remove(&id);
+            self.drop_if_unused(target);
+        }
+    }
+
+    /// Changes a node's state in a set. This raises the set's epoch, so any node that is checking
+    /// or filling the set must start again.
+    pub(super) fn set_standing(&mut self, id: GroupId, node: NodeId, standing: Standing) {
+        let set = self.replica_set_mut(id);
+        let joining_bytes = set.replicas.insert(node, standing).map_or(set.bytes, |_| 0);
+        set.epoch += 1;
+        let at_work: Vec<_> =
+            set.with(Standing::Filling).chain(set.with(Standing::Arriving)).collect();
+        at_work.into_iter().for_each(|node| self.node_mut(node).sets_clock += 1);
+        let node = self.node_mut(node);
+        node.sets.insert(id);
+        node.bytes += joining_bytes;
+        self.unsettled.insert(id);
+    }
+
+    /// Takes a former or arriving replica out of a set, so that it may delete its copies.
+    pub(super) fn release(&mut self, id: GroupId, node: NodeId) {
+        let set = self.replica_set_mut(id);
+        set.replicas.remove(&node);
+        let (bytes, node) = (set.bytes, self.node_mut(node));
+        node.sets.remove(&id);
+        node.bytes -= bytes;
+        node.sets_clock += 1;
+    }
+
+    pub(super) fn damaged(&mut self, node: NodeId, shard: ShardId) {
+        let id = self.versions.get(&shard.stage).and_then(|stored| stored.shards.get(&shard.index));
+        if let Some(&id) = id.filter(|id| self.sets[id].has_member(node)) {
+            self.set_standing(id, node, Standing::Filling);
+        }
+    }
+}
