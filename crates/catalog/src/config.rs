@@ -31,6 +31,9 @@ pub struct Config {
     pub work_retention: Duration,
     /// How long a node may be silent before its shards are copied elsewhere.
     pub dead_after: Duration,
+    /// Whether a voter checks its whole state after every write, and panics if that is wrong. This
+    /// is slow, and is meant for tests and the simulator.
+    pub checks_invariants: bool,
 }
 
 impl Config {
@@ -46,6 +49,7 @@ impl Config {
             retention: timeouts::DEFAULT_RETENTION,
             work_retention: timeouts::DEFAULT_RETENTION,
             dead_after: timeouts::DEFAULT_DEAD_AFTER,
+            checks_invariants: false,
         }
     }
 

@@ -174,6 +174,7 @@ impl Cluster {
         let Setup { retention, dead_after, settings, .. } = self.setup.clone();
         let config = Config::new(machine.addr().to_owned(), seeds, Digest::of(b"admin"));
         let config = Config { retention, work_retention: retention, dead_after, ..config };
+        let config = Config { checks_invariants: true, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
             let engine = Engine::start(platform, Arc::new(Files), config, settings).await;

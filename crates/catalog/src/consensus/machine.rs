@@ -70,13 +70,15 @@ struct OnDisk {
 #[derive(Clone)]
 pub(crate) struct Machine {
     platform: Platform,
+    /// See [`Config::checks_invariants`](crate::Config::checks_invariants).
+    checks_invariants: bool,
     metadata: Arc<Mutex<Metadata>>,
     /// Describes the snapshot on disk. The lock is held while that file is read or written.
     saved: Arc<tokio::sync::Mutex<OnDisk>>,
 }
 
 impl Machine {
-    pub async fn open(platform: &Platform) -> Result<Self> {
+    pub async fn open(platform: &Platform, checks_invariants: bool) -> Result<Self> {
         let disk = platform.disk.clone();
         let load = move || match files::load::<Saved>(&*disk, NAME)? {
             Some(saved) => saved.metadata().map(|metadata| (metadata, saved.state.len() as u64)),
@@ -84,7 +86,12 @@ impl Machine {
         };
         let (metadata, bytes) = platform.workers.io(load).await?;
         let saved = Arc::new(OnDisk { position: metadata.applied, bytes }.into());
-        Ok(Self { platform: platform.clone(), metadata: Arc::new(Mutex::new(metadata)), saved })
+        Ok(Self {
+            platform: platform.clone(),
+            checks_invariants,
+            metadata: Arc::new(Mutex::new(metadata)),
+            saved,
+        })
     }
 
     pub fn metadata(&self) -> MutexGuard<'_, Metadata> {
@@ -152,6 +159,9 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let result = self.metadata().apply(entry);
+            if self.checks_invariants {
+                self.metadata().state.assert_invariants();
+            }
             if let Some(responder) = responder {
                 responder.send(result);
             }

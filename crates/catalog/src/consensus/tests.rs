@@ -23,7 +23,7 @@ impl StoreBuilder<Types, Log, Machine, Computer> for Fresh {
         let platform = computer.boot();
         platform.disk.create_dir(FOLDER).unwrap();
         let (log, _) = Log::open(&platform).await.unwrap();
-        Ok((computer, log, Machine::open(&platform).await.unwrap()))
+        Ok((computer, log, Machine::open(&platform, true).await.unwrap()))
     }
 }
 

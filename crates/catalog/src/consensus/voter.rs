@@ -102,7 +102,7 @@ fn stopped(cause: impl std::fmt::Display) -> Error {
 
 impl Voter {
     pub(super) async fn open(link: &Arc<Link>) -> Result<(Self, Files)> {
-        let machine = Machine::open(&link.platform).await?;
+        let machine = Machine::open(&link.platform, link.config.checks_invariants).await?;
         let (log, writer) = Log::open(&link.platform).await?;
         let snapshot = machine.metadata().applied;
         let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));

@@ -59,10 +59,8 @@ impl Service {
         };
         // Waking up costs the leader more than answering does, so heartbeats are timed to arrive in
         // batches, on ticks.
-        let pause = pause
-            - Duration::from_millis(
-                (self.clock_ms() + timeouts::ms(pause)) % timeouts::ms(timeouts::TICK),
-            );
+        let past_tick_ms = (self.clock_ms() + timeouts::ms(pause)) % timeouts::ms(timeouts::TICK);
+        let pause = pause - Duration::from_millis(past_tick_ms);
         self.liveness.lock().allow(node, pause);
         Ok(HeartbeatReply {
             duties,

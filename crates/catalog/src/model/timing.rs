@@ -20,7 +20,7 @@ pub struct NodeTime {
     pub addr: String,
     /// The bricks that it made, in all stages.
     pub bricks: u64,
-    /// From its order until it had finished, or else the stage had, added over the stages.
+    /// The time from its assignment until it or the stage had finished, added over the stages.
     pub total_us: u64,
     /// Parts of that: summarising, computing, reading, writing, queued, and waiting for others.
     pub phases_us: [u64; 6],

@@ -157,7 +157,8 @@ impl State {
         }
         self.labels.hold(&version.labels);
         let stored = Stored { version: version.clone(), shards, numbers: BTreeSet::new() };
-        self.versions.insert(cells, Arc::new(stored));
+        let replaced = self.versions.insert(cells, Arc::new(stored));
+        assert!(replaced.is_none(), "job {id} committed twice");
         self.publish(&version, entry, expires_ms);
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }

@@ -67,7 +67,7 @@ impl Submission {
     }
 
     /// The pieces that the catalog must keep while it runs: its labels, and an import's plan.
-    fn pieces(&self) -> LabelsRef {
+    pub(super) fn pieces(&self) -> LabelsRef {
         let mut held = self.labels.clone();
         if let Some(Op::Import { plan }) = self.program.stages.first().map(|stage| &stage.op) {
             held.pieces.extend(plan);
@@ -144,7 +144,8 @@ impl State {
             state: JobState::Running,
             stats: Stats::default(),
         });
-        self.jobs.insert(id, job.clone());
+        let replaced = self.jobs.insert(id, job.clone());
+        assert!(replaced.is_none(), "job id {id} was used twice");
         Ok(job)
     }
 

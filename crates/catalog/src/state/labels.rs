@@ -58,7 +58,21 @@ impl Pieces {
 
     pub fn discard(&mut self, hash: Digest) {
         self.unused.remove(&hash);
-        self.pieces.remove(&hash);
+        let piece = self.pieces.remove(&hash);
+        assert!(piece.is_none_or(|piece| piece.references == 0), "labels in use are being dropped");
+    }
+
+    /// Panics unless each piece's count is the number of references to it from these holders.
+    pub fn assert_references(&self, holders: impl Iterator<Item = LabelsRef>) {
+        let mut counts = BTreeMap::<Digest, u64>::new();
+        for hash in holders.flat_map(|labels| labels.pieces) {
+            *counts.entry(hash).or_default() += 1;
+        }
+        for (hash, piece) in &self.pieces {
+            assert_eq!(piece.references, counts.remove(hash).unwrap_or(0), "piece {hash}");
+            assert_eq!(self.unused.contains_key(hash), piece.references == 0, "piece {hash}");
+        }
+        assert!(counts.is_empty(), "labels in use are missing");
     }
 }
 

@@ -17,6 +17,7 @@ mod drains;
 mod ended;
 mod expiry;
 mod holdings;
+mod invariants;
 mod jobs;
 mod labels;
 mod moves;

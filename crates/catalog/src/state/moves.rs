@@ -172,11 +172,11 @@ impl State {
         self.sets[&target].admits(&set.members().collect()).then_some(target)
     }
 
-    fn is_at_rest(&self, set: &ReplicaSetRecord) -> bool {
+    pub(super) fn is_at_rest(&self, set: &ReplicaSetRecord) -> bool {
         set.is_still(self.copies) && set.target.is_none()
     }
 
-    /// Whether a review would change anything for a unsettled replica set.
+    /// Whether a review would change anything for an unsettled replica set.
     pub(super) fn needs_review(&self, set: &ReplicaSetRecord) -> bool {
         self.can_release(set) || self.merger(set).is_some() || self.is_at_rest(set)
     }

@@ -99,6 +99,7 @@ impl State {
         }
         self.numbers_mut(*cells).insert(*number);
         self.amend(name, |name| {
+            assert!(*number > name.last_number, "version number {number} was used twice");
             if name.readable.is_empty() {
                 name.owner = version.user.clone();
             }

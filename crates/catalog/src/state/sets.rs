@@ -139,10 +139,9 @@ impl State {
         self.last_set_id += 1;
         let id = GroupId(self.last_set_id);
         let replicas = nodes.iter().map(|&node| (node, Standing::Settled)).collect();
-        self.sets.insert(
-            id,
-            Arc::new(ReplicaSetRecord { replicas, target, ..ReplicaSetRecord::default() }),
-        );
+        let set = ReplicaSetRecord { replicas, target, ..ReplicaSetRecord::default() };
+        let replaced = self.sets.insert(id, Arc::new(set));
+        assert!(replaced.is_none(), "{id:?} was used twice");
         for &node in nodes {
             self.node_mut(node).sets.insert(id);
         }
@@ -154,7 +153,8 @@ impl State {
     }
 
     fn add_shard(&mut self, set: GroupId, id: ShardId, shard: Shard) {
-        self.replica_set_mut(set).shards.insert(id, shard);
+        let replaced = self.replica_set_mut(set).shards.insert(id, shard);
+        assert!(replaced.is_none(), "{id:?} joined {set:?} twice");
         self.resize(set, |bytes| bytes + shard.bytes);
     }
 

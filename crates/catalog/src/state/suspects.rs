@@ -93,7 +93,7 @@ impl State {
             // A cluster that cannot spare the node refuses the drain, and the node keeps its data.
             drop(self.set_desired_state(id, Course::Drain, self.roster_stamp, silent));
         }
-        // An operator's order from before this moment must not clear it.
+        // A request that an operator made before this moment must not clear the suspicion.
         self.roster_stamp += 1;
         self.node_mut(id).desired_state_stamp = self.roster_stamp;
         true

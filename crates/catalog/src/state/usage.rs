@@ -48,7 +48,7 @@ impl Name {
 }
 
 impl Account {
-    fn combine(&mut self, other: Self, by: fn(u64, u64) -> u64) {
+    pub(super) fn combine(&mut self, other: Self, by: fn(u64, u64) -> u64) {
         self.arrays = by(self.arrays, other.arrays);
         self.bytes = by(self.bytes, other.bytes);
         self.retained_bytes = by(self.retained_bytes, other.retained_bytes);

@@ -42,6 +42,7 @@ impl Rig {
             (0..count).map(|at| Machine::new(&net, &format!("n{at}:1"))).collect();
         let seeds = machines.iter().take(2).map(|machine| machine.addr().into()).collect();
         let config = Config::new(String::new(), seeds, Digest::of(b"admin token"));
+        let config = Config { checks_invariants: true, ..config };
         Self { net, machines, config, nodes: vec![None; count] }
     }
 

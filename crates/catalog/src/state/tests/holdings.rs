@@ -16,7 +16,7 @@ fn listed(holdings: &Holdings) -> Vec<JobId> {
 }
 
 #[test]
-fn a_purge_disturbs_only_its_replicas_who_hear_only_of_it_and_of_what_they_ask() {
+fn a_purge_disturbs_only_its_replicas_which_hear_only_of_it_and_of_what_they_ask() {
     let mut state = State::with_nodes(4);
     let [_, asked, purged] =
         ["a", "b", "c"].map(|name| state.create(name, &[[1, 2, 3]; 2]).cells.job);

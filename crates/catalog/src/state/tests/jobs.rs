@@ -203,7 +203,7 @@ fn a_failed_try_is_remembered_with_its_work_unless_it_lacked_room_that_has_come(
     add(&mut state, 4);
     assert_eq!(last(&state), None);
 
-    fail(&mut state, "s", halocline_core::error!(Unavailable, "no keeper"));
+    fail(&mut state, "s", halocline_core::error!(Unavailable, "no replica"));
     add(&mut state, 5);
     assert_eq!((last(&state).as_ref(), state.tries.len()), (Some(&placement), 1));
     state.pass_hours(24);

@@ -60,7 +60,10 @@ impl State {
 
     fn run(&mut self, change: impl Into<Change>) -> Result<Applied> {
         *self = decode(&encode(self)).unwrap();
-        self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change: change.into() })
+        let result =
+            self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change: change.into() });
+        self.assert_invariants();
+        result
     }
 
     fn start_node(&mut self, id: u64, host: u64) {

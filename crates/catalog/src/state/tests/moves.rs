@@ -73,7 +73,7 @@ fn an_output_that_commits_during_a_move_follows_its_source() {
 }
 
 #[test]
-fn a_stand_in_gives_way_once_the_replica_is_back_even_if_the_source_has_gone() {
+fn a_substitute_gives_way_once_the_replica_is_back_even_if_the_source_has_gone() {
     let mut state = State::with_nodes(5);
     let version = state.create("a", &[[1, 2, 3]]);
     let output = state.derive(&version, "b", [1, 2, 5]);

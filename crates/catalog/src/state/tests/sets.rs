@@ -26,7 +26,7 @@ impl State {
         change::Filled { node: NodeId(node), sets }.into()
     }
 
-    /// One of the steward's rounds, a minute on, with these nodes silent.
+    /// One round of the background loop, a minute on, with these nodes silent.
     pub(super) fn repairs(&mut self, silent: &[u64]) -> Vec<Step> {
         self.clock_ms += 60_000;
         let live = self.active_nodes().filter(|(id, _)| !silent.contains(&id.0));
@@ -82,7 +82,7 @@ fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
 }
 
 #[test]
-fn the_least_loaded_live_node_replaces_a_replica_who_is_let_go_only_afterwards() {
+fn the_least_loaded_live_node_replaces_a_replica_which_is_let_go_only_afterwards() {
     let mut state = State::with_nodes(6);
     state.create("a", &[[1, 2, 3], [1, 2, 4]]);
     state.lose(3);

@@ -24,6 +24,7 @@ fn the_stored_records_have_not_changed() {
     samples.push(Sample::new("state", &state));
     samples.push(Sample::new("state before the restore", &History::new().state));
     state.recover(1, &[1, 2, 3].map(NodeId).into(), token("admin"), 1 << 41);
+    state.assert_invariants();
     samples.push(Sample::new("state after a recovery", &state));
     let advice = "Keep stored names with #[serde(rename)]. If you have added a field with \
                   #[serde(default)], add a file to RELEASES, or delete the last if it is unreleased.";
@@ -71,6 +72,7 @@ fn each_releases_log_replays_to_its_snapshot() {
         for command in &samples[..snapshot] {
             // A command that is refused is in the log too.
             replayed.apply(decode(&command.bytes).unwrap()).ok();
+            replayed.assert_invariants();
         }
         let replayed = tree(&encode(&replayed));
         let opened = tree(&encode(&decode::<State>(&samples[snapshot].bytes).unwrap()));
