@@ -1,8 +1,9 @@
 """A pytest plugin for the tests that need something which a machine may lack.
 
-A test declares a need through the fixture that it uses. If the need is not met, the test is left
-out, and the end of the report says so. With `CI=true` it runs anyway, and so fails. No test may
-skip itself. Run as a program, this file prints what would be left out.
+A test declares a need by using the fixture of that name, or with a `needs` mark. If the need is not
+met, the test is left out, and the end of the report says so. With `CI=true` it runs anyway, and so
+fails, unless the need is not `required_in_ci`. No test may skip itself. Run as a program, this file
+prints what would be left out.
 """
 
 import os
@@ -10,10 +11,12 @@ import resource
 import shutil
 from collections.abc import Generator
 from dataclasses import dataclass
+from importlib.metadata import version
 from pathlib import Path
 from typing import TypeVar
 
 import pytest
+from packaging.version import Version
 
 MINIO = os.environ.get("MINIO_BIN") or shutil.which("minio")
 CHROMIUM = os.environ.get("CHROMIUM_BIN") or next(
@@ -23,11 +26,13 @@ SAMPLES = Path(
     os.environ.get("HALOCLINE_SAMPLES") or Path(__file__).resolve().parents[3] / "shared" / "data"
 )
 OPEN_FILES = 6000
+#: For a case whose expected result comes from NumPy, xarray or zarr, and is wrong in old releases.
+NEWEST = pytest.mark.needs("newest_libraries")
 
 
 @dataclass(frozen=True)
 class Need:
-    fixture: str
+    name: str
     met: bool
     #: Which tests are left out without it, and how to supply it.
     advice: str
@@ -49,6 +54,12 @@ NEEDS = [
         "many_open_files",
         not 0 < resource.getrlimit(resource.RLIMIT_NOFILE)[1] < OPEN_FILES,
         f"the test of 5,000 connections: raise `ulimit -Hn` to {OPEN_FILES}",
+    ),
+    Need(
+        "newest_libraries",
+        Version(version("xarray")) >= Version("2026.12"),
+        "the cases that old releases of NumPy, xarray and zarr cannot do: use Python 3.12 or later",
+        required_in_ci=False,
     ),
     # These files belong to others, so they are not in the repository.
     Need(
@@ -95,14 +106,14 @@ def sample_data() -> Path:
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    missing = {need.fixture for need in waived()}
+    missing = {need.name for need in waived()}
     left_out = [item for item in items if missing & _needs_of(item)]
     config.hook.pytest_deselected(items=left_out)
     items[:] = [item for item in items if item not in left_out]
 
 
 def _needs_of(item: pytest.Item) -> set[str]:
-    """The test's fixtures. A case that asks for one only as it runs names it in a `needs` mark."""
+    """The names of a test's fixtures, and those in its `needs` marks."""
     marked = {name for mark in item.iter_markers("needs") for name in mark.args}
     return marked | set(getattr(item, "fixturenames", []))
 

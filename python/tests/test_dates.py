@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 import halocline
 from conftest import Cluster
 from halocline._backend import Backend
+from needs import NEWEST
 from support import N, assert_same, fresh
 
 pytestmark = [
@@ -135,6 +136,7 @@ def typed(date: Any) -> str:
     return str(date) if isinstance(date, np.datetime64) else date.isoformat(timespec="microseconds")
 
 
+@NEWEST  # Old releases of xarray and cftime cannot open a file with a missing time.
 @settings(deadline=None, derandomize=True, database=None, max_examples=200)
 @given(axis=axes())
 def test_every_label_shown_selects_its_own_cell(

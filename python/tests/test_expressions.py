@@ -10,6 +10,7 @@ import pytest
 import xarray as xr
 
 import halocline
+from needs import NEWEST
 from support import N, fresh, sea
 
 Expression = Callable[[Any], Any]
@@ -53,7 +54,6 @@ ARITHMETIC: list[Expression] = [
     lambda a: a.counts * 3 + 1,
     lambda a: a.counts / 3,
     lambda a: a.counts + a.sst,
-    lambda a: np.float64(0.1) * a.sst,
     lambda a: np.float32(3) - a.counts * np.int8(2),
     lambda a: np.float32(3) < a.sst,
     lambda a: np.cos(np.deg2rad(a.sst.lat)) * a.sst,
@@ -102,7 +102,6 @@ LABELS: list[Expression] = [
     lambda a: a.sst.assign_coords(area=lambda x: x.lat * x.lon, name=("lon", list("abcdefghij"))),
 ]
 REDUCTIONS: list[Expression] = [
-    lambda a: a.sst.mean(),
     lambda a: a.sst.sum("time", min_count=1),
     lambda a: a.sst.sum(["lon", "time"], min_count=0),
     lambda a: a.sst.min("lat") + a.sst.max("lat"),
@@ -110,10 +109,8 @@ REDUCTIONS: list[Expression] = [
     lambda a: a.counts.sum(...),
     lambda a: a.counts.mean("lon"),
     lambda a: (a.sst > 20).sum("time"),
-    lambda a: (a.sst - a.sst.mean("time")) / a.sst.max(),
     lambda a: (a.sst * a.weights).sum(["lat", "lon"], min_count=1).cumsum("time"),
     lambda a: a.sst.groupby("time.month").mean(),
-    lambda a: a.sst.groupby("time.year").mean(...),
     lambda a: a.sst.groupby("time.season").count(),
     lambda a: a.sst.groupby("time.dayofyear").sum("time", min_count=2),
     lambda a: a.sst.groupby("time.month").mean().sel(month=slice(3, 5)).max("month"),
@@ -152,7 +149,6 @@ REDUCTIONS: list[Expression] = [
     lambda a: a.sst.resample(time="MS").mean(),
     lambda a: a.sst.resample(time="10D").sum(min_count=1),
     lambda a: a.sst.resample({"time": "QS-DEC"}).std(ddof=1),
-    lambda a: a.sst.resample(time="YE").mean(...),
     lambda a: a.sst.resample(time="MS").mean().groupby("time.month").min(),
 ]
 WINDOWS: list[Expression] = [
@@ -184,9 +180,27 @@ WINDOWS: list[Expression] = [
     lambda a: a.sst.cumulative("lat").max() - a.sst.cumulative("time").min(),
 ]
 
+#: NumPy 1 gives these another type, because it promotes scalars by other rules.
+SCALARS: list[Expression] = [
+    lambda a: np.float64(0.1) * a.sst,
+    lambda a: a.sst.mean(),
+    lambda a: (a.sst - a.sst.mean("time")) / a.sst.max(),
+    lambda a: a.sst.groupby("time.year").mean(...),
+    lambda a: a.sst.resample(time="YE").mean(...),
+]
+
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.parametrize("expression", [*ARITHMETIC, *LABELS, *REDUCTIONS, *WINDOWS])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        *ARITHMETIC,
+        *LABELS,
+        *REDUCTIONS,
+        *WINDOWS,
+        *(pytest.param(it, marks=NEWEST) for it in SCALARS),
+    ],
+)
 def test_an_expression_matches_xarray(sides: Sides, expression: Expression) -> None:
     plan, expected = map(expression, sides)
     found = plan.compute()

@@ -17,6 +17,7 @@ from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, Transpos
 
 import halocline
 from conftest import Cluster
+from needs import NEWEST
 from support import fresh, without_history
 
 # The libraries warn of the odd files that these tests write on purpose.
@@ -195,7 +196,7 @@ def test_ways_to_name_a_zarr_array(copy: Copy, tmp_path: Path, version: Any) -> 
 
 
 f4, f8 = np.float32, np.float64
-PACKINGS: list[tuple[str, Options]] = [
+PACKINGS: list[Any] = [
     ("i2", {"scale_factor": f4(0.01), "add_offset": f4(273.15), "_FillValue": 7}),
     ("i4", {"scale_factor": f4(0.01), "add_offset": f4(273.15)}),
     ("i4", {"scale_factor": f4(0.01)}),
@@ -208,7 +209,10 @@ PACKINGS: list[tuple[str, Options]] = [
     ("i8", {}),
     ("i2", {"missing_value": np.nan}),
     ("f4", {"missing_value": f8(0.1)}),
-    ("f4", {"_FillValue": np.nan, "scale_factor": f8(0.1), "add_offset": f8(0.7)}),
+    # With NumPy 1, xarray unpacks this one in float32.
+    pytest.param(
+        "f4", {"_FillValue": np.nan, "scale_factor": f8(0.1), "add_offset": f8(0.7)}, marks=NEWEST
+    ),
     ("f4", {"_FillValue": 7, "scale_factor": f8(0.1)}),
     ("f8", {"scale_factor": f4(0.1), "add_offset": f4(0.7)}),
     ("i1", {"dtype": "bool"}),

@@ -13,6 +13,7 @@ from zarr.registry import get_codec_class
 
 import halocline
 from conftest import Cluster
+from needs import NEWEST
 from support import assert_same, fresh
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -72,7 +73,11 @@ V3_CHAINS = [chain for chain in CHAINS if not re.search(">|Shuffle|Quantize", st
 V3_CHAINS.append(("<f4", [Quantize(1, "<f4")]))
 
 
-@pytest.mark.parametrize("layout", [{}, {"shards": (8, 6), "serializer": BytesCodec(endian="big")}])
+# zarr-python 3.1 misreads its own big-endian cells behind a filter.
+SHARDED = pytest.param({"shards": (8, 6), "serializer": BytesCodec(endian="big")}, marks=NEWEST)
+
+
+@pytest.mark.parametrize("layout", [{}, SHARDED])
 @pytest.mark.parametrize(("dtype", "filters"), V3_CHAINS, ids=str)
 def test_v3(
     cluster: Cluster,

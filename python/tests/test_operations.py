@@ -72,7 +72,8 @@ def test_integers_are_exact(client: halocline.Client, dtype: str) -> None:
 def test_a_chain_on_a_selection_keeps_its_grid_and_labels(sst: halocline.Array) -> None:
     plan = sst.isel(time=slice(10, -5)).ffill("time", 7).cumsum("time", "zero", np.float64)
     plan = plan.sel(lat=slice(30, -30))
-    expected = SEA.isel(time=slice(10, -5)).ffill("time", 7).astype(float).cumsum("time")
+    expected = SEA.isel(time=slice(10, -5)).ffill("time", 7).astype(float)
+    expected = expected.cumsum("time", keep_attrs=True)
     expected = expected.sel(lat=slice(30, -30)).assign_coords(time=SEA.time[10:-5])
     heat = run(plan)
     for described in (plan, heat):

@@ -19,6 +19,7 @@ from xarray.backends.plugins import set_missing_parameters
 import halocline
 from conftest import Cluster
 from halocline import _lazy, _spool
+from needs import NEWEST
 from support import assert_same, fresh, run, sea
 
 PROJECT = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
@@ -27,6 +28,7 @@ ENGINE = EntryPoint("", PROJECT["entry-points"]["xarray.backends"]["halocline"],
 set_missing_parameters({"halocline": ENGINE})
 
 
+@NEWEST  # With `chunks`, old releases of xarray take every name for a file.
 def test_the_engine_opens_arrays_selections_and_names(
     cluster: Cluster, client: halocline.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -80,6 +82,7 @@ def test_the_engine_decodes_as_zarr_does(
     }
 
 
+@NEWEST  # With `chunks`, old releases of xarray take every name for a file.
 def test_dask_tells_versions_of_one_name_apart(cluster: Cluster, client: halocline.Client) -> None:
     name, opened, converted = fresh(), [], []
     for value in (1, 5):
