@@ -1,6 +1,6 @@
 //! The operator's procedures for a lost rack, and for restoring the nodes' folders from a backup.
 
-use std::{fs, process::Command};
+use std::{collections::BTreeSet, ffi::OsString, fs, process::Command};
 
 use halocline::{
     client::Client,
@@ -21,6 +21,19 @@ impl Lab {
         let voters = self.nodes_where(|node| node.voter).await;
         let rack = usize::from(voters.iter().filter(|&node| node % 2 == 1).count() >= 3);
         (0..self.size()).partition(|node| node % 2 == rack)
+    }
+
+    /// The folders of the shards that any of these nodes has.
+    fn shards(&self, nodes: impl IntoIterator<Item = usize>) -> BTreeSet<OsString> {
+        let files = nodes.into_iter().flat_map(|node| self.files(node));
+        files.map(|file| file.parent().unwrap().file_name().unwrap().to_owned()).collect()
+    }
+
+    /// Gives a dead node the catalog that [`Lab::back_up`] copied. It keeps its shards.
+    fn roll_back_catalog(&self, node: usize) {
+        let dir = &self.cluster.nodes[node].dir;
+        fs::remove_dir_all(dir.join("catalog")).unwrap();
+        fs::rename(dir.with_extension("old").join("catalog"), dir.join("catalog")).unwrap();
     }
 
     /// Runs `halocline recover`, and then the command that it suggests. Gives what that prints.
@@ -78,14 +91,20 @@ async fn the_rack_with_three_voters_is_lost_for_good_and_every_array_comes_back(
 
 #[tokio::test]
 async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_voters_rejoin() {
-    let mut lab = Lab::start(&format!("--nodes 10 {SMALL_BRICKS}")).await;
+    // The three voters that will be lost share one of two racks, so they never have every copy.
+    let mut lab = Lab::start(&format!("--nodes 10 --racks 2 {SMALL_BRICKS}")).await;
+    let (rack, _) = lab.racks_by_voters().await;
     let kept = lab.put("sea", sea(1)).await;
     let ann = lab.client.create_token("ann").await.unwrap().token;
     let voters = lab.nodes_where(|node| node.voter).await;
     let others = lab.nodes_where(|node| !node.voter).await;
+    let (three, two): (Vec<usize>, Vec<usize>) = voters.iter().partition(|it| rack.contains(it));
+    let (all_shards, known_to_survive) = (lab.shards(0..10), lab.shards(two.clone()));
+    assert_ne!(all_shards, known_to_survive, "some shards must be found by listing them");
 
-    // Two voters will be put back to this moment, so all that follows is lost with the other three.
-    for &node in &voters[..2] {
+    // Two voters' catalogs will be put back to this moment, so all that follows is lost with the
+    // other three.
+    for &node in &two {
         lab.back_up(node).await;
     }
     let lost = lab.put("later", sea(2)).await;
@@ -99,12 +118,13 @@ async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_vote
     lab.command("status --wait").await.unwrap();
     eventually("they delete", async || others.iter().all(|&it| lab.files(it).is_empty())).await;
     assert_eq!(lab.nodes_where(|node| node.voter).await, voters);
-    lab.kill(&voters[2..]).await;
-    lab.roll_back(&voters[..2]).await;
+    lab.kill(&voters).await;
     let dir = lab.cluster.nodes[0].dir.parent().unwrap().to_owned();
-    for node in &voters[..2] {
+    for &node in &two {
+        lab.roll_back_catalog(node);
         lab.command(&format!("up --only {node} --dir {}", dir.display())).await.unwrap();
     }
+    assert!(all_shards.is_subset(&lab.shards(two.into_iter().chain(10..15))));
 
     let said = lab.recover().await;
     assert!(said.contains("It is known to lack at least"), "{said}");
@@ -118,7 +138,7 @@ async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_vote
     // The three have their disks, and are a quorum of the old catalog.
     lab.up("").await;
     lab.settle().await;
-    for &node in &voters[2..] {
+    for node in three {
         let client = lab.via(node).with_given_nodes_only();
         assert_eq!(client.array("later", None).await.unwrap().version, new.info.version);
     }
