@@ -250,9 +250,6 @@ impl Ledger {
             JobState::Failed { error, .. } => {
                 let op = &job.submission.program.stages[0].op;
                 let excused = match error.kind {
-                    ErrorKind::Unavailable | ErrorKind::Corrupt if self.may_have_met_rot(job) => {
-                        true
-                    }
                     // Until its upload is committed, a part may be on just one keeper.
                     ErrorKind::Unavailable => self.may_have_lost_a_part(job),
                     ErrorKind::Invalid => self.asked(request).expected.is_none(),
@@ -260,7 +257,15 @@ impl Ledger {
                         rewrites.is_some() || self.may_be_removed(output, request)
                     }
                     ErrorKind::Full => self.disk_was_full,
-                    ErrorKind::Corrupt => self.may_have_lacked_a_majority(request),
+                    ErrorKind::Corrupt if error.message.contains("no majority settled it") => {
+                        self.may_have_lacked_a_majority(request)
+                    }
+                    ErrorKind::Corrupt => {
+                        // A rotted tile fails either to decode, or the checksum of its cells.
+                        let signs = ["is malformed", "failed its checksum"];
+                        signs.iter().any(|sign| error.message.contains(sign))
+                            && self.may_have_met_rot(job)
+                    }
                     _ => false,
                 };
                 assert!(excused, "job {} ({op:?}) failed for no good reason: {error:?}", job.id);

@@ -95,6 +95,22 @@ fn the_scrub_finds_rot_in_kept_work_before_a_later_stage_needs_it() {
     });
 }
 
+/// The ledger excuses such a failure, so this holds it to happening only once.
+#[test]
+fn a_rotted_stage_fails_at_most_one_job() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let source = append(client, &source).await;
+        let (_, job) = derive(client, &source, &against_the_mean("subtract")).await;
+        rot(&cluster.machines, StageId { job: job.id, index: 0 });
+        client.expect_rotted_work();
+        client.wait(&client.derive(&source, &against_the_mean("add"), "b").await.unwrap()).await;
+        let (output, _) = derive(client, &source, &against_the_mean("add")).await;
+        assert_sound(&cluster, &output).await;
+    });
+}
+
 #[test]
 fn damage_that_is_found_under_one_name_is_repaired_under_all() {
     let cluster = Cluster::new(Setup::new(0));
