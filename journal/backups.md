@@ -48,4 +48,8 @@ is refused before the export starts, since any fallback brings that moment back.
 The rule compares times and not lengths, because a window that has moved by a day is as long as before. It is in the API, which every client goes through.
 The catalog cannot read dates, so it holds the commit to the version that was compared. One other version is allowed: that of an import with the same times,
 so that the last of two identical imports still wins. A file or DataArray without times drops all of them, so it is refused too.
-Refusing bare NumPy cells as well was tried, and broke an existing use of `put` that means to replace the array.
+Refusing all bare NumPy cells broke an existing use of `put` that means to replace the array. Allowing all of them let a forgotten `region` turn
+an archive into one day. So they are refused if they have the shape of fewer of its times.
+
+The first version compared one coordinate from each side. An array of forecast runs with a second dimension of dates then lost its runs, because the
+other dimension was the one compared. Every dimension of times is now compared with its namesake.

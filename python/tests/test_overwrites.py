@@ -102,9 +102,43 @@ def test_a_name_without_times_or_that_was_removed_may_be_replaced(client: halocl
     assert client.put(name, TONIGHT).version == 4
 
 
-def test_bare_cells_replace_any_array(client: halocline.Client) -> None:
+def test_bare_cells_replace_an_array_unless_they_look_like_some_of_its_times(
+    client: halocline.Client,
+) -> None:
     client.put(name := fresh(), ARCHIVE)
-    assert client.put(name, np.arange(2)).shape == (2,)
+    for part in [TONIGHT.values, TONIGHT.values[0], ARCHIVE.values[1:]]:
+        with pytest.raises(halocline.Conflict, match="--overwrite"):
+            client.put(name, part)
+    assert client.put(name, TONIGHT.values, overwrite=True).shape == TONIGHT.shape
+    for whole in [ARCHIVE.values, np.arange(2)]:
+        client.put(name := fresh(), ARCHIVE)
+        assert client.put(name, whole).shape == whole.shape
+
+
+@pytest.mark.parametrize(
+    ("dim", "attrs"), [("year", {}), ("t", {"axis": "T"}), ("t", {"standard_name": "time"})]
+)
+def test_times_without_an_origin_are_kept_too(
+    client: halocline.Client, dim: str, attrs: dict[str, str]
+) -> None:
+    years = xr.DataArray(np.ones(3), {dim: (dim, [1990, 1991, 1992], attrs)})
+    client.put(name := fresh(), years[:2])
+    with pytest.raises(halocline.Conflict, match=f"lack 2 of the 2.*--append-dim {dim}"):
+        client.put(name, years[2:])
+    assert client.put(name, years).version == 2
+
+
+def test_other_dates_do_not_stand_in_for_the_times(client: halocline.Client) -> None:
+    days = ARCHIVE.time.values
+    runs = xr.DataArray(np.ones((3, 2)), {"run": days[:3], "cohort": days[:2]})
+    stations = xr.DataArray(
+        np.ones((2, 2)), {"time": days[:2], "opened": ("x", days[5:7])}, ("time", "x")
+    )
+    for first, short, whole in [(runs[:2], runs[2:], runs), (stations[0], stations[1], stations)]:
+        client.put(name := fresh(), first)
+        with pytest.raises(halocline.Conflict, match=r"--append-dim (run|time)"):
+            client.put(name, short)
+        assert client.put(name, whole).version == 2
 
 
 def test_overwrite_does_not_go_with_an_append(client: halocline.Client) -> None:

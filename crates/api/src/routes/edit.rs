@@ -56,8 +56,11 @@ pub async fn aim(
         Work::Create { op, schema, labels } if is_edit => (op, schema, labels),
         Work::Create { op, schema, mut labels } => {
             record_variable(&mut labels, variable.as_deref());
-            let replacing =
-                if overwrite { None } else { overwrite::check(api, name, &labels).await? };
+            let replacing = if overwrite {
+                None
+            } else {
+                overwrite::check(api, name, &schema, &labels).await?
+            };
             let work = match replacing {
                 Some(replacing) => Work::Replace { op, schema, labels, replacing },
                 None => Work::Create { op, schema, labels },
