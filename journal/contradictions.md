@@ -18,7 +18,8 @@ text to a scale and powers of base units. An unknown word is its own base unit. 
 | `long_name` | Reworded between versions of a product |
 | The variable's name | Changed by some products, and by a restore from an export. 0.1.0 did not record it |
 
-So `standard_name` and `cell_methods` must agree where both have them. A different name is refused unless the descriptions agree, and
+So `standard_name` and `cell_methods` must agree where both have them. A different name is refused unless the `long_name` agrees
+(accepting an equal `standard_name` instead let `tasmin` follow `tasmax`), and
 a different `long_name` only when nothing better is known. The name is kept in a stored attribute that is never shown, because
 labels already pass from version to version, and the stored format need not change. An array of 0.1.0 with no attributes
 at all still takes any variable.

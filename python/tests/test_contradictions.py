@@ -222,3 +222,19 @@ def test_an_output_is_not_held_to_its_sources_name(site: Site) -> None:
     source = site.client.put(fresh(), bare("thetao")(sea()[:1]))
     output = (source + 0).submit(fresh()).result()
     assert site.client.put(output.name, bare("excess")(sea()[1:]), append_dim="time").version == 2
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_standard_name_alone_does_not_make_two_variables_one(site: Site, way: str) -> None:
+    least, most = (bare(name, standard_name="air_temperature") for name in ["tasmin", "tasmax"])
+    assert 'variable is "tasmin", not "tasmax"' in site.join(way, least, most)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_flag_keeps_its_meaning(site: Site, way: str) -> None:
+    def flags(values: list[int], meanings: str) -> Change:
+        return lambda data: data.assign_attrs(flag_values=values, flag_meanings=meanings)
+
+    first = flags([1, 2], "sea land")
+    assert 'flag 1 is "land", not "sea"' in site.join(way, flags([1, 2], "land sea"), first)
+    assert not site.join(way, flags([3, 2, 1], "ice Land sea"), first)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use halocline_core::{Attrs, Coord, Result, ensure};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::{Calendar, TimeUnits, counts_time, text, units::same_unit};
 
@@ -22,6 +23,8 @@ pub struct Meaning {
     calendar: Option<String>,
     positive: Option<String>,
     grid_digest: Option<String>,
+    /// What each of its `flag_values` stands for.
+    flags: BTreeMap<i64, String>,
 }
 
 impl Meaning {
@@ -43,6 +46,7 @@ impl Meaning {
             calendar: attr("calendar"),
             positive: attr("positive"),
             grid_digest: attr(Self::GRID_DIGEST),
+            flags: flags(attrs),
         }
     }
 
@@ -71,9 +75,9 @@ impl Meaning {
         let same_title = titles.map(|(own, due)| letters(own) == letters(due));
         match (names, titles) {
             (Some((own, due)), _) if own.eq_ignore_ascii_case(due) => {}
+            // A `standard_name` is too little: a day's maximum and minimum have the same one.
             (Some(pair), _) => {
-                let is_renamed = same_title.unwrap_or(kinds.is_some());
-                ensure!(is_renamed, Invalid, "{}", refuse("variable", pair));
+                ensure!(same_title == Some(true), Invalid, "{}", refuse("variable", pair));
             }
             (None, Some(pair)) => {
                 let is_reworded = kinds.is_some() || same_title == Some(true);
@@ -85,6 +89,12 @@ impl Meaning {
             let (own, due) = (methods(own), methods(due));
             let agree = own.iter().all(|(dim, how)| due.get(dim).is_none_or(|due| due == how));
             ensure!(agree, Invalid, "{}", refuse("cell_methods", pair));
+        }
+        for (value, own) in &self.flags {
+            if let Some(due) = due.flags.get(value) {
+                let what = format!("flag {value}");
+                ensure!(letters(own) == letters(due), Invalid, "{}", refuse(&what, (own, due)));
+            }
         }
         ensure!(
             both(&self.grid_digest, &due.grid_digest).is_none_or(|(own, due)| own == due),
@@ -153,6 +163,13 @@ fn both<'a>(own: &'a Option<String>, due: &'a Option<String>) -> Option<(&'a str
 
 fn letters(text: &str) -> String {
     text.to_lowercase().chars().filter(|letter| letter.is_alphanumeric()).collect()
+}
+
+fn flags(attrs: &Attrs) -> BTreeMap<i64, String> {
+    let values = attrs.get("flag_values").and_then(Value::as_array).into_iter().flatten();
+    let meanings = text(attrs, "flag_meanings").unwrap_or_default().split_whitespace();
+    let flag = |(value, meaning): (&Value, &str)| Some((value.as_f64()? as i64, meaning.into()));
+    values.zip(meanings).filter_map(flag).collect()
 }
 
 /// The statistics that `cell_methods` gives for each dimension, without their qualifiers.
