@@ -10,6 +10,7 @@ range in unpacked units to packed numbers. `python/tests/test_marks.py` therefor
 A fill that the file names is certain. A range, the default fill of packed integers, and a Zarr v2 `fill_value` of 0 are presumptions.
 `ctorca.nc` has a `valid_min` of 1e20 above a `valid_max` of -1e20, which taken at its word masks every cell. Presumptions are applied,
 counted, and turned off by one flag. Bytes get no default fill, as NetCDF's guide says, although netCDF4 gives them one.
+Plain integers get none so that they keep their type. That reason lapses once a `missing_value` or a range makes them floats, so those get one.
 
 ## Counting each cell once
 

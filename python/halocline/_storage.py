@@ -102,8 +102,9 @@ class Storage:
         return sorted(fill for fill in fills if not math.isnan(fill))
 
     def integer_fill(self) -> float | None:
-        """The default fill of packed integers."""
-        has_one = self.lacks_fill and self._is_packed and self.dtype == self._declared
+        """The default fill of integers that become floats anyway."""
+        is_decoded = self._is_packed or bool(self.fills()) or self.limits() is not None
+        has_one = self.lacks_fill and is_decoded and self.dtype == self._declared
         return INTEGER_FILLS.get(self.dtype.name) if has_one else None
 
     def limits(self) -> tuple[float, float] | None:

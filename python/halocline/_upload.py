@@ -66,7 +66,8 @@ class Source:
         """Cells from NumPy, or from anything that looks like it or converts to it."""
         if not isinstance(getattr(values, "dtype", None), np.dtype):
             try:
-                values = np.asarray(values)
+                # A list of masked arrays would otherwise lose its masks.
+                values = np.ma.asarray(values)
             except ValueError as cause:
                 raise Invalid(f"the values are not an array: {cause}") from None
         return cls(values, dims or [f"dim_{axis}" for axis in range(len(values.shape))])

@@ -77,6 +77,12 @@ CASES = {
     ),
     "default packed": Case("i2", [2, -32767], HALVES, [11, N], "netCDF4", 1, netcdf_only=True),
     "default integer": Case("i2", [1, -32767], {}, [1, -32767], "xarray"),
+    "default beside a marker": Case(
+        "i2", [1, -9, -32767], {"missing_value": i2(-9)}, [1, N, N], "netCDF4", 1, netcdf_only=True
+    ),
+    "default beside a limit": Case(
+        "i2", [1, 9, -32767], {"valid_max": i2(5)}, [1, N, N], "netCDF4", 2, netcdf_only=True
+    ),
     "default byte": Case("i1", [2, -127], HALVES, [11, -53.5], "xarray"),
     "default replaced": Case("i2", [2, -32767], HALVES | {"_FillValue": i2(2)}, [N, -16373.5]),
     "range": Case("f4", [0, -999, 50], {"valid_range": f4([0, 50])}, [0, N, 50], "netCDF4", 1),
@@ -391,3 +397,8 @@ def test_a_series_keeps_no_range_of_its_first_file(site: Site, tmp_path: Path) -
     site.cluster.run("import", tmp_path / "*.nc", name := fresh(), "--concat-dim=x")
     found = site.client[name].to_xarray()
     assert (found.attrs, found.x.attrs) == ({}, {})
+
+
+def test_a_list_of_masked_arrays_keeps_their_masks(site: Site) -> None:
+    days = [np.ma.masked_equal(i2(day), -9) for day in ([1, -9], [3, 4])]
+    assert_values(site.client.put(fresh(), days).read(), [[1, N], [3, 4]])

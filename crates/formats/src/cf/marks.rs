@@ -130,8 +130,11 @@ impl Declared<'_> {
         if valid.least > valid.most {
             valid = Valid::ALL;
         }
+        let masks_some = self.extremes().iter().any(|&x| valid.excludes(x));
+        // Plain integers keep their type, so only those that become floats anyway can be masked.
+        let is_decoded = self.is_packed() || masks_some || !self.fills().is_empty();
         // Bytes have no default fill, and under `_Unsigned` it would lie among the real values.
-        if self.lacks_fill() && self.is_packed() && self.stored() == self.dtype {
+        if self.lacks_fill() && is_decoded && self.stored() == self.dtype {
             valid.default_fill = match self.dtype {
                 DType::Int16 => -32_767.0,
                 DType::Int32 => -2_147_483_647.0,
@@ -143,7 +146,6 @@ impl Declared<'_> {
         if self.is_fill_presumed {
             valid.default_fill = self.factor("_FillValue", f64::NAN);
         }
-        let masks_some = self.extremes().iter().any(|&x| valid.excludes(x));
         (masks_some || !valid.default_fill.is_nan()).then_some(valid)
     }
 
