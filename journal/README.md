@@ -39,6 +39,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Small jobs](small-jobs.md) | Millisecond turns, and few round trips |
 | [Sharing a disk](disk-sharing.md) | Bulk work pauses for small jobs |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
+| [The shape of the catalog crate](catalog-shape.md) | Typed requests, one view with every cache, golden bytes, and invariants that the simulator checks |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
 | [Recovering the catalog](recovery.md) | A new generation from the newest surviving log, which assumes the worst of what it lacks |
 | [When a URL expires](url-expiry.md) | By the catalog's clock or most voters' dates, and logged before it is reported |
