@@ -19,8 +19,9 @@ use tokio::{
 };
 
 use crate::{
-    Config, Course, Duties, GroupId, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
-    Outcome, Racks, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict, Version,
+    Config, DesiredState, Duties, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
+    Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict,
+    Version,
     node::LocalNode,
     state::{Write, change},
     timeouts,
@@ -282,11 +283,17 @@ impl Catalog {
 
     /// Sets the desired state of the node with this id or address. The error is `Conflict` if the
     /// change would be unsafe.
-    pub async fn steer(&self, name: &str, course: Course) -> Result<NodeId> {
+    pub async fn set_desired_state(
+        &self,
+        name: &str,
+        desired_state: DesiredState,
+    ) -> Result<NodeId> {
         let FoundNode { id: node, stamp } = self.read(read::FindNode { name: name.into() }).await?;
         self.fresh_members().await?;
         let silent = self.view().members.silent();
-        self.write(change::SetDesiredState { node, course, stamp, silent }).await.map(|()| node)
+        self.write(change::SetDesiredState { node, desired_state, stamp, silent })
+            .await
+            .map(|()| node)
     }
 
     /// What this node must keep. The default inquiry lists every shard.
@@ -296,7 +303,7 @@ impl Catalog {
 
     /// Reports that this node has every shard of these replica sets. It becomes `Settled` in each
     /// set whose epoch is still the one given.
-    pub async fn filled(&self, sets: Vec<(GroupId, u64)>) -> Result<()> {
+    pub async fn filled(&self, sets: Vec<(ReplicaSetId, u64)>) -> Result<()> {
         self.write(change::Filled { node: self.me().id, sets }).await
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::FutureExt;
-use halocline_catalog::Course;
+use halocline_catalog::DesiredState;
 use halocline_core::ErrorKind::{Conflict, NotFound};
 use tracing::info;
 
@@ -16,14 +16,14 @@ const SPELLS: usize = 3;
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Client<'_> {
-    /// Sets a node's course. False if the cluster refuses.
-    pub async fn steer(&self, node: usize, course: Course) -> bool {
+    /// Sets a node's desired state. False if the cluster refuses.
+    pub async fn set_desired_state(&self, node: usize, desired_state: DesiredState) -> bool {
         let addr = self.cluster.machines[node].addr().to_owned();
-        let steer = async move |engine: halocline_engine::Engine| {
-            engine.catalog().steer(&addr, course).await
+        let set = async move |engine: halocline_engine::Engine| {
+            engine.catalog().set_desired_state(&addr, desired_state).await
         };
-        let answer = self.insist("a course", steer).await;
-        info!(node, ?course, ?answer, "steer");
+        let answer = self.insist("a desired state", set).await;
+        info!(node, ?desired_state, ?answer, "set desired state");
         answer
             .inspect_err(|cause| assert!(matches!(cause.kind, Conflict | NotFound), "{cause}"))
             .is_ok()
@@ -39,21 +39,21 @@ pub async fn run(client: &Client<'_>, mut rng: Rng) {
         nodes.sort_by_key(|&node| !cluster.machines[node].is_down());
         let node = nodes[rng.usize(..2)];
         // Only a node that is silent, or keeps nothing, can be removed without a drain.
-        if rng.bool() && client.steer(node, Course::Remove).await {
+        if rng.bool() && client.set_desired_state(node, DesiredState::Remove).await {
             continue;
         }
-        if !client.steer(node, Course::Drain).await {
+        if !client.set_desired_state(node, DesiredState::Drain).await {
             continue;
         }
         match rng.u8(..4) {
             0 => {}
             1 => {
                 cluster.sleep(Duration::from_millis(rng.u64(..3000))).await;
-                client.steer(node, Course::Stay).await;
+                client.set_desired_state(node, DesiredState::Stay).await;
             }
             _ => {
                 for _ in 0..20 {
-                    if client.steer(node, Course::Remove).await {
+                    if client.set_desired_state(node, DesiredState::Remove).await {
                         break;
                     }
                     cluster.sleep(SECOND / 2).await;

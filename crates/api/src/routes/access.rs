@@ -5,7 +5,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::{Extension, Json, extract::State};
-use halocline_catalog::{self as catalog, Share, ShareFilter, ShareKey, User};
+use halocline_catalog::{self as catalog, Share, ShareFilter, ShareKey, ShareList, User};
 use halocline_core::{Digest, Result, ensure, error};
 
 use super::{arrays::Which, zarr};
@@ -154,7 +154,7 @@ pub async fn urls(
     Extension(user): Extension<User>,
     Query(filter): Query<UrlFilter>,
 ) -> Reply<Json<Vec<UrlInfo>>> {
-    let (clock_ms, shares) = find_urls(&api, &user, filter).await?;
+    let ShareList { clock_ms, shares } = find_urls(&api, &user, filter).await?;
     Ok(Json(shares.into_iter().map(|share| url_info(share, clock_ms)).collect()))
 }
 
@@ -171,12 +171,12 @@ pub async fn revoke_urls(
         Invalid,
         "say which URLs to revoke: one of them, an array's or a user's"
     );
-    let (clock_ms, shares) = find_urls(&api, &user, filter).await?;
+    let ShareList { clock_ms, shares } = find_urls(&api, &user, filter).await?;
     api.catalog().revoke_shares(shares.iter().map(|share| share.key).collect()).await?;
     Ok(Json(shares.into_iter().map(|share| url_info(share, clock_ms)).collect()))
 }
 
-async fn find_urls(api: &Api, caller: &User, filter: UrlFilter) -> Result<(u64, Vec<Share>)> {
+async fn find_urls(api: &Api, caller: &User, filter: UrlFilter) -> Result<ShareList> {
     let UrlFilter { id, user, name, version } = filter;
     let id = id.map(|text| url_id(api, &text)).transpose()?;
     api.catalog().shares(ShareFilter { id, user: whose(caller, user)?, name, version }).await

@@ -59,7 +59,8 @@ pub struct Asking {
 /// The nodes, and how safe the data is.
 #[utoipa::path(get, path = "/v1/status", params(Asking), responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Reply<Json<Status>> {
-    let missing = if asking.roll_call { api.catalog().call_roll().await? } else { BTreeSet::new() };
+    let missing =
+        if asking.roll_call { api.catalog().find_missing_nodes().await? } else { BTreeSet::new() };
     let mut status = api.catalog().status().await?;
     status.nodes.iter_mut().for_each(|node| node.alive &= !missing.contains(&node.peer.id));
     let voters = status.nodes.iter().filter(|node| node.voter).count() as u32;
@@ -76,8 +77,8 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
     let nodes = status.nodes.into_iter().map(|node| Node {
         id: node.peer.id.to_string(),
         url: node_url(&node.peer.addr),
-        rack: node.badge.rack,
-        release: node.badge.release,
+        rack: node.info.rack,
+        release: node.info.release,
         alive: node.alive,
         voter: node.voter,
         leader: node.leader,

@@ -1,7 +1,7 @@
 //! Stopping, draining and removing nodes.
 
 use axum::{Json, extract::State};
-use halocline_catalog::Course;
+use halocline_catalog::DesiredState;
 use halocline_core::Result;
 
 use crate::{
@@ -20,7 +20,7 @@ pub async fn drain(
     _: Admin,
     Path(node): Path<String>,
 ) -> Reply<Json<NodeId>> {
-    steer(&api, &node, Course::Drain).await
+    set_desired_state(&api, &node, DesiredState::Drain).await
 }
 
 /// Ends a drain, so that the node takes its share again, and clears any suspicion of it. For the administrator only.
@@ -32,7 +32,7 @@ pub async fn undo_drain(
     _: Admin,
     Path(node): Path<String>,
 ) -> Reply<Json<NodeId>> {
-    steer(&api, &node, Course::Stay).await
+    set_desired_state(&api, &node, DesiredState::Stay).await
 }
 
 /// Retires a drained or dead node for good. For the administrator only.
@@ -44,7 +44,7 @@ pub async fn remove_node(
     _: Admin,
     Path(node): Path<String>,
 ) -> Reply<Json<NodeId>> {
-    steer(&api, &node, Course::Remove).await
+    set_desired_state(&api, &node, DesiredState::Remove).await
 }
 
 /// Whether these nodes may be stopped now, all at once. It reserves nothing.
@@ -57,7 +57,7 @@ pub async fn can_stop(State(api): State<Api>, Path(nodes): Path<String>) -> Repl
     if !by_heartbeats.safe {
         return Ok(Json(by_heartbeats));
     }
-    nodes.extend(api.catalog().call_roll().await?.iter().map(ToString::to_string));
+    nodes.extend(api.catalog().find_missing_nodes().await?.iter().map(ToString::to_string));
     Ok(Json(outlook(&api, nodes).await?))
 }
 
@@ -80,6 +80,10 @@ async fn outlook(api: &Api, nodes: Vec<String>) -> Result<Outlook> {
     Ok(Outlook { safe: reasons.is_empty(), reasons })
 }
 
-async fn steer(api: &Api, node: &str, course: Course) -> Reply<Json<NodeId>> {
-    Ok(Json(NodeId { id: api.catalog().steer(node, course).await?.to_string() }))
+async fn set_desired_state(
+    api: &Api,
+    node: &str,
+    desired_state: DesiredState,
+) -> Reply<Json<NodeId>> {
+    Ok(Json(NodeId { id: api.catalog().set_desired_state(node, desired_state).await?.to_string() }))
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use axum::{Json, extract::State};
-use halocline_catalog::{self as catalog, Account, NameUsage, Ttl};
+use halocline_catalog::{self as catalog, Account, NameUsage, Ttl, UsageListing};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -65,7 +65,8 @@ pub async fn usage_by_array(
     State(api): State<Api>,
     Query(Whose { user, after }): Query<Whose>,
 ) -> Reply<Json<UsagePage>> {
-    let (names, has_more) = api.catalog().usage_by_name(user, after.unwrap_or_default()).await?;
+    let UsageListing { names, has_more } =
+        api.catalog().usage_by_name(user, after.unwrap_or_default()).await?;
     let next = names.last().filter(|_| has_more).map(|last| last.name.clone());
     Ok(Json(UsagePage { arrays: names.into_iter().map(array).collect(), next }))
 }

@@ -12,7 +12,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use halocline_catalog::Version;
+use halocline_catalog::{SharedVersion, Version};
 use halocline_core::{Error, ErrorKind, Result, StageId, ensure, error};
 use halocline_formats::{ZarrItem, ZarrView};
 use headers::{AcceptRanges, ContentRange, HeaderMapExt, Range};
@@ -75,7 +75,7 @@ pub async fn item(
 
 async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
     let share = grant::open(sealed, &api.secrets.signing_key())?;
-    let (user, version) = api.catalog().shared(share).await?;
+    let SharedVersion { user, version } = api.catalog().shared(share).await?;
     let view = view(api, &version).await?;
     let region = match view.get(key) {
         None => return absent(&version.name, key).map(|()| None),

@@ -7,7 +7,8 @@ use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Share, ShareFilter, ShareKey, Token, User, Version, state::AccessChange, timeouts, wire::read,
+    Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User, state::AccessChange,
+    timeouts, wire::read,
 };
 
 impl Catalog {
@@ -65,14 +66,13 @@ impl Catalog {
     }
 
     /// A share's user and version. `Gone` if either has expired, or the share has been revoked.
-    pub async fn shared(&self, key: ShareKey) -> Result<(String, Version)> {
-        self.view().shared(key).await.map(|shared| (shared.user, shared.version))
+    pub async fn shared(&self, key: ShareKey) -> Result<SharedVersion> {
+        self.view().shared(key).await
     }
 
-    /// The [clock](Self::clock_ms), and the shares that a filter picks, the soonest to expire
-    /// first.
-    pub async fn shares(&self, filter: ShareFilter) -> Result<(u64, Vec<Share>)> {
-        self.read(read::Shares { filter }).await.map(|list| (list.clock_ms, list.shares))
+    /// The shares that a filter picks.
+    pub async fn shares(&self, filter: ShareFilter) -> Result<ShareList> {
+        self.read(read::Shares { filter }).await
     }
 
     /// Ends these shares on every node at once.

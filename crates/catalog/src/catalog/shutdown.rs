@@ -16,7 +16,7 @@ impl Catalog {
 
     /// Greets every node that is thought to be alive, and returns those that have died or restarted
     /// since their last heartbeats. The leader would take a second or more to notice them.
-    pub async fn call_roll(&self) -> Result<BTreeSet<NodeId>> {
+    pub async fn find_missing_nodes(&self) -> Result<BTreeSet<NodeId>> {
         let members = self.fresh_members().await?;
         let alive = members.iter().filter(|member| member.alive).map(|member| &member.peer);
         let addresses = alive.clone().map(|peer| peer.addr.clone()).collect();
@@ -32,7 +32,7 @@ impl Catalog {
     /// Prepares this node to stop. It transfers the leadership if it has it, tells the leader to
     /// count it as silent, and returns once other nodes coordinate its jobs. This only saves the
     /// cluster from waiting for timeouts, so it is safe to interrupt.
-    pub async fn part(&self) {
+    pub async fn prepare_to_stop(&self) {
         let node = &self.0.node;
         node.shutdown.set(()).ok();
         if self.duties().borrow().is_none() {
@@ -56,7 +56,7 @@ impl Catalog {
         }
     }
 
-    /// Waits until this node has begun to [`part`](Self::part).
+    /// Waits until this node has begun to [prepare to stop](Self::prepare_to_stop).
     pub async fn parting(&self) {
         self.0.node.shutdown.wait().await;
     }

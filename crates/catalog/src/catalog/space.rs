@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::Catalog;
 use crate::{
-    Act, Acted, NameUsage, Pruned, Pruning, Usage, User,
+    Act, Acted, NameUsage, Pruned, Pruning, Usage, UsageListing, User,
     state::{change, check_submitter},
     wire::read,
 };
@@ -45,13 +45,13 @@ impl Catalog {
         self.read(read::UsageOf { name: name.into() }).await
     }
 
-    /// The space of some names after this one, in order, and whether others follow.
+    /// A page of the space of the names that sort after this one.
     pub async fn usage_by_name(
         &self,
         owner: Option<String>,
         after: String,
-    ) -> Result<(Vec<NameUsage>, bool)> {
-        self.read(read::UsageByName { owner, after }).await.map(|page| (page.names, page.has_more))
+    ) -> Result<UsageListing> {
+        self.read(read::UsageByName { owner, after }).await
     }
 
     /// Like [`Job::check_user`](crate::Job::check_user), but the leader is asked only once for each

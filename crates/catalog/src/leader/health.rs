@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::NodeId;
 
 use super::service::Service;
-use crate::{Course, Disks, NodeStatus, Status, consensus::Metadata, state::State};
+use crate::{DesiredState, Disks, NodeStatus, Status, consensus::Metadata, state::State};
 
 /// The disks that new data can go to.
 pub(super) struct MeasuredDisks {
@@ -25,7 +25,9 @@ impl Service {
     pub fn disks(&self, state: &State) -> MeasuredDisks {
         let liveness = self.liveness.lock();
         let (mut disks, mut volumes, mut is_whole) = (Disks::default(), BTreeSet::new(), true);
-        for (id, _) in state.active_nodes().filter(|(_, node)| node.course == Course::Stay) {
+        for (id, _) in
+            state.active_nodes().filter(|(_, node)| node.desired_state == DesiredState::Stay)
+        {
             match liveness.live(id).filter(|heartbeat| heartbeat.total_bytes > 0) {
                 Some(heartbeat) if volumes.insert(heartbeat.volume) => {
                     disks.total_bytes += heartbeat.total_bytes;
@@ -48,7 +50,7 @@ impl Service {
             let heartbeat = health.heartbeat.unwrap_or_default();
             NodeStatus {
                 peer: state.peer(id),
-                badge: state.badge(id).clone(),
+                info: state.node_info(id).clone(),
                 // A new leader answers before it has had its own heartbeat.
                 alive: id == self.link.me.id || liveness.live(id).is_some(),
                 voter: voters.contains(&id),

@@ -19,7 +19,7 @@ use tokio::{
 
 use super::service::Service;
 use crate::{
-    Course,
+    DesiredState,
     consensus::Metadata,
     raft::peer,
     timeouts,
@@ -118,8 +118,9 @@ impl Service {
         loop {
             let mut retired: Vec<_> = {
                 let state = &self.voter.metadata().state;
-                let retired =
-                    state.nodes().filter(|(_, node)| node.retired && node.course == Course::Stay);
+                let retired = state
+                    .nodes()
+                    .filter(|(_, node)| node.retired && node.desired_state == DesiredState::Stay);
                 let mut unclaimed: BTreeSet<_> = retired.map(|(_, node)| &node.addr).collect();
                 for (_, node) in state.active_nodes() {
                     unclaimed.remove(&node.addr);

@@ -5,7 +5,7 @@ use halocline_core::{Digest, NodeId, Result};
 
 use super::service::Service;
 use crate::{
-    Listing, ShareList, SharedVersion, UsagePage,
+    Listing, ShareList, SharedVersion, UsageListing,
     codec::encode,
     model::PAGE_VERSIONS,
     state::State,
@@ -86,8 +86,8 @@ fn tokens(state: &State, known: u64, first: Digest) -> TokenUpdate {
     TokenUpdate { stamp, tokens: (known != stamp).then(|| state.tokens(first)) }
 }
 
-fn usage_page(state: &State, read: read::UsageByName, clock_ms: u64) -> UsagePage {
+fn usage_page(state: &State, read: read::UsageByName, clock_ms: u64) -> UsageListing {
     let mut all = state.usage_by_name(read.owner.as_deref(), &read.after, clock_ms);
     let names = all.by_ref().take(PAGE_VERSIONS).collect();
-    UsagePage { names, has_more: all.next().is_some() }
+    UsageListing { names, has_more: all.next().is_some() }
 }

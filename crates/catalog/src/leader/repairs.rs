@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::{liveness::Liveness, service::Service};
 use crate::{
-    Course,
+    DesiredState,
     consensus::Metadata,
     state::{Change, Step, change},
     timeouts,
@@ -24,8 +24,8 @@ pub(super) fn retirements(
     let state = &metadata.state;
     let retire = |&id: &NodeId| {
         let (incarnation, is_silent) = (state.incarnation(id)?, liveness.silent().contains(&id));
-        let is_leaving =
-            state.course(id) == Course::Remove && metadata.membership.get_node(&id.0).is_none();
+        let is_leaving = state.desired_state(id) == DesiredState::Remove
+            && metadata.membership.get_node(&id.0).is_none();
         if is_silent && (is_leaving || liveness.health(id).silence >= dead_after) {
             tracing::warn!(node = %id, addr = state.peer(id).addr, "retiring a silent node");
             return Some(Change::from(change::Retire { node: id, incarnation }));

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Names a replica set. Versions refer to sets and not to nodes, so losing a node changes a few
 /// sets and no version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u32);
+pub struct ReplicaSetId(pub u32);
 
 /// A node of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ impl Member {
 
 /// What an operator wants of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Course {
+pub enum DesiredState {
     /// It keeps its share of the data.
     #[default]
     Stay,
@@ -96,7 +96,7 @@ pub struct Holdings {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldGroup {
     /// The set's id.
-    pub id: GroupId,
+    pub id: ReplicaSetId,
     /// Raised when its members change or one restarts.
     pub epoch: u64,
     /// This node's state in it.

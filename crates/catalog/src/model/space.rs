@@ -209,7 +209,7 @@ pub struct NameUsage {
 
 /// One page of a list of names and their space.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UsagePage {
+pub struct UsageListing {
     /// The names, in order.
     pub names: Vec<NameUsage>,
     /// Whether other names follow the last.

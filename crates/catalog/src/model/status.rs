@@ -69,7 +69,7 @@ pub struct Outlook {
 
 /// What a node says of itself each time that it registers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Badge {
+pub struct NodeInfo {
     /// Its rack. Nodes in one rack may fail together.
     pub rack: Option<String>,
     /// The version of Halocline that it runs.
@@ -114,7 +114,7 @@ pub struct NodeStatus {
     /// Who and where it is.
     pub peer: Peer,
     /// Its rack and release.
-    pub badge: Badge,
+    pub info: NodeInfo,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
     /// Whether it is one of the catalog's voters.

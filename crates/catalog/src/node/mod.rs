@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Badge, Config, Duties,
+    Config, Duties, NodeInfo,
     codec::{decode, encode},
     consensus::Seat,
     leader::Leadership,
@@ -154,8 +154,8 @@ impl LocalNode {
         let attempt = link.platform.host.random();
         loop {
             let (peer, copies) = (link.me.clone(), link.config.copies);
-            let badge = Badge { rack: link.config.rack.clone(), release: RELEASE.into() };
-            match link.write(change::Register { peer, attempt, copies, badge }).await {
+            let info = NodeInfo { rack: link.config.rack.clone(), release: RELEASE.into() };
+            match link.write(change::Register { peer, attempt, copies, info }).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,
             }

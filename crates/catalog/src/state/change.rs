@@ -10,7 +10,10 @@ use halocline_core::{Digest, Error, JobId, NodeId, Peer, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
-use crate::{Acted, Badge, Course, Disks, GroupId, Job, Outcome, Stats, Submission, User, Verdict};
+use crate::{
+    Acted, DesiredState, Disks, Job, NodeInfo, Outcome, ReplicaSetId, Stats, Submission, User,
+    Verdict,
+};
 
 /// A request that changes the catalog.
 pub(crate) trait Write: Into<Change> {
@@ -76,7 +79,8 @@ pub(crate) struct Register {
     /// A random number, by which a repeated request is told from a new registration.
     pub attempt: u64,
     pub copies: u32,
-    pub badge: Badge,
+    #[serde(rename = "badge")]
+    pub info: NodeInfo,
 }
 
 impl Write for Register {
@@ -85,7 +89,7 @@ impl Write for Register {
     fn apply(self, state: &mut State, _: u64) -> Result<u64> {
         let id = self.peer.id;
         let incarnation = state.register(self.peer, self.attempt, self.copies)?;
-        state.node_mut(id).badge = self.badge;
+        state.node_mut(id).info = self.info;
         Ok(incarnation)
     }
 }
@@ -110,7 +114,8 @@ impl Write for Retire {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SetDesiredState {
     pub node: NodeId,
-    pub course: Course,
+    #[serde(rename = "course")]
+    pub desired_state: DesiredState,
     pub stamp: u64,
     /// The nodes that cannot be counted on to take its data.
     pub silent: BTreeSet<NodeId>,
@@ -120,7 +125,7 @@ impl Write for SetDesiredState {
     type Reply = ();
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
-        state.set_desired_state(self.node, self.course, self.stamp, &self.silent)
+        state.set_desired_state(self.node, self.desired_state, self.stamp, &self.silent)
     }
 }
 
@@ -158,7 +163,7 @@ pub(crate) struct Filled {
     pub node: NodeId,
     /// Each set, with the epoch that it had when the node listed its shards.
     #[serde(rename = "groups")]
-    pub sets: Vec<(GroupId, u64)>,
+    pub sets: Vec<(ReplicaSetId, u64)>,
 }
 
 impl Write for Filled {

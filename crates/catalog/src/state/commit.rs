@@ -13,7 +13,7 @@ use super::{
     sets::Shard,
 };
 use crate::{
-    FinishedShard, GroupId, Input, JobState, Outcome, Stats, Submission, Verdict, Version,
+    FinishedShard, Input, JobState, Outcome, ReplicaSetId, Stats, Submission, Verdict, Version,
 };
 
 impl State {
@@ -165,7 +165,12 @@ impl State {
 
     /// The replica set that a shard is meant to end up in. That is its source shard's set, or else
     /// the set of the nodes that were chosen for it.
-    fn target_for(&mut self, job: &Submission, index: u32, holders: &BTreeSet<NodeId>) -> GroupId {
+    fn target_for(
+        &mut self,
+        job: &Submission,
+        index: u32,
+        holders: &BTreeSet<NodeId>,
+    ) -> ReplicaSetId {
         let source = job.home().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
         if let Some(&set) = alike.and_then(|source| source.shards.get(&index)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::{JobId, NodeId, Result, ensure, error};
 
 use super::State;
-use crate::{Course, Phase, Standing, config::least_voters};
+use crate::{DesiredState, Phase, Standing, config::least_voters};
 
 impl State {
     /// The node with this id or address.
@@ -21,13 +21,13 @@ impl State {
     pub(super) fn set_desired_state(
         &mut self,
         id: NodeId,
-        course: Course,
+        desired_state: DesiredState,
         stamp: u64,
         silent: &BTreeSet<NodeId>,
     ) -> Result<()> {
         let node = self.nodes.get(&id).ok_or_else(|| error!(NotFound, "there is no node {id}"))?;
-        let clears_suspicion = course == Course::Stay && self.suspicion(id).is_some();
-        if node.course == course && !clears_suspicion {
+        let clears_suspicion = desired_state == DesiredState::Stay && self.suspicion(id).is_some();
+        if node.desired_state == desired_state && !clears_suspicion {
             return Ok(());
         }
         let addr = &node.addr;
@@ -37,20 +37,20 @@ impl State {
             "node {addr} has been drained, resumed or removed meanwhile; try again"
         );
         ensure!(
-            node.course != Course::Remove,
+            node.desired_state != DesiredState::Remove,
             Conflict,
             "node {addr} has been removed; to bring its machine back, empty its folder and start it"
         );
         let is_active = !node.retired;
-        if is_active && course != Course::Stay {
+        if is_active && desired_state != DesiredState::Stay {
             self.check_enough_stay(id, silent)?;
         }
-        if course == Course::Remove {
+        if desired_state == DesiredState::Remove {
             self.check_spare(id, silent)?;
         }
         self.roster_stamp += 1;
         let (stamp, node) = (self.roster_stamp, self.node_mut(id));
-        (node.course, node.desired_state_stamp) = (course, stamp);
+        (node.desired_state, node.desired_state_stamp) = (desired_state, stamp);
         if clears_suspicion {
             self.clear_suspect(id);
         }
@@ -63,7 +63,7 @@ impl State {
     /// Starts to move data to an active node or off it, according to its desired state.
     pub(super) fn enlist(&mut self, id: NodeId) {
         self.node_mut(id).last_job_before = self.last_job;
-        if self.nodes[&id].course == Course::Stay {
+        if self.nodes[&id].desired_state == DesiredState::Stay {
             self.draining.remove(&id);
             if !self.sets.is_empty() {
                 self.growing.insert(id, self.clock_ms);
@@ -84,7 +84,9 @@ impl State {
 
     /// The nodes that are neither retired nor draining.
     pub fn staying(&self) -> impl Iterator<Item = NodeId> {
-        self.active_nodes().filter(|(_, node)| node.course == Course::Stay).map(|(id, _)| id)
+        self.active_nodes()
+            .filter(|(_, node)| node.desired_state == DesiredState::Stay)
+            .map(|(id, _)| id)
     }
 
     fn check_enough_stay(&self, id: NodeId, silent: &BTreeSet<NodeId>) -> Result<()> {
@@ -150,8 +152,8 @@ impl State {
         }
     }
 
-    pub fn course(&self, id: NodeId) -> Course {
-        self.nodes[&id].course
+    pub fn desired_state(&self, id: NodeId) -> DesiredState {
+        self.nodes[&id].desired_state
     }
 
     /// The active nodes that are draining, or being removed.
@@ -161,12 +163,12 @@ impl State {
 
     /// An active node's phase. `is_seated` says whether it is a voter or a learner.
     pub fn phase(&self, id: NodeId, is_seated: bool) -> Phase {
-        match self.nodes[&id].course {
-            Course::Stay if self.growing.contains_key(&id) => Phase::Joining,
-            Course::Stay => Phase::Serving,
-            Course::Drain if is_seated || self.is_needed(id) => Phase::Draining,
-            Course::Drain => Phase::Drained,
-            Course::Remove => Phase::Leaving,
+        match self.nodes[&id].desired_state {
+            DesiredState::Stay if self.growing.contains_key(&id) => Phase::Joining,
+            DesiredState::Stay => Phase::Serving,
+            DesiredState::Drain if is_seated || self.is_needed(id) => Phase::Draining,
+            DesiredState::Drain => Phase::Drained,
+            DesiredState::Remove => Phase::Leaving,
         }
     }
 }

@@ -7,7 +7,7 @@ use halocline_core::{JobId, NodeId, StageId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{GroupId, HeldGroup, Holdings, Inquiry};
+use crate::{HeldGroup, Holdings, Inquiry, ReplicaSetId};
 
 /// A node that has missed more discards than this is sent its whole list of shards.
 const DISCARDS_KEPT: usize = 256;
@@ -37,7 +37,7 @@ impl Discards {
 
 impl State {
     /// Tells a replica set's nodes, and no others, that a job's shards are no longer needed.
-    pub(super) fn announce_discard(&mut self, job: JobId, set: GroupId) {
+    pub(super) fn announce_discard(&mut self, job: JobId, set: ReplicaSetId) {
         for node in self.sets[&set].replicas.keys() {
             self.nodes.entry(*node).and_modify(|node| node.discards.add(job));
         }
@@ -57,7 +57,7 @@ impl State {
             };
             found.into_iter().map(|(&id, shard)| (id, shard.manifest)).collect()
         };
-        let held = |&at: &GroupId| {
+        let held = |&at: &ReplicaSetId| {
             let set = &self.sets[&at];
             let others = set.sources().filter(|&other| other != id);
             let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();

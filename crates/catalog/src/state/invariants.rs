@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::State;
-use crate::{Account, Course, JobState, Standing};
+use crate::{Account, DesiredState, JobState, Standing};
 
 impl State {
     pub fn assert_invariants(&self) {
@@ -29,7 +29,8 @@ impl State {
                 assert!(is_former, "{id} is retired, but a set counts on it");
             }
         }
-        let draining = self.active_nodes().filter(|(_, node)| node.course != Course::Stay);
+        let draining =
+            self.active_nodes().filter(|(_, node)| node.desired_state != DesiredState::Stay);
         assert_eq!(self.draining, draining.map(|(id, _)| id).collect());
         let staying: BTreeSet<_> = self.staying().collect();
         assert!(self.growing.keys().all(|id| staying.contains(id)), "a leaving node is growing");

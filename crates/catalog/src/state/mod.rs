@@ -52,7 +52,7 @@ pub(crate) use owners::check_submitter;
 use serde::{Deserialize, Serialize};
 pub(crate) use tidy::Retention;
 
-use crate::{Account, Acted, GroupId, Job, Policy, Quota};
+use crate::{Account, Acted, Job, Policy, Quota, ReplicaSetId};
 
 /// How many ended jobs, and how many acts, are remembered so that retries are harmless.
 const HISTORY: usize = 20_000;
@@ -83,11 +83,11 @@ pub(crate) struct State {
     #[serde(rename = "last_group")]
     last_set_id: u32,
     #[serde(rename = "groups")]
-    sets: BTreeMap<GroupId, Arc<sets::ReplicaSetRecord>>,
+    sets: BTreeMap<ReplicaSetId, Arc<sets::ReplicaSetRecord>>,
     /// The replica sets that the leader still has work to do for: the temporary ones, and those
     /// that lack a member, are filling or moving, or have former members.
     #[serde(rename = "restless")]
-    unsettled: BTreeSet<GroupId>,
+    unsettled: BTreeSet<ReplicaSetId>,
 
     names: BTreeMap<String, names::Name>,
     /// Every version that is readable, or read by a running job.

@@ -11,7 +11,7 @@ use halocline_core::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{GroupId, Standing};
+use crate::{ReplicaSetId, Standing};
 
 /// One of the leader's decisions. It does nothing if it no longer makes sense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +19,13 @@ pub(crate) enum Step {
     /// Gives an empty place to a node.
     Refill {
         #[serde(rename = "group")]
-        set: GroupId,
+        set: ReplicaSetId,
         to: NodeId,
     },
     /// Starts to move a member's place to another node.
     Move {
         #[serde(rename = "group")]
-        set: GroupId,
+        set: ReplicaSetId,
         epoch: u64,
         from: NodeId,
         to: NodeId,
@@ -33,18 +33,18 @@ pub(crate) enum Step {
     /// Calls off a move.
     Abandon {
         #[serde(rename = "group")]
-        set: GroupId,
+        set: ReplicaSetId,
         epoch: u64,
     },
     /// Makes two replica sets of one, on the same nodes, so that half of it can move.
     Split {
         #[serde(rename = "group")]
-        set: GroupId,
+        set: ReplicaSetId,
         epoch: u64,
     },
     /// Releases a set's former members, and merges a temporary set into its target once they have
     /// the same members.
-    Review(GroupId),
+    Review(ReplicaSetId),
     /// Records that a new node has its share of the data.
     Grown(NodeId),
 }
@@ -88,7 +88,7 @@ impl State {
         }
     }
 
-    pub(super) fn refill(&mut self, id: GroupId, node: NodeId) {
+    pub(super) fn refill(&mut self, id: ReplicaSetId, node: NodeId) {
         let has_place =
             |set: &Arc<ReplicaSetRecord>| set.vacancies(self.copies) > 0 && !set.has_member(node);
         if self.sets.get(&id).is_some_and(has_place) {
@@ -102,20 +102,20 @@ impl State {
     }
 
     /// Ends a replica set's move, and gives the node that was arriving.
-    fn end_move(&mut self, id: GroupId) -> Option<NodeId> {
+    fn end_move(&mut self, id: ReplicaSetId) -> Option<NodeId> {
         let set = self.replica_set_mut(id);
         set.leaving = None;
         set.with(Standing::Arriving).next()
     }
 
-    fn abandon(&mut self, id: GroupId) {
+    fn abandon(&mut self, id: ReplicaSetId) {
         if let Some(arriving) = self.end_move(id) {
             self.release(id, arriving);
         }
     }
 
     /// Takes a retired node out of a replica set.
-    pub(super) fn leave(&mut self, id: GroupId, node: NodeId) {
+    pub(super) fn leave(&mut self, id: ReplicaSetId, node: NodeId) {
         match self.sets[&id].replicas[&node] {
             Standing::Former => {}
             Standing::Arriving => self.abandon(id),
@@ -132,7 +132,7 @@ impl State {
 
     /// Records that a node has every shard that a set had at this epoch. It does nothing if the
     /// epoch has changed.
-    pub(super) fn filled(&mut self, node: NodeId, id: GroupId, epoch: u64) {
+    pub(super) fn filled(&mut self, node: NodeId, id: ReplicaSetId, epoch: u64) {
         let Some(set) = self.sets.get(&id).filter(|set| set.epoch == epoch) else { return };
         match (set.replicas.get(&node), set.leaving) {
             (Some(Standing::Arriving), Some(leaving)) => {
@@ -167,7 +167,7 @@ impl State {
     }
 
     /// The target of a temporary set, if the two now have the same members and can be merged.
-    fn merger(&self, set: &ReplicaSetRecord) -> Option<GroupId> {
+    fn merger(&self, set: &ReplicaSetRecord) -> Option<ReplicaSetId> {
         let target = set.target.filter(|_| set.is_still(self.copies))?;
         self.sets[&target].admits(&set.members().collect()).then_some(target)
     }
@@ -181,7 +181,7 @@ impl State {
         self.can_release(set) || self.merger(set).is_some() || self.is_at_rest(set)
     }
 
-    fn review(&mut self, id: GroupId) {
+    fn review(&mut self, id: ReplicaSetId) {
         let Some(set) = self.sets.get(&id) else { return };
         if self.can_release(set) {
             for former in set.with(Standing::Former).collect::<Vec<_>>() {
@@ -207,7 +207,7 @@ impl State {
 
     /// Splits a set in two by the indices of its shards, so that an output's shard stays with the
     /// source's shard of the same index.
-    fn split(&mut self, id: GroupId) {
+    fn split(&mut self, id: ReplicaSetId) {
         let set = self.sets[&id].clone();
         let numbers: BTreeSet<u32> = set.shards.keys().map(|shard| shard.index).collect();
         let half: BTreeSet<u32> = numbers.into_iter().step_by(2).collect();

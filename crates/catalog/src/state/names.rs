@@ -10,7 +10,7 @@ use halocline_core::{Error, Result, StageId, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{GroupId, Located, Version};
+use crate::{Located, ReplicaSetId, Version};
 
 /// The record of a name. It stays after the name is removed, so that version numbers are never
 /// reused. Unnamed results share one counter instead, and so leave no record behind.
@@ -45,7 +45,7 @@ pub(super) struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Stored {
     pub version: Version,
-    pub shards: BTreeMap<u32, GroupId>,
+    pub shards: BTreeMap<u32, ReplicaSetId>,
     /// The readable versions that have them. Each restore adds one.
     pub numbers: BTreeSet<u64>,
 }

@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{State, holdings::Discards};
-use crate::{Badge, Course, GroupId, Standing, USUAL_PACE};
+use crate::{DesiredState, NodeInfo, ReplicaSetId, Standing, USUAL_PACE};
 
 /// How many retired nodes that keep no data are remembered. The leader greets their addresses, in
 /// case they come back.
@@ -15,12 +15,14 @@ const RETIRED_KEPT: usize = 1000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeRecord {
     pub addr: String,
-    pub badge: Badge,
+    #[serde(rename = "badge")]
+    pub info: NodeInfo,
     /// The roster's stamp when it last registered or was retired.
     pub incarnation: u64,
     pub retired: bool,
     attempt: u64,
-    pub course: Course,
+    #[serde(rename = "course")]
+    pub desired_state: DesiredState,
     /// A moving average of its pace minus the usual pace.
     #[serde(rename = "lead")]
     pace_offset: i16,
@@ -31,7 +33,7 @@ pub(crate) struct NodeRecord {
     pub(super) last_job_before: u64,
     /// The replica sets in which it is a replica in any state. `bytes` is their total size.
     #[serde(rename = "groups")]
-    pub(super) sets: BTreeSet<GroupId>,
+    pub(super) sets: BTreeSet<ReplicaSetId>,
     pub(super) bytes: u64,
     /// See [`Duties::groups_clock`](crate::Duties::groups_clock).
     #[serde(rename = "groups_clock")]
@@ -66,7 +68,7 @@ impl State {
         }
         // Until its replica sets have been repaired, a removed node may be needed as a source.
         let is_gone = |node: &NodeRecord| {
-            node.course == Course::Remove && node.retired && !self.is_needed(peer.id)
+            node.desired_state == DesiredState::Remove && node.retired && !self.is_needed(peer.id)
         };
         ensure!(
             !self.nodes.get(&peer.id).is_some_and(is_gone),
@@ -156,8 +158,8 @@ impl State {
         self.nodes.get(&id).filter(|node| !node.retired).map(|node| node.incarnation)
     }
 
-    pub fn badge(&self, id: NodeId) -> &Badge {
-        &self.nodes[&id].badge
+    pub fn node_info(&self, id: NodeId) -> &NodeInfo {
+        &self.nodes[&id].info
     }
 
     /// The address of a node that is on record.
@@ -176,7 +178,7 @@ impl State {
         for (id, node) in self.nodes().filter(|(_, node)| whole || node.incarnation > since) {
             if !node.retired {
                 update.registered.push(self.peer(id));
-                update.racks.extend(node.badge.rack.clone().map(|rack| (id, rack)));
+                update.racks.extend(node.info.rack.clone().map(|rack| (id, rack)));
             } else if !whole {
                 update.retired.push(id);
             }

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use halocline_core::NodeId;
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{GroupId, Racks, Spread};
+use crate::{Racks, ReplicaSetId, Spread};
 
 impl State {
     pub fn rack(&self, id: NodeId) -> Option<&str> {
-        self.nodes.get(&id)?.badge.rack.as_deref()
+        self.nodes.get(&id)?.info.rack.as_deref()
     }
 
     /// The racks of the nodes that take data.
@@ -23,7 +23,7 @@ impl State {
     pub(super) fn crowded<'a>(
         &'a self,
         racks: &'a Racks,
-    ) -> impl Iterator<Item = (GroupId, &'a ReplicaSetRecord)> {
+    ) -> impl Iterator<Item = (ReplicaSetId, &'a ReplicaSetRecord)> {
         let sets = self.sets.iter().take_while(|_| !racks.is_empty());
         sets.map(|(&id, set)| (id, set.as_ref())).filter(|(_, set)| {
             let crowds = |node| racks.crowds(node, set.destination());

@@ -13,7 +13,7 @@ use halocline_core::{Digest, JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, nodes::NodeRecord};
-use crate::{GroupId, Standing};
+use crate::{ReplicaSetId, Standing};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaSetRecord {
@@ -29,9 +29,9 @@ pub(crate) struct ReplicaSetRecord {
     /// The running jobs that may still be reading from a member that has since been replaced.
     pub(super) readers: BTreeSet<JobId>,
     #[serde(rename = "home")]
-    pub(super) target: Option<GroupId>,
+    pub(super) target: Option<ReplicaSetId>,
     #[serde(rename = "strays")]
-    pub(super) temporaries: BTreeSet<GroupId>,
+    pub(super) temporaries: BTreeSet<ReplicaSetId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,7 +90,7 @@ impl ReplicaSetRecord {
 }
 
 impl State {
-    pub(super) fn replica_set_mut(&mut self, id: GroupId) -> &mut ReplicaSetRecord {
+    pub(super) fn replica_set_mut(&mut self, id: ReplicaSetId) -> &mut ReplicaSetRecord {
         Arc::make_mut(self.sets.get_mut(&id).expect("a set outlives its shards"))
     }
 
@@ -99,14 +99,14 @@ impl State {
     }
 
     /// The replica sets of which a node is a member.
-    pub(super) fn places_of(&self, node: NodeId) -> Vec<GroupId> {
+    pub(super) fn places_of(&self, node: NodeId) -> Vec<ReplicaSetId> {
         let sets = self.nodes[&node].sets.iter().copied();
         sets.filter(|id| self.sets[id].has_member(node)).collect()
     }
 
     /// Finds or creates the target set whose members are exactly these nodes. It may be in the
     /// middle of a move.
-    pub(super) fn target_on(&mut self, nodes: &BTreeSet<NodeId>) -> GroupId {
+    pub(super) fn target_on(&mut self, nodes: &BTreeSet<NodeId>) -> ReplicaSetId {
         let first = nodes.first().expect("there is at least one copy");
         let is_it = |set: &ReplicaSetRecord| {
             set.target.is_none() && set.members().eq(nodes.iter().copied())
@@ -122,8 +122,8 @@ impl State {
         id: ShardId,
         shard: Shard,
         nodes: &BTreeSet<NodeId>,
-        target: GroupId,
-    ) -> GroupId {
+        target: ReplicaSetId,
+    ) -> ReplicaSetId {
         let mut family = [target].into_iter().chain(self.sets[&target].temporaries.iter().copied());
         let known = family.find(|set| self.sets[set].admits(nodes));
         let set = known.unwrap_or_else(|| self.create_set(nodes, Some(target)));
@@ -134,10 +134,10 @@ impl State {
     pub(super) fn create_set(
         &mut self,
         nodes: &BTreeSet<NodeId>,
-        target: Option<GroupId>,
-    ) -> GroupId {
+        target: Option<ReplicaSetId>,
+    ) -> ReplicaSetId {
         self.last_set_id += 1;
-        let id = GroupId(self.last_set_id);
+        let id = ReplicaSetId(self.last_set_id);
         let replicas = nodes.iter().map(|&node| (node, Standing::Settled)).collect();
         let set = ReplicaSetRecord { replicas, target, ..ReplicaSetRecord::default() };
         let replaced = self.sets.insert(id, Arc::new(set));
@@ -152,27 +152,32 @@ impl State {
         id
     }
 
-    fn add_shard(&mut self, set: GroupId, id: ShardId, shard: Shard) {
+    fn add_shard(&mut self, set: ReplicaSetId, id: ShardId, shard: Shard) {
         let replaced = self.replica_set_mut(set).shards.insert(id, shard);
         assert!(replaced.is_none(), "{id:?} joined {set:?} twice");
         self.resize(set, |bytes| bytes + shard.bytes);
     }
 
-    pub(super) fn detach(&mut self, id: ShardId, set: GroupId) {
+    pub(super) fn detach(&mut self, id: ShardId, set: ReplicaSetId) {
         let shard = self.replica_set_mut(set).shards.remove(&id).expect("the shard is in the set");
         self.resize(set, |bytes| bytes - shard.bytes);
         self.drop_if_unused(set);
     }
 
     /// Passes a shard to another replica set on the same nodes. Nothing changes on their disks.
-    pub(super) fn move_shard_between_sets(&mut self, id: ShardId, from: GroupId, to: GroupId) {
+    pub(super) fn move_shard_between_sets(
+        &mut self,
+        id: ShardId,
+        from: ReplicaSetId,
+        to: ReplicaSetId,
+    ) {
         self.add_shard(to, id, self.sets[&from].shards[&id]);
         let stored = self.versions.get_mut(&id.stage).expect("a shard is a version's");
         Arc::make_mut(stored).shards.insert(id.index, to);
         self.detach(id, from);
     }
 
-    fn resize(&mut self, id: GroupId, change: impl Fn(u64) -> u64) {
+    fn resize(&mut self, id: ReplicaSetId, change: impl Fn(u64) -> u64) {
         let set = Arc::make_mut(self.sets.get_mut(&id).expect("a set outlives its shards"));
         set.bytes = change(set.bytes);
         for replica in set.replicas.keys() {
@@ -180,7 +185,7 @@ impl State {
         }
     }
 
-    fn drop_if_unused(&mut self, id: GroupId) {
+    fn drop_if_unused(&mut self, id: ReplicaSetId) {
         if !self.sets[&id].shards.is_empty() || !self.sets[&id].temporaries.is_empty() {
             return;
         }
@@ -197,7 +202,7 @@ impl State {
 
     /// Changes a node's state in a set. This raises the set's epoch, so any node that is checking
     /// or filling the set must start again.
-    pub(super) fn set_standing(&mut self, id: GroupId, node: NodeId, standing: Standing) {
+    pub(super) fn set_standing(&mut self, id: ReplicaSetId, node: NodeId, standing: Standing) {
         let set = self.replica_set_mut(id);
         let joining_bytes = set.replicas.insert(node, standing).map_or(set.bytes, |_| 0);
         set.epoch += 1;
@@ -211,7 +216,7 @@ impl State {
     }
 
     /// Takes a former or arriving replica out of a set, so that it may delete its copies.
-    pub(super) fn release(&mut self, id: GroupId, node: NodeId) {
+    pub(super) fn release(&mut self, id: ReplicaSetId, node: NodeId) {
         let set = self.replica_set_mut(id);
         set.replicas.remove(&node);
         let (bytes, node) = (set.bytes, self.node_mut(node));

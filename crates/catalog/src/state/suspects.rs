@@ -10,7 +10,7 @@ use halocline_core::{JobId, NodeId, error};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{Course, Dispute, Sanction, Scrutiny, Suspicion};
+use crate::{DesiredState, Dispute, Sanction, Scrutiny, Suspicion};
 
 /// A bug that made sound nodes disagree would otherwise drain the whole cluster.
 const MOST_SET_ASIDE: usize = 2;
@@ -91,7 +91,7 @@ impl State {
         self.suspects.nodes.insert(id, Suspicion { job, sanction });
         if sanction == Sanction::SetAside {
             // A cluster that cannot spare the node refuses the drain, and the node keeps its data.
-            drop(self.set_desired_state(id, Course::Drain, self.roster_stamp, silent));
+            drop(self.set_desired_state(id, DesiredState::Drain, self.roster_stamp, silent));
         }
         // A request that an operator made before this moment must not clear the suspicion.
         self.roster_stamp += 1;
@@ -104,7 +104,7 @@ impl State {
         let has_departed = |id: &NodeId| {
             let Some(node) = self.nodes.get(id) else { return true };
             let is_replaced = || self.active_nodes().any(|(_, other)| other.addr == node.addr);
-            node.retired && (node.course == Course::Remove || is_replaced())
+            node.retired && (node.desired_state == DesiredState::Remove || is_replaced())
         };
         let departed: Vec<_> = self.suspects.nodes.keys().copied().filter(has_departed).collect();
         for id in departed {

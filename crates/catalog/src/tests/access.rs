@@ -4,7 +4,7 @@ use halocline_core::{Digest, ErrorKind::*};
 use tokio::time::sleep;
 
 use super::rig::{Rig, seconds, until};
-use crate::{Share, ShareFilter, ShareKey, User};
+use crate::{Share, ShareFilter, ShareKey, SharedVersion, User};
 
 fn hash(token: &str) -> Digest {
     Digest::of(token.as_bytes())
@@ -116,7 +116,10 @@ async fn a_share_ends_with_its_time_its_revocation_or_its_token() {
     ];
     for share in [&brief, &revoked, &anns, &lasting] {
         node.share(share.clone()).await.unwrap();
-        assert_eq!(rig.node(2).shared(share.key).await, Ok(("ann".into(), version.clone())));
+        assert_eq!(
+            rig.node(2).shared(share.key).await,
+            Ok(SharedVersion { user: "ann".into(), version: version.clone() })
+        );
     }
     node.revoke_shares(vec![revoked.key]).await.unwrap();
     node.share(revoked.clone()).await.unwrap();
@@ -127,7 +130,7 @@ async fn a_share_ends_with_its_time_its_revocation_or_its_token() {
         let refusal = rig.node(2).shared(share.key).await.unwrap_err();
         assert!(refusal.kind == Gone && refusal.message.contains(how), "{refusal}");
     }
-    let (_, left) = node.shares(ShareFilter::default()).await.unwrap();
+    let left = node.shares(ShareFilter::default()).await.unwrap().shares;
     assert_eq!(left, [Share { end_date_ms: left[0].end_date_ms, ..lasting }]);
 }
 
@@ -158,7 +161,7 @@ impl Rig {
         });
         let refusal = answer.await.unwrap_err();
         assert!(refusal.kind == Gone && refusal.message.contains("expired"), "{refusal}");
-        assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, []);
+        assert_eq!(node.shares(ShareFilter::default()).await.unwrap().shares, []);
     }
 }
 
@@ -175,7 +178,7 @@ async fn an_expired_share_stays_expired_under_a_new_leader_whatever_the_date() {
         let node = rig.node(ranks[1]);
         match greeting {
             "read" => assert_eq!(node.shared(key).await.unwrap_err().kind, Gone),
-            "list" => assert_eq!(node.shares(ShareFilter::default()).await.unwrap().1, []),
+            "list" => assert_eq!(node.shares(ShareFilter::default()).await.unwrap().shares, []),
             _ => sleep(seconds(2)).await,
         }
         rig.crash(ranks[0]);

@@ -57,7 +57,7 @@ impl Chaos {
         let parted = leader.filter(|_| self.has_handovers);
         if let Some(at) = parted {
             let allowed = Duration::from_millis(1 << self.rng.u32(..10));
-            timeout(allowed, self.rig.node(at).part()).await.ok();
+            timeout(allowed, self.rig.node(at).prepare_to_stop()).await.ok();
         }
         clients.abort_all();
         while let Some(Err(ending)) = clients.join_next().await {

@@ -3,7 +3,7 @@ use halocline_platform::sim::{NetFaults, Snapshot};
 use tokio::time::sleep;
 
 use super::rig::{Rig, seconds};
-use crate::{Course, Version};
+use crate::{DesiredState, Version};
 
 /// A cluster whose last commit is on just three voters, with images of all disks from before it.
 struct Narrow {
@@ -142,7 +142,7 @@ async fn a_blackout_while_the_leader_is_drained_still_ends_in_an_election() {
         let (leader, version) = (ranks[0], rig.create("sst", &ranks[1..4]).await);
         let addr = rig.machines[leader].addr().to_owned();
         rig.net.set_faults(NetFaults { delay: seconds(1) / 10, ..NetFaults::default() });
-        rig.node(leader).steer(&addr, Course::Drain).await.unwrap();
+        rig.node(leader).set_desired_state(&addr, DesiredState::Drain).await.unwrap();
         sleep(seconds(moment) / 25).await;
         rig.machines.iter().for_each(|other| rig.net.block(&addr, other.addr()));
         sleep(seconds(1) / 4).await;

@@ -18,7 +18,7 @@ async fn a_parting_leader_is_replaced_sooner_than_any_timeout() {
             let leader = rig.running().into_iter().find(|&at| rig.node(at).leads()).unwrap();
             let job = rig.node(leader).submit(creation(round, round)).await.unwrap();
             let start = Instant::now();
-            rig.node(leader).part().await;
+            rig.node(leader).prepare_to_stop().await;
             rig.crash(leader);
             let successor = rig.node(rig.running()[0]).job(job.id).await.unwrap().coordinator;
             assert_ne!(successor, job.coordinator);

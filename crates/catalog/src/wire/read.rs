@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::Consistency::{Immutable, Linearizable, Stale};
 use crate::{
     Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, ShareFilter, ShareKey,
-    ShareList, SharedVersion, Token, UsagePage, User, Version, timeouts,
+    ShareList, SharedVersion, Token, UsageListing, User, Version, timeouts,
 };
 
 /// What a read promises about the age of its reply, which decides whether a node may cache it.
@@ -109,7 +109,7 @@ reads! {
     /// One name's space.
     UsageOf { name: String } -> NameUsage, Linearizable;
     /// A page of the space of the names that sort after this one.
-    UsageByName { owner: Option<String>, after: String } -> UsagePage, Linearizable;
+    UsageByName { owner: Option<String>, after: String } -> UsageListing, Linearizable;
     /// What a pruning would drop.
     Rehearse { user: User, pruning: Pruning } -> Pruned, Linearizable;
 }

@@ -90,7 +90,7 @@ pub fn run(options: &Options) -> Result<()> {
         }
         let Some(catalog) = catalog.get() else { return Ok(()) };
         tracing::info!("stopping");
-        let parting = timeout(PARTING_TIME, join(catalog.part(), serving));
+        let parting = timeout(PARTING_TIME, join(catalog.prepare_to_stop(), serving));
         let clean = matches!(interrupt.or(parting).await, Ok(Ok(_)));
         tracing::info!(clean, "stopped");
         Ok(())

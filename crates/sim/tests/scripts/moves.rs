@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use futures::{FutureExt, future::select};
-use halocline_catalog::Course;
+use halocline_catalog::DesiredState;
 use halocline_sim::{Cluster, Setup, repaired, settled, watch_copies};
 
 use crate::{SECOND, chain, derive, on_reached, play, voters};
@@ -39,7 +39,7 @@ fn a_drain_outlives_a_power_cut_of_its_source_its_target_or_the_leader_at_any_st
                 }
             });
             let script = async {
-                assert!(client.steer(drained, Course::Drain).await);
+                assert!(client.set_desired_state(drained, DesiredState::Drain).await);
                 let fired = cluster.until(|| felled.load(Relaxed) != NOBODY);
                 cluster.within(30 * SECOND, fired).await.expect("the step is reached");
                 derive(client, &source, &chain()).await;

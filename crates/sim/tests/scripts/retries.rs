@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use fastrand::Rng;
-use halocline_catalog::{Course, Job, JobState};
+use halocline_catalog::{DesiredState, Job, JobState};
 use halocline_core::Labels;
 use halocline_engine::{Request, Work};
 use halocline_sim::{Client, Cluster, Setup, repaired};
@@ -63,7 +63,7 @@ fn a_second_try_reuses_every_brick_although_a_drain_has_begun() {
             assert_eq!(cancelling.await.unwrap().state, JobState::Cancelled);
             (0..7).filter(|&node| machines[node].is_down()).for_each(|node| cluster.boot(node));
             repaired(&client).await;
-            assert!(client.steer(DRAINED, Course::Drain).await);
+            assert!(client.set_desired_state(DRAINED, DesiredState::Drain).await);
 
             let (ended, started) = again(&cluster, &first).await;
             let JobState::Committed(version) = ended.state else { panic!("{ended:?}") };

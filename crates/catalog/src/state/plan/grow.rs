@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use halocline_core::NodeId;
 
 use super::{CHOICES, Planner, Queue, Step};
-use crate::{GroupId, timeouts};
+use crate::{ReplicaSetId, timeouts};
 
 const FAR_SHORT: f64 = 0.8;
 
@@ -81,7 +81,7 @@ impl Planner<'_> {
     }
 
     /// The places that are worth taking from the nodes that are fullest by a measure, best first.
-    fn offers(&mut self, measure: usize, to: NodeId) -> Vec<(GroupId, NodeId)> {
+    fn offers(&mut self, measure: usize, to: NodeId) -> Vec<(ReplicaSetId, NodeId)> {
         let (state, mut offers) = (self.state, Vec::new());
         for from in self.donors(measure, to) {
             for &id in &state.nodes[&from].sets {

@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use halocline_core::NodeId;
 
 use crate::{
-    FULL_PACE, GroupId, USUAL_PACE,
+    FULL_PACE, ReplicaSetId, USUAL_PACE,
     state::{State, names::Stored},
 };
 
@@ -39,7 +39,7 @@ pub struct Loads {
     /// Each measure's bytes, counting every copy.
     totals: Vec<f64>,
     /// For each target set, the measures that it has bytes of, and how many.
-    parts: BTreeMap<GroupId, Vec<(usize, f64)>>,
+    parts: BTreeMap<ReplicaSetId, Vec<(usize, f64)>>,
 }
 
 struct NodeLoad {
@@ -53,7 +53,7 @@ impl Loads {
     pub fn of(state: &State) -> Self {
         let arrays = largest_arrays(state);
         let mut parts = BTreeMap::<_, Vec<(usize, f64)>>::new();
-        let mut add = |measure, id: GroupId, bytes: f64| {
+        let mut add = |measure, id: ReplicaSetId, bytes: f64| {
             let target = parts.entry(state.sets[&id].target.unwrap_or(id)).or_default();
             match target.last_mut() {
                 Some((last, sum)) if *last == measure => *sum += bytes,
@@ -85,7 +85,7 @@ impl Loads {
     }
 
     /// Adds a number of copies of a replica set, which may be negative, to a node.
-    pub fn add(&mut self, set: GroupId, node: NodeId, copies: f64) {
+    pub fn add(&mut self, set: ReplicaSetId, node: NodeId, copies: f64) {
         if let Some((parts, NodeLoad { loads, .. })) =
             self.parts.get(&set).zip(self.nodes.get_mut(&node))
         {
@@ -93,7 +93,7 @@ impl Loads {
         }
     }
 
-    fn parts(&self, set: GroupId) -> &[(usize, f64)] {
+    fn parts(&self, set: ReplicaSetId) -> &[(usize, f64)] {
         self.parts.get(&set).map_or(&[], Vec::as_slice)
     }
 
@@ -109,7 +109,7 @@ impl Loads {
 
     /// What it costs for a node to take (1) a copy of a replica set, or saves for it to give one up
     /// (-1).
-    pub fn price(&self, set: GroupId, node: NodeId, copies: f64) -> f64 {
+    pub fn price(&self, set: ReplicaSetId, node: NodeId, copies: f64) -> f64 {
         let fullness = self.fullness(node);
         let term =
             |&(measure, bytes): &(usize, f64)| bytes * fullness(measure, copies * bytes / 2.0);
@@ -118,7 +118,7 @@ impl Loads {
 
     /// What a move gains, unless that is too little or takes the receiving node well past its
     /// share.
-    pub fn gain(&self, set: GroupId, from: NodeId, to: NodeId) -> Option<f64> {
+    pub fn gain(&self, set: ReplicaSetId, from: NodeId, to: NodeId) -> Option<f64> {
         let parts = self.parts(set);
         let least = LEAST_GAP * parts.iter().map(|(_, bytes)| bytes).sum::<f64>();
         let gain = self.price(set, from, -1.0) - self.price(set, to, 1.0);

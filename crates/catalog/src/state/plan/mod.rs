@@ -17,7 +17,7 @@ use loads::Loads;
 pub(super) use loads::share;
 
 use super::{State, Step, sets::ReplicaSetRecord};
-use crate::{GroupId, Racks, Standing};
+use crate::{Racks, ReplicaSetId, Standing};
 
 /// How often one round may look over every node, for each kind of work.
 const CHOICES: usize = 256;
@@ -57,7 +57,7 @@ struct Planner<'a> {
     /// Worked out when first needed, since that reads every replica set.
     loads: Option<Loads>,
     /// The members that each replica set gains in this round.
-    gains: BTreeMap<GroupId, Vec<NodeId>>,
+    gains: BTreeMap<ReplicaSetId, Vec<NodeId>>,
     steps: Vec<Step>,
 }
 
@@ -105,7 +105,7 @@ impl State {
 }
 
 impl<'a> Planner<'a> {
-    fn unsettled(&self) -> impl Iterator<Item = (GroupId, &'a ReplicaSetRecord)> + use<'a> {
+    fn unsettled(&self) -> impl Iterator<Item = (ReplicaSetId, &'a ReplicaSetRecord)> + use<'a> {
         let state = self.state;
         state.unsettled.iter().map(|&id| (id, state.sets[&id].as_ref()))
     }
@@ -183,7 +183,7 @@ impl<'a> Planner<'a> {
     fn drain(&mut self) {
         let state = self.state;
         let places = |&node| state.places_of(node).into_iter().map(move |id| (id, node));
-        let is_free = |(id, from): &(GroupId, NodeId)| {
+        let is_free = |(id, from): &(ReplicaSetId, NodeId)| {
             let set = &state.sets[id];
             let follows = |target| state.sets[&target].has_member(*from);
             set.leaving.is_none() && !set.target.is_some_and(follows)
@@ -244,14 +244,14 @@ impl<'a> Planner<'a> {
     }
 
     /// A replica set's members, and those that are about to be.
-    fn members(&self, id: GroupId) -> impl Iterator<Item = NodeId> {
+    fn members(&self, id: ReplicaSetId) -> impl Iterator<Item = NodeId> {
         let set = &self.state.sets[&id];
         let gains = self.gains.get(&id).into_iter().flatten().copied();
         set.members().chain(set.with(Standing::Arriving)).chain(gains)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.
-    fn crowds(&self, id: GroupId, from: Option<NodeId>, to: NodeId) -> bool {
+    fn crowds(&self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) -> bool {
         let leaving = [from, self.state.sets[&id].leaving];
         self.racks.crowds(to, self.members(id).filter(|&node| !leaving.contains(&Some(node))))
     }
@@ -266,7 +266,7 @@ impl<'a> Planner<'a> {
     /// [`crowds`](Self::crowds) its rack.
     fn cheapest<R: Ord>(
         &mut self,
-        id: GroupId,
+        id: ReplicaSetId,
         from: Option<NodeId>,
         rank: impl Fn(NodeId, &Queue, bool) -> Option<R>,
     ) -> Option<NodeId> {
@@ -285,7 +285,7 @@ impl<'a> Planner<'a> {
 
     /// Starts a move, unless it has to wait for the replica set or for the node that is to receive
     /// it.
-    fn try_move(&mut self, id: GroupId, from: NodeId, to: NodeId) -> bool {
+    fn try_move(&mut self, id: ReplicaSetId, from: NodeId, to: NodeId) -> bool {
         let is_free = !self.gains.contains_key(&id) && !self.queues[&to].is_full();
         let can_start = is_free && self.state.can_move(&self.state.sets[&id], from, to);
         if can_start {
@@ -294,7 +294,7 @@ impl<'a> Planner<'a> {
         can_start
     }
 
-    fn assign(&mut self, id: GroupId, from: Option<NodeId>, to: NodeId) {
+    fn assign(&mut self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) {
         let set = &self.state.sets[&id];
         self.queues.entry(to).and_modify(|queue| queue.push(set));
         self.gains.entry(id).or_default().push(to);

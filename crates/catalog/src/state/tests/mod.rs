@@ -72,7 +72,7 @@ impl State {
             peer,
             attempt: self.roster_stamp + 1,
             copies: 3,
-            badge: <_>::default(),
+            info: <_>::default(),
         })
         .unwrap();
     }

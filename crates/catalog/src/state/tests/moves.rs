@@ -7,7 +7,7 @@ use halocline_platform::Space;
 
 use super::{Applied, State, kind};
 use crate::{
-    Course, Phase,
+    DesiredState, Phase,
     Standing::*,
     Version,
     state::change,
@@ -15,11 +15,16 @@ use crate::{
 };
 
 impl State {
-    pub(super) fn order(&mut self, node: u64, course: Course, silent: &[u64]) -> Result<Applied> {
+    pub(super) fn order(
+        &mut self,
+        node: u64,
+        desired_state: DesiredState,
+        silent: &[u64],
+    ) -> Result<Applied> {
         let silent = silent.iter().map(|&id| NodeId(id)).collect();
         self.run(change::SetDesiredState {
             node: NodeId(node),
-            course,
+            desired_state,
             stamp: self.roster_stamp,
             silent,
         })
@@ -40,7 +45,7 @@ impl State {
 fn moving() -> (State, Version) {
     let mut state = State::with_nodes(6);
     let version = state.create("a", &[[1, 2, 3]]);
-    state.order(3, Course::Drain, &[]).unwrap();
+    state.order(3, DesiredState::Drain, &[]).unwrap();
     state.repairs(&[5, 6]);
     assert_eq!((state.standings(3), state.standings(4)), (vec![Settled], vec![Arriving]));
     (state, version)
@@ -119,7 +124,7 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
 fn versions_that_share_their_bricks_need_room_for_one() {
     let mut state = State::with_nodes(6);
     (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
-    state.order(3, Course::Drain, &[]).unwrap();
+    state.order(3, DesiredState::Drain, &[]).unwrap();
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
     state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.standings(4), [Arriving]);
@@ -129,18 +134,18 @@ fn versions_that_share_their_bricks_need_room_for_one() {
 fn no_node_is_removed_with_data_that_needs_it_or_from_too_few() {
     let (mut state, _) = moving();
     let refusal = |answer: Result<Applied>| answer.unwrap_err().message;
-    assert!(refusal(state.order(3, Course::Remove, &[])).contains("2 of its 3 copies"));
-    assert!(refusal(state.order(6, Course::Drain, &[])).contains("would have 4 live nodes"));
+    assert!(refusal(state.order(3, DesiredState::Remove, &[])).contains("2 of its 3 copies"));
+    assert!(refusal(state.order(6, DesiredState::Drain, &[])).contains("would have 4 live nodes"));
     (7..=9).for_each(|node| state.start_node(node, node));
-    assert!(refusal(state.order(3, Course::Remove, &[1, 2, 3])).contains("the last copy"));
-    state.order(3, Course::Remove, &[3]).unwrap();
-    assert_eq!(kind(state.order(3, Course::Stay, &[])), Some(Conflict));
+    assert!(refusal(state.order(3, DesiredState::Remove, &[1, 2, 3])).contains("the last copy"));
+    state.order(3, DesiredState::Remove, &[3]).unwrap();
+    assert_eq!(kind(state.order(3, DesiredState::Stay, &[])), Some(Conflict));
 }
 
 #[test]
 fn a_removed_node_may_return_only_while_it_is_needed() {
     let (mut state, _) = moving();
-    state.order(3, Course::Remove, &[3]).unwrap();
+    state.order(3, DesiredState::Remove, &[3]).unwrap();
     state.lose(3);
     state.start_node(3, 3);
     state.run(change::Dismiss { node: NodeId(3) }).unwrap();
@@ -149,7 +154,7 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
     state.run(change::Dismiss { node: NodeId(3) }).unwrap();
     let peer = state.peer(NodeId(3));
     assert_eq!(
-        kind(state.run(change::Register { peer, attempt: 0, copies: 3, badge: <_>::default() })),
+        kind(state.run(change::Register { peer, attempt: 0, copies: 3, info: <_>::default() })),
         Some(Gone)
     );
 }
@@ -158,9 +163,13 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
 fn a_late_copy_of_a_drain_does_not_undo_its_undoing() {
     let mut state = State::with_nodes(6);
     let (node, stamp) = (state.find_node("n3:1").unwrap(), state.roster_stamp());
-    let drain =
-        change::SetDesiredState { node, course: Course::Drain, stamp, silent: BTreeSet::new() };
+    let drain = change::SetDesiredState {
+        node,
+        desired_state: DesiredState::Drain,
+        stamp,
+        silent: BTreeSet::new(),
+    };
     state.run(drain.clone()).unwrap();
-    state.order(3, Course::Stay, &[]).unwrap();
+    state.order(3, DesiredState::Stay, &[]).unwrap();
     assert_eq!((kind(state.run(drain)), state.draining().len()), (Some(Conflict), 0));
 }

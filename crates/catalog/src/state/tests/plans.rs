@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer};
 
 use super::{FIRST_NODE, State};
 use crate::{
-    Course, Standing, Version,
+    DesiredState, Standing, Version,
     state::Step,
     tests::fixtures::{commit, committed, creation},
 };
@@ -133,7 +133,7 @@ fn a_drain_moves_only_that_node_s_places_and_leaves_each_array_even() {
     let mut state = cluster(13);
     let arrays = [state.spread("a", 1), state.spread("b", 7)];
     let places = state.places_of(NodeId(5)).len();
-    state.order(5, Course::Drain, &[]).unwrap();
+    state.order(5, DesiredState::Drain, &[]).unwrap();
     assert_eq!((state.settle(&[]).len(), state.stored_bytes(NodeId(5))), (places, 0));
     assert!(arrays.iter().all(|array| state.most_shards(array) <= 14));
 }

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use halocline_core::NodeId;
 
 use super::{State, plans::cluster};
-use crate::Course;
+use crate::DesiredState;
 
 impl State {
     fn put_in_racks(&mut self, nodes: RangeInclusive<u64>, rack: impl Fn(u64) -> u64) {
-        nodes.for_each(|id| self.node_mut(NodeId(id)).badge.rack = Some(rack(id).to_string()));
+        nodes.for_each(|id| self.node_mut(NodeId(id)).info.rack = Some(rack(id).to_string()));
     }
 
     fn most_copies(&self) -> u32 {
@@ -51,7 +51,7 @@ fn a_repair_or_a_drain_copies_each_place_once_and_within_its_rack() {
     let places = [4, 8].map(|id| state.places_of(NodeId(id)).len());
     state.lose(4);
     assert_eq!((state.settle(&[]).len(), state.most_copies()), (places[0], 1));
-    state.order(8, Course::Drain, &[]).unwrap();
+    state.order(8, DesiredState::Drain, &[]).unwrap();
     assert_eq!((state.settle(&[]).len(), state.most_copies()), (places[1], 1));
 }
 

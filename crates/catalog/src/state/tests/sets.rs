@@ -74,7 +74,7 @@ fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
         peer: state.peer(NodeId(1)),
         attempt: 99,
         copies: 3,
-        badge: <_>::default(),
+        info: <_>::default(),
     };
     let first = state.run(register.clone());
     state.run(change::Retire { node: NodeId(1), incarnation: 1 }).unwrap();

@@ -4,7 +4,7 @@ use halocline_core::{ErrorKind, NodeId};
 
 use super::{Applied, State};
 use crate::{
-    Course, Dispute, Job, JobState, Sanction, Verdict,
+    DesiredState, Dispute, Job, JobState, Sanction, Verdict,
     state::change,
     tests::fixtures::{committed, creation},
 };
@@ -30,7 +30,7 @@ impl State {
 
     fn undo_drain(&mut self, id: u64, stamp: u64) -> halocline_core::Result<Applied> {
         let (node, silent) = (NodeId(id), BTreeSet::new());
-        self.run(change::SetDesiredState { node, course: Course::Stay, stamp, silent })
+        self.run(change::SetDesiredState { node, desired_state: DesiredState::Stay, stamp, silent })
     }
 }
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use halocline_core::{Digest, JobId, NodeId, Peer, Placement, Result, error};
 
 use crate::{
-    Act, Badge, Course, Disks, Dispute, GroupId, Input, NodeTime, Outcome, Pruning, Receipt,
-    Replacing, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl, Version,
+    Act, DesiredState, Disks, Dispute, Input, NodeInfo, NodeTime, Outcome, Pruning, Receipt,
+    Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl, Version,
     state::{AccessChange, Applied, Change, Command, Retention, State, Step, change},
     tests::fixtures::{commit, creation, derivation, upload, user},
 };
@@ -59,8 +59,8 @@ impl History {
     }
 
     fn register(&mut self, id: u64) {
-        let badge = Badge { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
-        self.run(change::Register { peer: peer(id), attempt: id, copies: 3, badge });
+        let info = NodeInfo { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
+        self.run(change::Register { peer: peer(id), attempt: id, copies: 3, info });
     }
 
     fn add_nodes_and_users(&mut self) {
@@ -178,15 +178,15 @@ impl History {
         self.run(Change::Tidy(Retention { version_ms: 1 << 30, work_ms: 1 << 30 }));
     }
 
-    fn set_desired_state(&mut self, id: u64, course: Course) {
+    fn set_desired_state(&mut self, id: u64, desired_state: DesiredState) {
         let (stamp, silent) = (self.state.roster_stamp(), BTreeSet::from([NodeId(9)]));
-        self.run(change::SetDesiredState { node: NodeId(id), course, stamp, silent });
+        self.run(change::SetDesiredState { node: NodeId(id), desired_state, stamp, silent });
     }
 
     /// Leaves replicas that are settled, filling, arriving and former.
     fn move_data(&mut self, version: &Version) {
         let [one, three, four, six, eight] = [1, 3, 4, 6, 8].map(NodeId);
-        let set = GroupId(1);
+        let set = ReplicaSetId(1);
         self.register(8);
         self.register(9);
         self.run(change::ChangeReplicas(vec![
@@ -206,8 +206,8 @@ impl History {
             to: eight,
         }]));
         self.run(change::Damaged { node: three, shard: version.cells.shard(1) });
-        self.set_desired_state(1, Course::Drain);
-        self.set_desired_state(7, Course::Remove);
+        self.set_desired_state(1, DesiredState::Drain);
+        self.set_desired_state(7, DesiredState::Remove);
         self.run(change::Dismiss { node: NodeId(7) });
         self.run(change::Retire { node: four, incarnation: 4 });
     }

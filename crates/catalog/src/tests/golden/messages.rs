@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
-    ShareList, SharedVersion, Status, UsagePage, Verdict,
+    ShareList, SharedVersion, Status, UsageListing, Verdict,
     config::Cluster,
     raft::{Entry, Membership, Meta, Position, Types, Vote},
     state::{Applied, State},
@@ -243,7 +243,7 @@ impl Reads {
         let shares = state.find_shares(&filter);
         let version = state.open("sst", None).unwrap().clone();
         let usage = state.usage_of("mean", 0).unwrap();
-        let page = UsagePage { names: vec![usage.clone()], has_more: false };
+        let page = UsageListing { names: vec![usage.clone()], has_more: false };
         let pruning = Pruning { scope: Scope::All, keep: 0 };
         let pruned = state.rehearse(&user("admin"), &pruning).unwrap();
         self.add(read::Tokens { known: 0 }, read::TokenUpdate { stamp: 4, tokens });
@@ -259,7 +259,7 @@ impl Reads {
 fn status(state: &State) -> Status {
     let node = NodeStatus {
         peer: state.peer(NODE),
-        badge: state.badge(NODE).clone(),
+        info: state.node_info(NODE).clone(),
         alive: true,
         voter: true,
         leader: false,
