@@ -73,6 +73,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Second tries](second-tries.md) | The catalog keeps an earlier job's placement |
 | [Damage and the scrub](damage.md) | Recorded in each file's modification time |
 | [False damage](false-damage.md) | Alarms with nothing behind them |
+| [Tiers of tests](test-tiers.md) | Tests that passed without running, and what the oldest libraries break |
 | [Use as a newcomer](newcomer.md) | The manual, followed from a fresh clone |
 | [Large runs](large-runs.md) | 24 to 1,000 machines |
 | [Untuned shapes](wide.md) | Every operation, type and axis |
