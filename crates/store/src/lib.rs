@@ -36,7 +36,10 @@ pub use buffer::Buffer;
 pub use draft::{Draft, Packer, Size};
 pub use layers::Inheritance;
 pub use manifest::{Entry, Key, Manifest};
-pub use record::FORMAT;
+pub use record::{
+    FORMAT,
+    v1::{decode_total, encode_total},
+};
 pub use shards::Store;
 pub use survey::StoredFile;
 pub use totals::Totals;

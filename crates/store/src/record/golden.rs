@@ -103,6 +103,13 @@ async fn a_file_of_totals_is_as_released() {
 }
 
 #[test]
+fn a_total_is_as_released() {
+    let (lanes, stored) = (vec!["ab".into(), "".into(), "c".into()], bytes("03 026162 00 0163"));
+    assert_eq!(v1::encode_total(&lanes), stored);
+    assert_eq!(v1::decode_total(&stored), Some(lanes));
+}
+
+#[test]
 fn an_index_that_breaks_its_invariants_is_refused_when_read() {
     let faults: [fn(&mut Index); 5] = [
         |index| _ = index.extents.pop(),

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use halocline_core::{BrickId, DType, Digest, Result, Tiling, ensure, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -222,6 +223,16 @@ pub fn parse_file_name(name: &str) -> Option<Entry> {
         brick: BrickId(brick.parse().ok()?),
     };
     Some(Entry { key, hash: hash.parse().ok()? })
+}
+
+/// The stored form of a brick's total: a list of the bytes of each of its columns of tiles.
+pub fn encode_total(lanes: &[Bytes]) -> Vec<u8> {
+    encode(&lanes)
+}
+
+/// Reads what [`encode_total`] wrote. A total can be computed again, so a fault is only a miss.
+pub fn decode_total(bytes: &[u8]) -> Option<Vec<Bytes>> {
+    decode(bytes).ok()
 }
 
 /// What precedes each total's bytes in a file of totals.
