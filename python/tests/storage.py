@@ -93,7 +93,37 @@ def resetting(storage: Storage, resets: list[bytes]) -> Iterator[Storage]:
                         return
                     (self.request if source is far else far).sendall(data)
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as relay:
+    with _relayed(storage, Relay) as relayed:
+        yield relayed
+
+
+@contextmanager
+def failing(storage: Storage, part: str, refused: list[bytes]) -> Iterator[Storage]:
+    """The same server, behind a relay that answers 503 to each read of a key with `part` in it."""
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            host, port = storage.address.split(":")
+            with socket.create_connection((host, int(port))) as far, suppress(ConnectionError):
+                while True:
+                    source = select.select([self.request, far], [], [])[0][0]
+                    data = source.recv(1 << 16)
+                    if not data:
+                        return
+                    request = data.split(b"\r\n")[0]
+                    if request.startswith(b"GET") and part.encode() in request:
+                        refused.append(request)
+                        source.sendall(b"HTTP/1.1 503 Slow Down\r\ncontent-length: 0\r\n\r\n")
+                    else:
+                        (self.request if source is far else far).sendall(data)
+
+    with _relayed(storage, Relay) as relayed:
+        yield relayed
+
+
+@contextmanager
+def _relayed(storage: Storage, handler: type[socketserver.BaseRequestHandler]) -> Iterator[Storage]:
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler) as relay:
         relay.daemon_threads = True
         threading.Thread(target=relay.serve_forever).start()
         try:

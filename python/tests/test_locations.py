@@ -13,7 +13,7 @@ import xarray as xr
 
 import halocline
 from conftest import BRICK_BYTES, Cluster, started
-from storage import BUCKET, Storage, resetting, serving
+from storage import BUCKET, Storage, failing, resetting, serving
 from support import fresh, sea, write_series
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -208,9 +208,29 @@ def test_a_damaged_chunk_fails_the_job_with_the_files_name(site: Site, tmp_path:
     with path.open("r+b") as file:
         file.seek(start + 100)
         file.write(bytes(100))
-    with pytest.raises(halocline.JobFailed, match=f"{path.name}: it is damaged"):
+    with pytest.raises(halocline.JobFailed, match=f"{path.name}: it is damaged") as failure:
         site.client.import_files(name, f"{site.share('s3', tmp_path)}/*/*").result()
     assert name not in site.client
+    assert _kind_of(failure.value, site.cluster) == "invalid"
+
+
+def _kind_of(failure: halocline.JobFailed, cluster: Cluster) -> str:
+    shown = cluster.run("--json", "job", str(failure.job_id), check=False).stdout
+    return str(json.loads(shown)["error"]["kind"])
+
+
+def test_an_outage_during_an_import_is_not_the_users_mistake(site: Site, tmp_path: Path) -> None:
+    xr.Dataset({"sst": ("x", np.arange(9.0))}).to_zarr(tmp_path / "files/sea.zarr", zarr_format=3)
+    url = site.share("s3", tmp_path / "files")
+    refused: list[bytes] = []
+    with failing(site.storage, "/sst/c/", refused) as relay:
+        (tmp_path / "locations.toml").write_text(relay.location("in"))
+        with started(tmp_path / "cluster", "--locations", tmp_path / "locations.toml") as cluster:
+            job = halocline.connect(cluster.dir).import_files("sea", f"{url}/sea.zarr")
+            with pytest.raises(halocline.JobFailed, match="503") as failure:
+                job.result()
+            assert _kind_of(failure.value, cluster) == "unavailable"
+    assert refused
 
 
 def test_an_export_outlives_a_reset_connection(site: Site, tmp_path: Path) -> None:
