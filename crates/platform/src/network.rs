@@ -4,15 +4,15 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::Result;
 
-/// The most that a request or reply may hold.
+/// The most bytes that a request or a reply may hold.
 pub const MESSAGE_BYTES: usize = 96 << 20;
 
-/// Whom a call is for. Bulk data never delays the other channels.
+/// Which part of a node a call is for. Bulk data never delays the other channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
     /// The catalog.
     Catalog,
-    /// The engine: orders, receipts and pings.
+    /// The engine: assignments, receipts and pings.
     Control,
     /// The engine: carries, halos and cells.
     Bulk,

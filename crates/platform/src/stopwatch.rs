@@ -16,7 +16,7 @@ pub enum Activity {
     Summarise,
     /// On a core, making the output.
     Compute,
-    /// Waiting for the disk in the middle of either.
+    /// Waiting for the disk during a turn on a core.
     Read,
     /// Waiting for a write or a sync.
     Write,
@@ -24,14 +24,15 @@ pub enum Activity {
     Queue,
     /// Waiting for other nodes.
     Exchange,
-    /// Waiting for memory. If nothing else explains that, other jobs have it, so it counts as `Queue`.
+    /// Waiting for memory. If the stage waits for nothing else, then other jobs are holding the
+    /// memory, so the time counts as `Queue`.
     Reserve,
 }
 
 /// The time for each [`Activity`] before `Reserve`, in their order.
 pub type Spent = [Duration; Activity::Reserve as usize];
 
-/// Clones time together.
+/// Adds up the time of one stage on one node. Clones share their times.
 #[derive(Clone, Debug)]
 pub struct Stopwatch(Arc<Mutex<Dial>>);
 
@@ -43,11 +44,11 @@ struct Dial {
     seconds: [f64; Activity::Reserve as usize],
 }
 
-/// An activity, until this is dropped.
+/// An activity that is under way. Dropping this ends it.
 pub struct Lap(Stopwatch, Activity);
 
 impl Stopwatch {
-    /// For a node with this many computing threads.
+    /// A stopwatch for a node with this many computing threads.
     pub fn new(cores: usize) -> Self {
         let (under_way, seconds) = Default::default();
         let dial = Dial { cores: cores as u32, under_way, since: Instant::now(), seconds };
@@ -83,7 +84,7 @@ impl Dial {
         // A task that waits to read lends its core to another.
         let working = tasks.saturating_sub(count(Read));
         let holdup = [Read, Queue, Write, Exchange, Reserve].into_iter().find(|&it| count(it) > 0);
-        // With nothing held up, the work on the cores is all that the stage waits for.
+        // If no work is held up, idle cores delay nothing, so the busy ones get all of the time.
         let parts = if holdup.is_some() { self.cores.max(working) } else { working.max(1) };
         let busy = passed * f64::from(working) / f64::from(parts);
         for activity in [Summarise, Compute] {

@@ -57,7 +57,8 @@ impl Pool {
         ensure!(size <= MESSAGE_BYTES, Unavailable, "a message of {size} bytes is too large");
         let route = Route { addr, bulk: channel == Channel::Bulk };
         let connection = self.connection(&route);
-        // An old connection may have died unnoticed, which says nothing of the peer today.
+        // An old connection may have died unnoticed while the peer is well, so a call that fails on
+        // one is tried once more, on a new connection.
         let second_chance = connection.established.load(Relaxed).then(|| request.clone());
         let reply = match (connection.call(channel, request).await, second_chance) {
             (Err(_), Some(request)) => self.connection(&route).call(channel, request).await,
@@ -85,7 +86,8 @@ impl Pool {
     async fn keep(self: Arc<Self>, route: Route, connection: Arc<Connection>) {
         let (Ok(cause) | Err(cause)) = connection.run(&route.addr, &self.tls).await;
         self.connections.lock().remove(&route);
-        // Callers take any failure for a node that is down, and would wait for it in silence.
+        // Callers treat every failure as a node that is down. A refusal of this node's keys or
+        // release needs the operator, so it is logged, once for each address.
         if cause.kind() == io::ErrorKind::PermissionDenied
             && self.warned.lock().insert(route.addr.clone())
         {
@@ -98,7 +100,7 @@ impl Pool {
     }
 }
 
-/// Calls queue on it from the moment that dialling starts.
+/// One connection to a peer. Calls may queue on it as soon as dialling starts.
 struct Connection {
     link: Link<oneshot::Sender<Bytes>>,
     room: Semaphore,
@@ -107,7 +109,7 @@ struct Connection {
 }
 
 impl Connection {
-    /// Fails to connect, or says why the connection ended.
+    /// Connects, and carries calls until the connection ends. Gives the reason that it ended.
     async fn run(&self, addr: &str, tls: &Tls) -> io::Result<io::Error> {
         let (socket, round_trip) = socket::dial(addr).await?;
         socket.set_nodelay(true)?;

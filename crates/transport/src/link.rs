@@ -25,7 +25,8 @@ use crate::{
 
 const TICK: Duration = Duration::from_secs(1);
 
-/// Counted in ticks, so that a pause of this process does not condemn its peers.
+/// How long a peer may be silent during a call. It is counted in ticks and not by the clock, so that
+/// a pause of this process does not make its peers look dead.
 const SILENT_TICKS: u32 = 15;
 
 /// `Call` is what this end keeps for each call in progress.
@@ -44,7 +45,7 @@ pub(crate) struct State<Call> {
     used: bool,
     /// Whether a frame has come since the last tick.
     heard: bool,
-    /// Whether one has left since the last tick, which then needs no ping.
+    /// Whether a frame has been sent since the last tick, in which case no ping is needed.
     spoke: bool,
 }
 
@@ -101,7 +102,7 @@ impl<Call> Link<Call> {
             self.state.lock().heard = true;
             match message {
                 Some(message) => receive(message)?,
-                // The sender of a long message must hear from this end too.
+                // A long message is arriving. Keep ticking, so that its sender gets pings meanwhile.
                 None if assembler.is_busy() => {
                     self.update(|_| {});
                     yield_now().await;

@@ -24,7 +24,8 @@ use crate::{
     tls::{Tls, Visitor},
 };
 
-/// The most connections that may be part of the way in. Another displaces the oldest.
+/// The most connections that may be waiting for their first bytes or their handshake. One more
+/// displaces the oldest.
 /// A client with thousands of reads to make may open all its connections before it writes to any.
 const GREETINGS: usize = 8192;
 
@@ -77,7 +78,7 @@ impl Door {
             if greetings.len() == GREETINGS {
                 greetings.retain(|greeting| !greeting.is_finished());
             }
-            // An error usually means no more file descriptors, which idlers must not keep.
+            // An error usually means that file descriptors have run out, so idle connections go.
             if accepted.is_err() || greetings.len() == GREETINGS {
                 greetings.pop_front();
             }
@@ -89,7 +90,7 @@ impl Door {
                             tracing::debug!(%from, %cause, "refused a connection");
                         }
                     })));
-                    // A thousand handshakes must take turns with the calls of those already in.
+                    // A flood of handshakes must take turns with the calls on existing connections.
                     yield_now().await;
                 }
                 Err(cause) => {

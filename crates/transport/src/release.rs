@@ -7,7 +7,8 @@ use std::io;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Raised when a node could not follow an older one's messages, or would compute other bits.
+/// The version of the messages between nodes. Raise it when any message changes, or when an operation
+/// gives other bits. The catalog's and the engine's golden tests freeze the messages of each number.
 pub const PROTOCOL: u32 = 2;
 
 /// What every name for the TLS handshake between nodes starts with.

@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// The kernel waits ever longer to repeat a lost SYN, so a fresh attempt joins in this often.
+/// The kernel waits ever longer to repeat a lost SYN, so another attempt is started this often.
 const REDIAL: Duration = Duration::from_millis(500);
 const DIALS: usize = 10;
 
@@ -27,16 +27,16 @@ pub(crate) async fn dial(addr: &str) -> io::Result<(TcpStream, Duration)> {
     Err(io::ErrorKind::TimedOut.into())
 }
 
-/// Asks for what the kernel can do to help. A link still works, more slowly, if it refuses.
+/// Sets the socket's options. If the kernel refuses one, the link still works, but more slowly.
 #[cfg(target_os = "linux")]
 pub(crate) fn tune(socket: &TcpStream, round_trip: Duration) {
     /// How long bytes may go unacknowledged. After that a new connection recovers sooner.
-    const PATIENCE: Duration = Duration::from_secs(4);
+    const ACK_TIMEOUT: Duration = Duration::from_secs(4);
 
     let socket = socket2::SockRef::from(socket);
-    _ = socket.set_tcp_user_timeout(Some(PATIENCE + 8 * round_trip));
+    _ = socket.set_tcp_user_timeout(Some(ACK_TIMEOUT + 8 * round_trip));
     _ = socket.set_tcp_thin_linear_timeouts(true);
-    // What the kernel has queued can no longer be overtaken by a small message.
+    // A small message cannot overtake bytes that the kernel has queued, so that queue is kept short.
     _ = socket.set_tcp_notsent_lowat(4 * crate::frame::FRAME_BYTES as u32);
 }
 

@@ -14,7 +14,8 @@ pub(super) struct Cached {
     pub workers: Arc<Threads>,
 }
 
-/// Whether a byte of each MiB is in the cache. A sweep costs half as much as copying, even if all are.
+/// Whether one byte of each MiB is in the cache. It is worth asking, because loading a file that is
+/// already cached still costs half as much as copying it.
 fn seems_cached(file: &fs::File) -> io::Result<bool> {
     let is_cached = |offset| {
         let flags = rustix::io::ReadWriteFlags::NOWAIT;
@@ -26,7 +27,8 @@ fn seems_cached(file: &fs::File) -> io::Result<bool> {
 impl File for Cached {
     fn preload(&self) -> bool {
         let path = self.path.clone();
-        // The kernel follows each handle's reads apart, and sends to the null device copy nothing.
+        // The file is opened again because the kernel tracks sequential reading for each handle.
+        // Sending it to the null device loads it into the cache without copying it out.
         let load = move || -> io::Result<()> {
             let file = fs::File::open(path)?;
             if seems_cached(&file)? {

@@ -48,7 +48,8 @@ impl<T> Default for Tasks<T> {
     }
 }
 
-/// Users, or one user's jobs. There are few, so a search beats a heap.
+/// One level of sharing: among users, or among one user's jobs. There are few of either, so a
+/// linear search is quicker than a heap.
 #[derive(Default)]
 struct Level<Q> {
     /// The newest first.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::workers::Threads;
 use crate::{DIRECT_ALIGN, File, Priority, Stat};
 
-/// Blocks that were asked for and not yet read. Past this, the oldest is dropped.
+/// The most blocks that may be prefetched and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
 
 /// Some bytes of the file, which another thread is reading.
@@ -27,12 +27,12 @@ struct Block {
 }
 
 pub(super) struct Stream {
-    /// For whatever was not prefetched, and for the cause of a failure.
+    /// An ordinary handle. It reads what was not prefetched, and repeats a failed read to learn why.
     cached: fs::File,
     direct: Arc<fs::File>,
     workers: Arc<Threads>,
     priority: Priority,
-    /// Each with the number of its bytes that are still to be read.
+    /// The prefetched blocks, each with the number of its bytes that the reader has yet to take.
     blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
 }
 

@@ -29,7 +29,7 @@ struct State {
     tree: Snapshot,
     faults: DiskFaults,
     rng: Rng,
-    /// Mounts made before this last rose are dead.
+    /// Raised at each unmount. A mount that was made under a lower number is dead.
     generation: u64,
     /// How many more calls succeed before the mounts die.
     calls_left: Option<u64>,
