@@ -33,7 +33,7 @@ A probe in C wrote 16 MiB files directly while another thread did a small job's 
 
 Small jobs are in flight for a small part of the time, so bulk work stops for them and otherwise runs as before. A small job then
 waits for the queue to drain once. A keeper with a small stage, or a voter with a log write, declares a *rush*. Nodes in
-sibling folders see it through an advisory lock on their parent (`platform/real/traffic.rs`). Large writes and deletions take
+sibling folders see it through an advisory lock on their parent (`platform/real/windows.rs`). Large writes and deletions take
 turns that are shared between users and jobs as cores are, and each waits out a rush for at most six times its usual length.
 
 `wide`, 10 jobs a second, 200 jobs, at 1d861aa. Alone, the small jobs' p95 was 31 to 39.

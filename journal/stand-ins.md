@@ -43,7 +43,7 @@ Three changes followed, and were measured only together (846d29b, a99bdd4).
 
 - **Small jobs have threads of their own,** which are not niced. The kernel lets them interrupt a large job's turn, and still leaves that
   about a quarter of the core under a flood. A credit for newcomers in the one fair queue was considered, but cannot interrupt a turn.
-- **Large copies are paced** (`peers/pacing.rs`). They ask for four tiles at a time. Within a second of a small job or a catalog write, a node has
+- **Large copies are paced** (`platform/priority.rs`). They ask for four tiles at a time. Within a second of a small job or a catalog write, a node has
   one more request open than it has cores, and both ends pause up to 20 ms for a rush. Repair goes the same way.
 - **A small shard comes in one reply,** up to 2 MiB, where its page, contents and tiles took three round trips.
 
