@@ -78,6 +78,9 @@ impl Stage {
 }
 
 impl Program {
+    /// The stage of an [edit](Self::edit) that makes the new cells, which its patch then reads.
+    pub const NEW_CELLS: Stored = Stored::Stage(0);
+
     /// The smallest box of a source that holds all the cells that are read, and all work on its grid.
     pub fn reads(&self, source: usize) -> Option<Region> {
         let boxes = self.stages.iter().filter_map(Stage::formula).flat_map(|formula| {

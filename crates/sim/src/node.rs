@@ -73,5 +73,8 @@ impl Drop for Process {
             self.paused = false;
             self.step(self.clock, Duration::from_millis(1));
         }
+        // An engine's destructors spawn tasks, which needs a runtime.
+        let _inside = self.runtime.enter();
+        drop(std::mem::take(&mut self.engine));
     }
 }

@@ -7,12 +7,12 @@ use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, S
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
-use super::cells::encode;
+use super::cells::{Parcel, encode};
 
-/// The tree of one of a formula's nodes over one column of bricks.
+/// The tree of one of a formula's operators over one column of bricks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tree {
-    pub node: usize,
+    pub operator: usize,
     pub column: BrickId,
     pub portion: Portion,
 }
@@ -22,7 +22,7 @@ pub struct Tree {
 pub enum Portion {
     /// All, as in any scan.
     All,
-    /// Only its key, as a [`Face::proof`].
+    /// Only its key, as a [`Partial::proof`].
     Hash,
     /// A run of its lanes, and a run of a reduction's groups.
     Lanes { lanes: (usize, usize), groups: (u32, u32) },
@@ -45,20 +45,20 @@ pub enum Term {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Subject {
     /// A total, a carry, or a reduction's results.
-    Face { tree: Tree, term: Term },
-    /// Some bands at the edges of a brick of a stencil's input, within a span of time.
-    Rim { node: usize, brick: BrickId, bands: Vec<Region>, span: Range<u64> },
+    Partial { tree: Tree, term: Term },
+    /// Some bands at the edges of a brick of a stencil's input, at some times.
+    Boundary { operator: usize, brick: BrickId, bands: Vec<Region>, times: HaloTimes },
     /// A box of cells from an import's files.
     Imported(Region),
 }
 
 impl Subject {
-    /// Subjects of one kind go through the same code: the formula's node, and whether they are
+    /// Subjects of one kind go through the same code: the formula's operator, and whether they are
     /// made from one brick.
     pub fn kind(&self) -> (usize, bool) {
         match self {
-            Self::Face { tree, term } => (tree.node, matches!(term, Term::Brick(_))),
-            Self::Rim { node, .. } => (*node, true),
+            Self::Partial { tree, term } => (tree.operator, matches!(term, Term::Brick(_))),
+            Self::Boundary { operator, .. } => (*operator, true),
             Self::Imported(_) => (0, false),
         }
     }
@@ -67,9 +67,9 @@ impl Subject {
 impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Face { term: Term::Carry(_), .. } => "a carry",
-            Self::Face { .. } => "a total",
-            Self::Rim { .. } => "a halo",
+            Self::Partial { term: Term::Carry(_), .. } => "a carry",
+            Self::Partial { .. } => "a total",
+            Self::Boundary { .. } => "a halo",
             Self::Imported(_) => "the cells of a file",
         })
     }
@@ -86,41 +86,97 @@ pub struct Opinion {
 
 /// A total or a carry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Face {
-    /// One part for each column of tiles.
+pub struct Partial {
+    /// One entry for each lane, which is a line of tiles along the axis.
     pub lanes: Vec<Bytes>,
-    /// The sum of a hash of each brick's total in it. See [`Sealed::balance`].
+    /// The sum of a hash of each brick's total in it, for the check in `worker/balance.rs`.
     pub proof: u128,
     /// The longest chain of requests that went into it, each waiting for the next.
     pub rounds: u64,
 }
 
-/// A face, compressed for the network: its encoded lanes, and the length of each when decoded.
+/// A partial, compressed for the network: its encoded lanes, and the length of each when decoded.
 #[derive(Serialize, Deserialize)]
-pub struct PackedFace(Face, Vec<usize>);
+pub struct PackedPartial(Partial, Vec<usize>);
 
-impl PackedFace {
+impl PackedPartial {
     /// Lanes are read as cells of `dtype`, which affects only how well they shrink.
-    pub fn pack(face: &Face, dtype: DType, compress: bool) -> Self {
+    pub fn pack(partial: &Partial, dtype: DType, compress: bool) -> Self {
         let pack = |lane: &Bytes| {
             let is_worth_it = compress && lane.len() >= 4096;
             encode(dtype, &[(lane.len() / dtype.size()) as u64], lane, is_worth_it)
         };
-        let lanes = face.lanes.iter().map(pack).collect();
-        Self(Face { lanes, ..*face }, face.lanes.iter().map(Bytes::len).collect())
+        let lanes = partial.lanes.iter().map(pack).collect();
+        Self(Partial { lanes, ..*partial }, partial.lanes.iter().map(Bytes::len).collect())
     }
 
-    pub fn unpack(self, dtype: DType) -> Result<Face> {
+    pub fn unpack(self, dtype: DType) -> Result<Partial> {
         let unpack = |(encoded, len): (&Bytes, usize)| {
             let mut lane = vec![0; len];
             tile::decode(dtype, &[(len / dtype.size()) as u64], encoded, &mut lane)
                 .map(|()| lane.into())
         };
         let lanes = self.0.lanes.iter().zip(self.1).map(unpack).collect::<Result<_>>()?;
-        Ok(Face { lanes, ..self.0 })
+        Ok(Partial { lanes, ..self.0 })
     }
 }
 
-/// Each slab's span of time, and its mark.
+/// A hash for each slab of some cells, in order of time. It stands for those cells in cache keys.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Marks(pub Vec<(Range<u64>, Digest)>);
+pub struct Fingerprints(pub Vec<SlabFingerprint>);
+
+/// Its fields are hashed into cache keys in this order.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SlabFingerprint {
+    pub times: Range<u64>,
+    pub hash: Digest,
+}
+
+impl Fingerprints {
+    /// Those of the slabs that overlap some times.
+    pub fn within(&self, times: &Range<u64>) -> &[SlabFingerprint] {
+        let rest = &self.0[self.0.partition_point(|slab| slab.times.end <= times.start)..];
+        &rest[..rest.partition_point(|slab| slab.times.start < times.end)]
+    }
+
+    /// A copy of those that are [within](Self::within) some times.
+    pub fn cut_to(&self, times: &Range<u64>) -> Self {
+        Self(self.within(times).to_vec())
+    }
+}
+
+/// The times at which a halo's cells are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HaloTimes {
+    /// Only its fingerprints are wanted.
+    None,
+    /// From `start` until just before `end`.
+    Between {
+        start: u64,
+        end: u64,
+    },
+    All,
+}
+
+impl HaloTimes {
+    pub fn between(times: &Range<u64>) -> Self {
+        Self::Between { start: times.start, end: times.end }
+    }
+
+    /// The part of a region that lies at these times, if there is any.
+    pub fn clip(self, region: &Region, time_axis: usize) -> Option<Region> {
+        match self {
+            Self::None => None,
+            Self::Between { start, end } => region.intersect(&region.with(time_axis, start..end)),
+            Self::All => Some(region.clone()),
+        }
+    }
+}
+
+/// What one brick has of another's window.
+#[derive(Serialize, Deserialize)]
+pub struct HaloReply {
+    pub fingerprints: Fingerprints,
+    /// None if none of the halo lies at the times that were asked for.
+    pub cells: Option<Parcel>,
+}

@@ -83,11 +83,11 @@ calls! {
     Control Inspect { job: JobId, wants_chart: bool } -> Inspection;
 
     /// Asks for a total, a carry, or a reduction's results.
-    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedFace, Counters), CarryBytesSent;
+    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedPartial, Counters), CarryBytesSent;
 
-    /// Asks for cells at the edge of a brick of a stencil's input: the marks of all of them, and
-    /// the values of any that lie in a `span` of time.
-    Bulk GetHalo { run: RunId, node: usize, brick: BrickId, cells: Region, span: Range<u64>, taker: NodeId } -> (Marks, Option<Parcel>, Counters), HaloBytesSent;
+    /// Asks for cells at the edge of a brick of a stencil's input: the fingerprints of all of
+    /// them, and the cells themselves at some `times`.
+    Bulk GetHalo { run: RunId, operator: usize, brick: BrickId, region: Region, times: HaloTimes, taker: NodeId } -> (HaloReply, Counters), HaloBytesSent;
 
     /// Has a witness compute what the caller is about to give out.
     Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;

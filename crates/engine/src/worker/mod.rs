@@ -1,57 +1,56 @@
-//! A node's part in a job: making its own copy of each brick that it keeps.
+//! A node's part in a job: making its own copy of each brick that it stores.
 //!
-//! | Phase | Scan | Stencil | Reduction |
-//! |---|---|---|---|
-//! | Summarise, on one replica, when first asked | the brick's total | its rim | its total |
-//! | Exchange | totals up the tree, carries down | neighbours' rims | totals up the tree |
-//! | Apply, on every replica | local scans plus the carry | the kernel over brick and halo | |
+//! The coordinator assigns shards. For each stage that it hears of, a worker starts a [`run`], and
+//! that gives each of the shard's bricks to the stage's *maker*. Each module below imports only
+//! those that come after it.
 //!
-//! There are no barriers. A brick asks for what it needs, and is made as soon as that has come.
-//! A replica of whole columns spares a scan its summaries and its exchange by a [`relay`].
+//! | Module | What it owns |
+//! |---|---|
+//! | [`runs`], [`run`] | The stages under way on this node, and their tasks |
+//! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
+//! | [`makers`] | How each kind of stage makes one brick, and whether it links, redoes or computes it |
+//! | [`exchange`] | Carries, halos, tables and reductions: all that a brick needs of other bricks |
+//! | [`balance`] | The check that every carry was made from the right totals |
+//! | [`inputs`] | One brick's inputs, and the keys and fingerprints that follow from them |
+//! | [`reuse`] | Finding and checking earlier bricks and totals |
+//! | [`context`] | What all of a run shares: its routes, sources, resources and progress |
+//! | [`plan`] | What a stage is to do. It never changes, and needs no I/O |
 //!
-//! Summaries and outputs are made the same way. A [`task`] gathers the carries and halos of the
-//! formula's nodes in one brick, [`marks`] finds what has changed, [`start`] works out what that takes,
-//! and a [`pass`] sends the tiles through all the nodes in the order of a [`schedule`].
+//! The cells themselves are computed by `halocline_pass`.
 
-mod carries;
-mod claims;
-mod halos;
-mod import;
-mod marks;
-mod memo;
-mod opinions;
-mod pass;
-mod patch;
-mod phases;
-mod reductions;
-mod relay;
-mod resume;
+mod balance;
+mod context;
+mod exchange;
+#[cfg(test)]
+mod fixture;
+mod inputs;
+mod makers;
+mod plan;
 mod reuse;
 mod run;
 mod runs;
-mod scan;
-mod schedule;
 mod shard;
-mod slabs;
-mod start;
-mod stencil;
-mod summaries;
-mod tables;
-mod task;
-mod tree;
 
 use std::sync::Arc;
 
-use self::runs::Runs;
-use crate::{Outside, local::LocalNode, reader::Reader, replicator::Replicator};
+use halocline_core::{Counters, Result, error};
 
-/// Does this node's part of every running job.
+use self::{exchange::AnswerMemo, makers::Services, runs::Runs};
+use crate::{
+    Outside,
+    local::LocalNode,
+    reader::Reader,
+    replicator::Replicator,
+    wire::{
+        GetFace, GetHalo, GetImported, GetOpinion, HaloReply, Opinion, Order, PackedPartial,
+        Parcel, Release, Report,
+    },
+};
+
+/// Does this node's part of every running job. Its methods answer other nodes' calls.
 #[derive(Clone)]
 pub struct Worker {
     local: LocalNode,
-    reader: Reader,
-    replicator: Replicator,
-    outside: Arc<dyn Outside>,
     runs: Arc<Runs>,
 }
 
@@ -62,11 +61,74 @@ impl Worker {
         replicator: Replicator,
         outside: Arc<dyn Outside>,
     ) -> Self {
-        let runs = Arc::new(Runs::new(local.memory.memo_bytes));
-        Self { local, reader, replicator, outside, runs }
+        let services = Services {
+            memo: Arc::new(AnswerMemo::new(local.memory.memo_bytes)),
+            key_locks: Arc::default(),
+            local: local.clone(),
+            reader,
+            replicator,
+            outside,
+        };
+        Self { local, runs: Arc::new(Runs::new(services)) }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.runs.is_idle()
+        self.runs.is_empty()
+    }
+
+    /// Starts the tasks that are new, and reports on all of them.
+    pub(crate) async fn obey(&self, order: Order) -> Result<Option<Report>> {
+        self.local.incarnation()?;
+        let Order { run: id, setup, tasks, seen, hold, is_watched } = order;
+        let run = match (self.runs.get(id), setup) {
+            (Some(run), None) => run,
+            (_, Some(setup)) => self.runs.start(id, setup)?,
+            (None, None) => return Ok(None),
+        };
+        run.assign(tasks);
+        let mut report = run.report(seen, hold).await;
+        if is_watched {
+            report.phases = run.phases(&report);
+        }
+        report.incarnation = self.local.incarnation()?;
+        self.local.platform.host.reached("replica.before_report");
+        Ok(Some(report))
+    }
+
+    /// Stops the runs of a job that has ended.
+    pub(crate) async fn release(&self, call: Release) -> Result<()> {
+        self.runs.release(&call);
+        Ok(())
+    }
+
+    pub(crate) async fn serve_face(&self, call: GetFace) -> Result<(PackedPartial, Counters)> {
+        let run = self.runs.wait_for(call.run).await?;
+        let partial = run.maker().exchange()?.serve_partial(call.tree, call.term).await?;
+        Ok((partial, run.take_exchange_counts()))
+    }
+
+    pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {
+        let run = self.runs.wait_for(call.run).await?;
+        let halo = run.maker().exchange()?.serve_halo(call).await?;
+        Ok((halo, run.take_exchange_counts()))
+    }
+
+    pub(crate) async fn serve_imported(&self, call: GetImported) -> Result<Vec<Parcel>> {
+        let run = self.runs.wait_for(call.run).await?;
+        let serving = run.maker().importer()?.serve_tiles(call.tiles, call.taker);
+        let served = run.until_stopped(serving).await;
+        served.ok_or_else(|| error!(Unavailable, "job {} has ended here", call.run.stage.job))?
+    }
+
+    /// Acts as a witness: computes again what another node is about to give out.
+    pub(crate) async fn serve_opinion(&self, call: GetOpinion) -> Result<Opinion> {
+        let run = self.runs.wait_for(call.run).await?;
+        let hash = run.until_stopped(run.maker().witness(call.subject)).await;
+        self.local.platform.host.reached("opinion.before_send");
+        Ok(Opinion {
+            witness: self.local.me().id,
+            hash: hash.and_then(Result::ok),
+            counts: run.take_exchange_counts(),
+        })
     }
 }

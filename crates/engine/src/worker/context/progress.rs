@@ -1,0 +1,206 @@
+//! How far one run has come: the state of its tasks, and what each of its bricks is doing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use halocline_core::{BrickId, Region};
+use halocline_platform::{Activity, Lap, Stopwatch};
+use halocline_store::{Entry, Size};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    chart::{Phase, Shown},
+    wire::{Report, ShardTask, TaskState, Ticket},
+    worker::plan::StagePlan,
+};
+
+/// A brick that this node has finished.
+#[derive(Clone)]
+pub struct Made {
+    pub entry: Entry,
+    pub size: Size,
+    pub origin: Origin,
+    /// Its term of the stage's [balance](crate::worker::balance).
+    pub balance: u128,
+}
+
+/// How much of a brick is earlier work.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// None of it.
+    New,
+    /// All but these cells.
+    Redone(Region),
+    /// All of it.
+    Linked,
+}
+
+impl Made {
+    /// A brick that takes no part in the balance, as any does that no scan goes through.
+    pub fn new(entry: Entry, size: Size, origin: Origin) -> Self {
+        Self { entry, size, origin, balance: 0 }
+    }
+}
+
+pub struct RunProgress {
+    /// The part of the report that is kept up to date. Receivers wake only when a task ends.
+    news: watch::Sender<Report>,
+    made: Mutex<BTreeMap<BrickId, Made>>,
+    /// A brick may be in several phases at once, since its summary is made apart from its output.
+    under_way: Mutex<BTreeSet<(BrickId, Phase)>>,
+    stopwatch: Stopwatch,
+    started: Instant,
+}
+
+/// Shows a brick in a phase until this is dropped.
+pub struct InPhase<'a> {
+    progress: &'a RunProgress,
+    brick: BrickId,
+    phase: Phase,
+    _waiting: Option<Lap>,
+}
+
+impl Drop for InPhase<'_> {
+    fn drop(&mut self) {
+        self.progress.under_way.lock().remove(&(self.brick, self.phase));
+    }
+}
+
+impl RunProgress {
+    pub fn new(stopwatch: Stopwatch) -> Self {
+        Self {
+            news: watch::Sender::default(),
+            made: Mutex::default(),
+            under_way: Mutex::default(),
+            stopwatch,
+            started: Instant::now(),
+        }
+    }
+
+    /// Notes an assignment, and gives the tasks in it that must be started: those that are new, and
+    /// those that failed under a lower attempt number.
+    pub fn accept(&self, tasks: BTreeMap<u32, (Ticket, ShardTask)>) -> Vec<(u32, ShardTask)> {
+        let mut to_start = Vec::new();
+        self.news.send_if_modified(|news| {
+            for (shard, (attempt, task)) in tasks {
+                match news.tasks.get_mut(&shard) {
+                    Some((known, _)) if *known >= attempt => {}
+                    Some((known, TaskState::Working | TaskState::Sealed(_))) => {
+                        *known = attempt;
+                        news.revision += 1;
+                    }
+                    Some((_, TaskState::Failed { .. })) | None => {
+                        news.tasks.insert(shard, (attempt, TaskState::Working));
+                        to_start.push((shard, task));
+                    }
+                }
+            }
+            false
+        });
+        to_start
+    }
+
+    pub fn end_task(&self, shard: u32, outcome: TaskState) {
+        self.news.send_modify(|news| {
+            let (_, state) = news.tasks.get_mut(&shard).expect("a task is accepted before it ends");
+            assert_eq!(*state, TaskState::Working, "a shard has one task at a time");
+            *state = outcome;
+            news.revision += 1;
+            if !news.is_busy() {
+                news.finished_after.get_or_insert(self.started.elapsed());
+            }
+        });
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.news.borrow().is_busy()
+    }
+
+    /// Waits up to `hold` until no task is working and the report's revision is not the one `seen`.
+    pub async fn wait_for_news(&self, seen: Option<u64>, hold: Duration) {
+        let mut news = self.news.subscribe();
+        let has_news = |news: &Report| Some(news.revision) != seen && !news.is_busy();
+        drop(timeout(hold, news.wait_for(has_news)).await);
+    }
+
+    /// The report, without its counts, phases and incarnation.
+    pub fn report(&self) -> Report {
+        let news = self.news.borrow().clone();
+        Report { bricks_done: self.made.lock().len() as u64, spent: self.stopwatch.spent(), ..news }
+    }
+
+    /// Notes how long a brick waited for its carries and halos.
+    pub fn note_wait(&self, wait: Duration) {
+        self.news.send_if_modified(|news| {
+            news.longest_wait = news.longest_wait.max(wait);
+            false
+        });
+    }
+
+    /// A brick that an earlier try at its shard has finished.
+    pub fn made(&self, brick: BrickId) -> Option<Made> {
+        self.made.lock().get(&brick).cloned()
+    }
+
+    pub fn note_made(&self, brick: BrickId, made: Made) {
+        let earlier = self.made.lock().insert(brick, made);
+        assert!(earlier.is_none(), "a run makes each brick once");
+    }
+
+    pub fn enter(&self, brick: BrickId, phase: Phase) -> InPhase<'_> {
+        self.under_way.lock().insert((brick, phase));
+        let waits = matches!(phase, Phase::Exchanging | Phase::Copying);
+        let _waiting = waits.then(|| self.stopwatch.lap(Activity::Exchange));
+        InPhase { progress: self, brick, phase, _waiting }
+    }
+
+    /// The phase of each brick of the chart that is past [`Phase::Queued`] here, by its place in the chart.
+    pub fn phases(&self, plan: &StagePlan, report: &Report) -> Vec<(u16, Phase)> {
+        let Shown { bricks, .. } = Shown::of(plan.layout(), &plan.stage().output);
+        let (made, under_way) = (self.made.lock(), self.under_way.lock());
+        let phase = |brick| {
+            let task = report.tasks.get(&plan.layout().shard_of(brick)).map(|(_, state)| state);
+            match (made.get(&brick), task) {
+                (Some(Made { origin: Origin::Linked, .. }), _) => Some(Phase::Reused),
+                (Some(_), _) | (_, Some(TaskState::Sealed(_))) => Some(Phase::Done),
+                (_, Some(TaskState::Failed { .. })) => Some(Phase::Failed),
+                _ => {
+                    let all = (brick, Phase::Queued)..=(brick, Phase::Failed);
+                    under_way.range(all).next_back().map(|&(_, phase)| phase)
+                }
+            }
+        };
+        (0..).zip(bricks).filter_map(|(place, brick)| Some((place, phase(brick)?))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::error;
+
+    use super::*;
+    use crate::wire::Sealed;
+
+    #[tokio::test]
+    async fn a_task_starts_again_only_if_it_failed_and_its_attempt_number_has_risen() {
+        let progress = RunProgress::new(Stopwatch::new(1));
+        let starts = |count| progress.accept([(7, ((1, count), ShardTask::Compute))].into()).len();
+        assert_eq!([starts(1), starts(1), starts(2)], [1, 0, 0]);
+        assert!(progress.is_busy());
+
+        let error = error!(Unavailable, "a replica is down");
+        progress.end_task(7, TaskState::Failed { error, unfinished: Vec::new() });
+        assert_eq!([starts(2), starts(3)], [0, 1]);
+
+        progress.end_task(7, TaskState::Sealed(Sealed::default()));
+        assert_eq!(starts(4), 0);
+        assert_eq!(progress.report().tasks[&7], ((1, 4), TaskState::Sealed(Sealed::default())));
+        assert!(!progress.is_busy());
+    }
+}

@@ -1,0 +1,113 @@
+//! One run's part of the node's cores and memory, and the accounts that its work is charged to.
+//!
+//! A run has only a few turns of each kind. That keeps the cores and the disk busy, and it stops a
+//! large job from queueing all its bricks for the node's memory ahead of a small one.
+
+use halocline_core::{Counters, Stage};
+use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::{
+    crosscheck::Role,
+    local::{Budget, DEPTHS, LocalNode, Reservation},
+    wire::{RunId, Spec},
+};
+
+/// A stage that reads and writes no more than this on the average node goes ahead of others.
+const SMALL_BYTES: u64 = 16 << 20;
+
+pub struct Resources {
+    local: LocalNode,
+    output_account: Account,
+    exchange_account: Account,
+    output_turns: Semaphore,
+    summary_turns: Semaphore,
+    /// Witnesses queue apart from summaries, since an author is waiting for them.
+    witness_turns: Semaphore,
+    /// A run may take half of each of the node's budgets for carries and halos.
+    inputs: Budget,
+    summary_inputs: [Budget; DEPTHS],
+}
+
+impl Resources {
+    /// The resources of a stage that runs on this many `nodes`.
+    pub fn new(local: LocalNode, id: RunId, spec: &Spec, nodes: usize, timer: &Stopwatch) -> Self {
+        let bytes = largest_bytes(&spec.stage).saturating_mul(local.catalog.copies().into());
+        let is_small = bytes <= SMALL_BYTES * nodes as u64;
+        let priority = if is_small { Priority::Small } else { Priority::Large };
+        let account =
+            |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
+        let cores = local.workers().cores();
+        let half = |all: &Budget| Budget::new(all.bytes() / 2);
+        Self {
+            output_account: account(priority).timed(timer, Activity::Compute),
+            exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
+            output_turns: Semaphore::new(cores + 2),
+            summary_turns: Semaphore::new(cores + 1),
+            witness_turns: Semaphore::new(cores),
+            inputs: half(&local.memory.inputs),
+            summary_inputs: local.memory.summary_inputs.each_ref().map(half),
+            local,
+        }
+    }
+
+    /// The account for work on this node's own bricks.
+    pub fn output_account(&self) -> &Account {
+        &self.output_account
+    }
+
+    /// The account for work that other nodes wait for. Its counts go back with the replies.
+    pub fn exchange_account(&self) -> &Account {
+        &self.exchange_account
+    }
+
+    /// All counts so far that no reply has taken to another node.
+    pub fn counts(&self) -> Counters {
+        self.output_account.merge(&self.exchange_account.take());
+        self.output_account.counts()
+    }
+
+    /// Waits for a turn at writing or checking one of the output's bricks.
+    pub async fn output_turn(&self) -> SemaphorePermit<'_> {
+        self.output_turns.acquire().await.expect("turns are never closed")
+    }
+
+    /// Waits for a turn at a pass that other bricks wait for.
+    pub async fn summary_turn(&self, role: Role) -> SemaphorePermit<'_> {
+        let turns = match role {
+            Role::Author => &self.summary_turns,
+            Role::Witness => &self.witness_turns,
+        };
+        turns.acquire().await.expect("turns are never closed")
+    }
+
+    /// Waits for room for what one of the output's bricks gets from other nodes.
+    pub async fn reserve_inputs(&self, bytes: u64) -> [Reservation; 2] {
+        [self.inputs.reserve(bytes).await, self.local.memory.inputs.reserve(bytes).await]
+    }
+
+    /// The same for a summary with this many exchanges below it. Each depth has a budget of its
+    /// own, so a summary never holds memory that those which it waits for will need.
+    pub async fn reserve_summary(&self, depth: usize, bytes: u64, role: Role) -> Vec<Reservation> {
+        let memory = &self.local.memory;
+        match role {
+            Role::Author => vec![
+                self.summary_inputs[depth].reserve(bytes).await,
+                memory.summary_inputs[depth].reserve(bytes).await,
+            ],
+            Role::Witness => vec![memory.witness_inputs[depth].reserve(bytes).await],
+        }
+    }
+
+    /// The most that this run's summaries of one depth can hold.
+    pub fn summary_capacity(&self, depth: usize) -> u64 {
+        self.summary_inputs[depth].bytes()
+    }
+}
+
+/// The size of the largest array that a stage goes through.
+fn largest_bytes(stage: &Stage) -> u64 {
+    let operators = stage.formula().into_iter().flat_map(|formula| &formula.nodes);
+    let sizes = operators.map(|operator| operator.wanted.cells() * operator.dtype.size() as u64);
+    sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
+}

@@ -1,0 +1,144 @@
+//! Making each total, carry, boundary or part of a table once on this node, however many ask for it.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use halocline_core::{BrickId, Counter, Digest, Result};
+
+use super::{
+    boundary::Boundary,
+    memo::{Memo, Pending, Weigh},
+};
+use crate::{
+    crosscheck::Role,
+    wire::{HaloTimes, Parcel, Partial, RunId, Term, Tree},
+    worker::context::Context,
+};
+
+/// About what the memo holds for an answer besides its cells.
+const OVERHEAD_BYTES: u64 = 1024;
+
+/// The answers of all runs on this node.
+pub type AnswerMemo = Memo<(RunId, Question), Answer>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Question {
+    Partial {
+        tree: Tree,
+        term: Term,
+        role: Role,
+    },
+    Boundary {
+        operator: usize,
+        brick: BrickId,
+        part: BoundaryPart,
+    },
+    /// Tiles of a table that other nodes store, by a hash of their brick's name and their cells.
+    TableTiles(Digest),
+}
+
+/// How much of a brick's boundary is made in one pass.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BoundaryPart {
+    /// All its bands, at some times.
+    Whole(HaloTimes),
+    /// The band with this number, at all times.
+    Band(usize),
+}
+
+#[derive(Clone)]
+pub enum Answer {
+    Partial(Partial),
+    Boundary(Arc<Boundary>),
+    TableTiles(Arc<[Parcel]>),
+}
+
+impl Question {
+    /// Its level in a tree. The memo keeps answers from higher levels for longer.
+    fn level(self) -> u32 {
+        match self {
+            Self::Partial { term: Term::Total(subtree) | Term::Carry(subtree), .. } => {
+                subtree.level
+            }
+            Self::Partial { term: Term::Results(_), .. } => u32::MAX,
+            Self::Partial { term: Term::Brick(_), .. } => 0,
+            Self::Boundary { .. } | Self::TableTiles(_) => 0,
+        }
+    }
+}
+
+impl Weigh for Answer {
+    fn bytes(&self) -> u64 {
+        let cells: usize = match self {
+            Self::Partial(partial) => partial.lanes.iter().map(|lane| lane.len()).sum(),
+            Self::Boundary(boundary) => boundary.bytes(),
+            Self::TableTiles(tiles) => {
+                tiles.iter().map(|it| size_of_val(it) + it.encoded.len()).sum()
+            }
+        };
+        cells as u64 + OVERHEAD_BYTES
+    }
+}
+
+/// One run's view of the memo. In each method, `make` is run only if the answer is not there or
+/// under way. It then runs to its end, even if nobody waits for it.
+#[derive(Clone)]
+pub struct Answers {
+    context: Arc<Context>,
+    memo: Arc<AnswerMemo>,
+}
+
+impl Answers {
+    pub fn new(context: Arc<Context>, memo: Arc<AnswerMemo>) -> Self {
+        Self { context, memo }
+    }
+
+    pub fn partial(
+        &self,
+        tree: Tree,
+        term: Term,
+        role: Role,
+        make: impl Future<Output = Result<Partial>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<Partial>> {
+        let answer =
+            self.get(Question::Partial { tree, term, role }, make.map_ok(Answer::Partial).boxed());
+        let partial = answer.map_ok(|answer| match answer {
+            Answer::Partial(partial) => partial,
+            _ => unreachable!("a question about a partial is answered with one"),
+        });
+        partial.boxed()
+    }
+
+    pub async fn boundary(
+        &self,
+        operator: usize,
+        brick: BrickId,
+        part: BoundaryPart,
+        make: BoxFuture<'static, Result<Boundary>>,
+    ) -> Result<Arc<Boundary>> {
+        let make = make.map_ok(|boundary| Answer::Boundary(Arc::new(boundary))).boxed();
+        match self.get(Question::Boundary { operator, brick, part }, make).await? {
+            Answer::Boundary(boundary) => Ok(boundary),
+            _ => unreachable!("a question about a boundary is answered with one"),
+        }
+    }
+
+    pub async fn table_tiles(
+        &self,
+        name: Digest,
+        make: BoxFuture<'static, Result<Vec<Parcel>>>,
+    ) -> Result<Arc<[Parcel]>> {
+        let make = make.map_ok(|tiles| Answer::TableTiles(tiles.into())).boxed();
+        match self.get(Question::TableTiles(name), make).await? {
+            Answer::TableTiles(tiles) => Ok(tiles),
+            _ => unreachable!("a question about a table is answered with its tiles"),
+        }
+    }
+
+    fn get(&self, question: Question, make: BoxFuture<'static, Result<Answer>>) -> Pending<Answer> {
+        let Context { id, stop, resources, .. } = &*self.context;
+        let (answer, readers) = self.memo.get(((*id, question), question.level()), stop, make);
+        resources.exchange_account().add(Counter::MostReaders, readers);
+        answer
+    }
+}

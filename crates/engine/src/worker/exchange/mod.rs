@@ -1,0 +1,243 @@
+//! All that a brick of a formula needs of other bricks: asking for it, and answering those who ask.
+//!
+//! | | [Scan](scans) | [Stencil](stencils) | [Reduction](reductions) |
+//! |---|---|---|---|
+//! | One replica *summarises* a brick, when first asked | its total | its boundary | its total |
+//! | Nodes exchange | totals up the [`tree`], carries down | halos | totals up the tree |
+//! | Every replica makes its output from | the carry | the halos | the results |
+//!
+//! There are no barriers. A brick asks for what it needs, and is made as soon as that has come.
+//! A replica that stores whole columns along time makes their carries itself ([`local_carries`]).
+//!
+//! The exchange is recursive, because a summary is a pass too: the boundary of a smoothed fill needs
+//! that fill's carry. So [`Exchange::inputs`], [`launch`], the tree and the three kinds of operator
+//! call each other. Each call goes to a lower operator or a smaller subtree, so it always ends.
+//! The other modules here do not know of [`Exchange`].
+
+mod answers;
+mod boundary;
+mod checkpoints;
+mod estimate;
+mod launch;
+mod local_carries;
+mod memo;
+mod partials;
+mod portions;
+mod reductions;
+mod scans;
+mod stencils;
+mod summaries;
+mod tables;
+mod terms;
+mod tree;
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use halocline_core::{Action, BrickId, Digest, Region, Result, error};
+
+pub use self::{
+    answers::AnswerMemo,
+    launch::{Launched, Purpose},
+    local_carries::{ColumnTurn, PromisedTotal},
+    summaries::pass_bytes,
+};
+use self::{
+    answers::Answers, local_carries::LocalCarries, reductions::ReduceOperator, scans::ScanOperator,
+    stencils::StencilOperator, tables::Tables, tree::ColumnTree,
+};
+use super::{
+    context::Context,
+    inputs::{BrickInputs, Supplied, hash_lanes},
+    plan::FormulaPlan,
+    reuse::{Reuse, StoredTotals},
+};
+use crate::{
+    crosscheck::{CrossCheck, Role},
+    local::Reservation,
+    wire::{GetHalo, HaloReply, HaloTimes, PackedPartial, Subject, Term, Tree},
+};
+
+/// One run's exchange.
+pub struct Exchange {
+    context: Arc<Context>,
+    plan: Arc<FormulaPlan>,
+    reuse: Arc<Reuse>,
+    totals: StoredTotals,
+    crosscheck: CrossCheck,
+    answers: Answers,
+    tables: Tables,
+    local_carries: Option<LocalCarries>,
+}
+
+/// When the cells of a brick's halos are fetched. Their fingerprints always come at once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HaloFetch {
+    /// With the fingerprints, which saves a round trip if the whole brick will be computed.
+    Now,
+    /// When a pass starts, and only for the times that it needs.
+    Later,
+}
+
+impl Exchange {
+    pub fn new(
+        context: Arc<Context>,
+        plan: Arc<FormulaPlan>,
+        reuse: Arc<Reuse>,
+        crosscheck: CrossCheck,
+        memo: Arc<AnswerMemo>,
+    ) -> Self {
+        let answers = Answers::new(context.clone(), memo);
+        Self {
+            tables: Tables::new(context.clone(), plan.clone(), answers.clone()),
+            local_carries: LocalCarries::of(&context, &plan),
+            totals: StoredTotals::new(reuse.clone()),
+            context,
+            plan,
+            reuse,
+            crosscheck,
+            answers,
+        }
+    }
+
+    /// Waits for all that a pass over a brick needs, if it is to make the operators `goals`.
+    pub async fn inputs(
+        self: &Arc<Self>,
+        brick: BrickId,
+        goals: &[usize],
+        halos: HaloFetch,
+    ) -> Result<BrickInputs> {
+        let supply = |operator: usize| async move {
+            let cells = self.plan.cells_made(operator, brick)?;
+            let supplied = self.supply(operator, brick, &cells, halos).await?;
+            Result::<_>::Ok((operator, cells, supplied))
+        };
+        let operators = self.plan.formula().in_pass(goals);
+        let mut inputs = BrickInputs::new(self.plan.clone(), brick);
+        for (operator, cells, supplied) in try_join_all(operators.into_iter().map(supply)).await? {
+            inputs.add(operator, cells, supplied);
+        }
+        Ok(inputs)
+    }
+
+    async fn supply(
+        self: &Arc<Self>,
+        operator: usize,
+        brick: BrickId,
+        cells: &Region,
+        halos: HaloFetch,
+    ) -> Result<Supplied> {
+        Ok(match &self.plan.operator(operator).action {
+            Action::Read(array) => {
+                Supplied::Stored(self.context.sources.find(*array, brick).await?)
+            }
+            Action::Gather(gather) => {
+                Supplied::Deferred(self.plan.table_hash(operator, gather, cells)?)
+            }
+            Action::Map(_) => Supplied::Nothing,
+            Action::Scan(_) => {
+                Supplied::Carry(ScanOperator::new(self, operator).carry(brick).await?)
+            }
+            Action::Stencil(_) => {
+                let times = match halos {
+                    HaloFetch::Now => HaloTimes::All,
+                    HaloFetch::Later => HaloTimes::None,
+                };
+                Supplied::Halos(
+                    StencilOperator::new(self, operator)?.halos(brick, cells, times).await?,
+                )
+            }
+            Action::Reduce(reduce) => Supplied::Deferred(
+                ReduceOperator::new(self, operator, reduce).column_hash(brick).await?,
+            ),
+        })
+    }
+
+    /// The inputs of the pass that summarises a brick for an operator.
+    async fn summary_inputs(
+        self: &Arc<Self>,
+        operator: usize,
+        brick: BrickId,
+        halos: HaloFetch,
+    ) -> Result<BrickInputs> {
+        // In a rerun the summary is likely to be stored, or to be needed for a few slabs only.
+        let is_rerun = self.reuse.previous_output(brick).is_some();
+        let halos = if is_rerun { HaloFetch::Later } else { halos };
+        self.inputs(brick, &self.plan.operator(operator).inputs, halos).await
+    }
+
+    /// About the memory that the inputs of a pass take, with its schedule.
+    pub fn input_bytes(&self, brick: BrickId, goals: &[usize]) -> u64 {
+        estimate::input_bytes(&self.plan, &self.tables, brick, goals)
+    }
+
+    /// Waits for room for the inputs of one summary.
+    async fn reserve_summary(
+        &self,
+        operator: usize,
+        brick: BrickId,
+        role: Role,
+    ) -> Vec<Reservation> {
+        let bytes = self.input_bytes(brick, &self.plan.operator(operator).inputs);
+        self.context.resources.reserve_summary(self.plan.depth(operator), bytes, role).await
+    }
+
+    /// Orders a shard's bricks to suit its carries, if `at_once` are made at a time.
+    pub fn order(&self, bricks: &mut [BrickId], at_once: usize) {
+        if let Some(local_carries) = &self.local_carries {
+            local_carries.order(bricks, at_once);
+        }
+    }
+
+    /// Waits for the brick before this one in its column, if this node makes its own carries.
+    pub async fn column_turn(&self, brick: BrickId) -> Option<ColumnTurn<'_>> {
+        self.local_carries.as_ref()?.turn(brick).await
+    }
+
+    /// Passes the totals that a brick's pass is about to find to the next brick in its column, and
+    /// to any other node that asks the tree for them.
+    pub fn hand_on(self: &Arc<Self>, turn: ColumnTurn, totals: Vec<PromisedTotal>) {
+        for total in &totals {
+            ScanOperator::new(self, total.operator).offer(turn.brick(), total);
+        }
+        turn.hand_on(totals);
+    }
+
+    /// Answers another node's request for a total, a carry or a reduction's results.
+    pub async fn serve_partial(self: &Arc<Self>, tree: Tree, term: Term) -> Result<PackedPartial> {
+        let partial = ColumnTree::new(self, tree)?.give_out(term).await?;
+        let local = &self.context.local;
+        let (dtype, compress) =
+            (partials::dtype(&self.plan, tree.operator, term), local.settings.compress);
+        let pack = move || PackedPartial::pack(&partial, dtype, compress);
+        let packed = self.context.compute_for_exchange(pack).await;
+        let is_carry = matches!(term, Term::Carry(_));
+        local.platform.host.reached(if is_carry {
+            "carry.before_send"
+        } else {
+            "total.before_send"
+        });
+        Ok(packed)
+    }
+
+    /// Answers a request for a halo.
+    pub async fn serve_halo(self: &Arc<Self>, call: GetHalo) -> Result<HaloReply> {
+        self.crosscheck.admit()?;
+        StencilOperator::new(self, call.operator)?.serve(call).await
+    }
+
+    /// Computes again what another node is about to give out, and gives its hash.
+    pub async fn witness(self: &Arc<Self>, subject: Subject) -> Result<Digest> {
+        match subject {
+            Subject::Partial { tree, term } => {
+                let evaluating = ColumnTree::new(self, tree)?.evaluate(term, Role::Witness);
+                Ok(hash_lanes(&evaluating.await?.lanes))
+            }
+            Subject::Boundary { operator, brick, bands, times } => {
+                let stencil = StencilOperator::new(self, operator)?;
+                Ok(stencil.make_bands(brick, bands, times, Role::Witness).await?.hash())
+            }
+            Subject::Imported(_) => Err(error!(Internal, "a formula imports nothing")),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Cutting a reduction's work into *portions*, and adding one portion up.
+//!
+//! With many groups, a brick's total is as large as the brick. So a column is reduced a few lanes and
+//! groups at a time. Each such portion has a tree of its own, with owners of its own.
+
+use std::{collections::VecDeque, ops::Range};
+
+use halocline_core::{Layout, Region, Result, error};
+use halocline_kernels::{Reducer, Tally};
+use halocline_pass::Pass;
+
+use crate::wire::{Partial, Portion};
+
+/// A portion has about this many results.
+const PORTION_CELLS: u64 = 1 << 17;
+/// But it has at least as many groups as this many tiles have steps, because a tile is read again
+/// for each portion that it has members of.
+const PORTION_TILES: u64 = 4;
+
+/// A portion's lanes, by their numbers in a brick, and its groups.
+pub fn ranges(portion: Portion) -> Result<(Range<usize>, Range<u32>)> {
+    match portion {
+        Portion::Lanes { lanes, groups } => Ok((lanes.0..lanes.1, groups.0..groups.1)),
+        Portion::All | Portion::Hash => Err(error!(Internal, "only lanes have totals and results")),
+    }
+}
+
+/// Part of a brick, cut into lines of tiles along an axis.
+pub fn lanes(layout: &Layout, axis: usize, cells: &Region) -> Vec<Region> {
+    let tiling = layout.tiling(cells);
+    let first = tiling.positions().0[axis].start;
+    let positions = tiling.positions().with(axis, first..first + 1).points();
+    positions.map(|it| tiling.tile(&it).with(axis, cells.0[axis].clone())).collect()
+}
+
+/// The portions of the results in `cells`, each with the box of results of each of its lanes.
+/// Group 0 lies at `origin` on the axis.
+pub fn divide(
+    layout: &Layout,
+    axis: usize,
+    origin: u64,
+    cells: &Region,
+) -> Vec<(Portion, Vec<Region>)> {
+    let (lanes, along) = (lanes(layout, axis, cells), &cells.0[axis]);
+    let cross_section = lanes.iter().map(|lane| lane.cells() / lane.len(axis)).fold(1, u64::max);
+    let most_groups = (PORTION_CELLS / cross_section).max(PORTION_TILES * layout.cuts[axis].tile);
+    let groups_each = cells.len(axis).div_ceil(cells.len(axis).div_ceil(most_groups));
+    let lanes_each = (PORTION_CELLS / (cross_section * groups_each)).max(1) as usize;
+    let mut portions = Vec::new();
+    for first in (0..lanes.len()).step_by(lanes_each) {
+        let last = lanes.len().min(first + lanes_each);
+        for start in along.clone().step_by(groups_each as usize) {
+            let end = along.end.min(start + groups_each);
+            let boxes = lanes[first..last].iter().map(|lane| lane.with(axis, start..end)).collect();
+            let groups = ((start - origin) as u32, (end - origin) as u32);
+            portions.push((Portion::Lanes { lanes: (first, last), groups }, boxes));
+        }
+    }
+    portions
+}
+
+/// A portion's total in the making, over bricks that follow each other along the axis.
+pub struct Adding {
+    reducer: Reducer,
+    axis: usize,
+    /// The portion's lanes, through all the bricks so far.
+    lanes: Vec<Region>,
+    groups: Range<u32>,
+    seed: Option<Partial>,
+    passes: VecDeque<Pass>,
+    /// One for each lane, from the first step until the last.
+    tallies: Vec<Tally>,
+    totals: Vec<Vec<u8>>,
+}
+
+impl Adding {
+    /// `lanes` are the portion's lanes in the first brick.
+    pub fn new(
+        reducer: Reducer,
+        axis: usize,
+        lanes: Vec<Region>,
+        groups: Range<u32>,
+        seed: Option<Partial>,
+    ) -> Self {
+        let (passes, tallies, totals) = (VecDeque::new(), Vec::new(), Vec::new());
+        Self { reducer, axis, lanes, groups, seed, passes, tallies, totals }
+    }
+
+    /// Extends the lanes through a brick, and gives the boxes of it that have members of the groups.
+    pub fn extend(&mut self, layout: &Layout, cells: &Region) -> Vec<Region> {
+        let (axis, tiling) = (self.axis, layout.tiling(cells));
+        let spans = tiling.positions().0[axis].clone().map(|it| tiling.span(axis, it));
+        let spans: Vec<_> = spans.filter(|it| self.reducer.has_members(it, &self.groups)).collect();
+        let mut boxes = Vec::new();
+        for lane in &mut self.lanes {
+            lane.0[axis].end = cells.0[axis].end;
+            boxes.extend(spans.iter().map(|span| lane.with(axis, span.clone())));
+        }
+        Region::coalesce(boxes)
+    }
+
+    /// Adds the pass that delivers the boxes of the latest brick, in order along the axis.
+    pub fn push(&mut self, pass: Pass) {
+        self.passes.push_back(pass);
+    }
+
+    pub fn passes(&self) -> impl Iterator<Item = &Pass> {
+        self.passes.iter()
+    }
+
+    /// Does about one tile's work, and says whether any is left.
+    pub fn advance(&mut self) -> Result<bool> {
+        let Self { reducer, axis, lanes, groups, seed, passes, tallies, totals } = self;
+        for (number, lane) in lanes.iter().enumerate().skip(tallies.len()) {
+            let seed = seed.as_ref().map(|seed| &seed.lanes[number][..]);
+            tallies.push(reducer.lane(lane, groups.clone(), seed));
+        }
+        let Some(pass) = passes.front_mut() else {
+            totals.extend(tallies.drain(..).map(Tally::finish));
+            return Ok(false);
+        };
+        let across = |cells: &Region| cells.with(*axis, 0..0).start();
+        let has_more = pass.advance(|_, tile| {
+            let lane = lanes.binary_search_by_key(&across(&tile.region), across);
+            tallies[lane.expect("the tile is in a lane")].feed(&tile.region, &tile.cells);
+        })?;
+        if !has_more {
+            passes.pop_front();
+        }
+        Ok(true)
+    }
+
+    /// Each lane's total, once nothing is left to do.
+    pub fn into_totals(self) -> Vec<Vec<u8>> {
+        assert_eq!(self.totals.len(), self.lanes.len(), "every lane has ended");
+        self.totals
+    }
+}

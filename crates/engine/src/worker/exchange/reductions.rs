@@ -1,0 +1,237 @@
+//! A reduction's part in the exchange: totals go up the [tree](super::tree), and the root's owner
+//! turns its total into results. Each [portion](super::portions) has a tree of its own.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use halocline_core::{
+    BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, error,
+};
+use halocline_pass::Goal;
+use halocline_store::Buffer;
+
+use super::{
+    Exchange, HaloFetch, Purpose, partials,
+    portions::{self, Adding},
+    summaries::{pass_bytes, summarise},
+    terms,
+    tree::{Asker, ColumnTree},
+};
+use crate::{
+    crosscheck::{Cost, Role},
+    wire::{Partial, Portion, Term, Tree},
+    worker::inputs::{BrickInputs, Opened, hash_lanes},
+};
+
+/// Portions that one brick asks for at once.
+const PORTIONS_AT_ONCE: usize = 8;
+/// A total is stored only if it has at most one in this many of the cells that went into it.
+const STORED_SHARE: u64 = 16;
+/// The most bricks that are added up at once: as many as a block of the tree has leaves.
+const BRICKS_AT_ONCE: usize = 8;
+
+/// One reduction of a run's formula.
+pub struct ReduceOperator<'a> {
+    exchange: &'a Arc<Exchange>,
+    operator: usize,
+    reduce: &'a Reduce,
+}
+
+impl<'a> ReduceOperator<'a> {
+    pub fn new(exchange: &'a Arc<Exchange>, operator: usize, reduce: &'a Reduce) -> Self {
+        Self { exchange, operator, reduce }
+    }
+
+    /// Where the domain starts on the axis, which is also where the result of group 0 lies.
+    fn origin(&self) -> u64 {
+        self.exchange.plan.operator(self.operator).domain.0[self.reduce.axis].start
+    }
+
+    fn tree(&self, brick: BrickId, portion: Portion) -> Result<ColumnTree<'a>> {
+        let column = self.exchange.plan.column(self.operator, brick)?.id();
+        ColumnTree::new(self.exchange, Tree { operator: self.operator, column, portion })
+    }
+
+    /// A hash of all that a column's results depend on. It costs no reading.
+    pub async fn column_hash(&self, brick: BrickId) -> Result<Digest> {
+        let tree = self.tree(brick, Portion::Hash)?;
+        let root = terms::total(tree.column(), tree.column().root());
+        Ok(Digest::of_value(&tree.ask(root, Asker::Inputs).await?.proof))
+    }
+
+    /// The results that lie in some cells of a brick, in boxes.
+    pub async fn results(&self, brick: BrickId, cells: &Region) -> Result<Vec<(Region, Bytes)>> {
+        let ask = |(portion, boxes): (Portion, Vec<Region>)| async move {
+            let tree = self.tree(brick, portion)?;
+            let results = tree.ask(Term::Results(tree.column().root()), Asker::Inputs).await?;
+            assert_eq!(results.lanes.len(), boxes.len(), "a portion has results for each lane");
+            Ok(Vec::from_iter(boxes.into_iter().zip(results.lanes)))
+        };
+        let layout = self.exchange.plan.layout();
+        let portions = portions::divide(layout, self.reduce.axis, self.origin(), cells);
+        stream::iter(portions).map(ask).buffer_unordered(PORTIONS_AT_ONCE).try_concat().await
+    }
+
+    /// A brick's replicas, starting with the one that owns a block above it. They take turns at portions.
+    pub fn owners(&self, portion: Portion, brick: BrickId) -> Vec<Peer> {
+        let routes = &self.exchange.context.routes;
+        let Ok((lanes, groups)) = portions::ranges(portion) else { return routes.replicas(brick) };
+        let shard = self.exchange.plan.layout().shard_of(brick);
+        let turn =
+            shard as usize + lanes.start / lanes.len() + groups.start as usize / groups.len();
+        routes.replica_set(shard).choose(Choice::turn(turn as u64))
+    }
+
+    /// A brick's replicas, starting with the one to make its total. A large total is best made where it is used.
+    pub fn summarisers(&self, brick: BrickId) -> Vec<Peer> {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let mut choice = context.routes.turn_of(brick);
+        if self.has_large_totals() {
+            choice = choice.with_first(context.local.me().id);
+        }
+        context.routes.replica_set(plan.layout().shard_of(brick)).choose(choice)
+    }
+
+    /// Whether a whole brick's total is too large to be worth storing or sending.
+    pub fn has_large_totals(&self) -> bool {
+        !self.is_small_for(self.exchange.plan.layout().cuts[self.reduce.axis].brick)
+    }
+
+    /// Whether a total is much smaller than this many cells along the axis.
+    fn is_small_for(&self, cells: u64) -> bool {
+        self.exchange.plan.operator(self.operator).wanted.len(self.reduce.axis) * STORED_SHARE
+            <= cells
+    }
+
+    /// The total of a tree's portion of one brick.
+    pub async fn brick_total(
+        &self,
+        tree: &ColumnTree<'_>,
+        brick: BrickId,
+        seed: Option<Partial>,
+        role: Role,
+    ) -> Result<Partial> {
+        let (exchange, operator, portion) = (self.exchange, self.operator, tree.portion());
+        let Exchange { context, plan, totals, crosscheck, .. } = &**exchange;
+        let room = exchange.reserve_summary(operator, brick, role).await;
+        let cells = plan.cells_read(operator, brick)?;
+        let halos = if portion == Portion::Hash { HaloFetch::Later } else { HaloFetch::Now };
+        let inputs = exchange.summary_inputs(operator, brick, halos).await?;
+
+        let along = &cells.0[self.reduce.axis];
+        let members = (along.start - self.origin()) as usize..(along.end - self.origin()) as usize;
+        let groups = self.reduce.groups.as_ref().map(|groups| &groups[members]);
+        let input_key = inputs.part(plan.operator(operator).inputs[0]).key;
+        let key = plan.cache_key(operator, "total", &cells, &(input_key, groups));
+        let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
+        if portion == Portion::Hash {
+            let proof = seed.map_or(0, |seed| seed.proof).wrapping_add(key.number());
+            return Ok(Partial { lanes: Vec::new(), proof, rounds });
+        }
+
+        let key = Digest::of_value(&(key, portion, seed.as_ref().map(|it| hash_lanes(&it.lanes))));
+        let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
+        let making = async {
+            let _room = room;
+            context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
+            self.add_up(portion, vec![inputs], seed, role).await
+        };
+        let claim = tree.claim(Term::Brick(brick), Cost::Pass)?;
+        let making = crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash_lanes(lanes));
+        let lanes = if is_stored { totals.get_or_make(key, making).await? } else { making.await? };
+        Ok(Partial { lanes, proof: 0, rounds })
+    }
+
+    /// The total of a subtree, if totals are large and this node stores all its few bricks. It is
+    /// made with no total of each brick, so only the results ever travel.
+    ///
+    /// None leaves it to the tree, which also gets round a copy that turns out to be damaged.
+    pub async fn total_at_once(
+        &self,
+        tree: &ColumnTree<'_>,
+        subtree: Subtree,
+        role: Role,
+    ) -> Option<Partial> {
+        let (exchange, operator) = (self.exchange, self.operator);
+        let Exchange { context, plan, .. } = &**exchange;
+        if subtree.level == 0 || !matches!(tree.portion(), Portion::Lanes { .. }) {
+            return None;
+        }
+        let bricks: Vec<_> = tree.column().bricks(subtree).take(BRICKS_AT_ONCE + 1).collect();
+        let is_here =
+            |&brick: &BrickId| context.routes.is_stored_here(plan.layout().shard_of(brick));
+        if bricks.len() > BRICKS_AT_ONCE || !self.has_large_totals() || !bricks.iter().all(is_here)
+        {
+            return None;
+        }
+        let (goals, depth) = (&plan.operator(operator).inputs, plan.depth(operator));
+        let bytes = bricks.iter().map(|&brick| exchange.input_bytes(brick, goals)).sum();
+        if bytes > context.resources.summary_capacity(depth) {
+            return None;
+        }
+        let _room = context.resources.reserve_summary(depth, bytes, role).await;
+        let inputs =
+            bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
+        let inputs = try_join_all(inputs).await.ok()?;
+        let lanes = self.add_up(tree.portion(), inputs, None, role).await.ok()?;
+        Some(Partial { lanes, ..Partial::default() })
+    }
+
+    /// Runs the passes that find a portion's total, over bricks that follow each other.
+    async fn add_up(
+        &self,
+        portion: Portion,
+        bricks: Vec<BrickInputs>,
+        seed: Option<Partial>,
+        role: Role,
+    ) -> Result<Vec<Bytes>> {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
+        let (lanes, groups) = portions::ranges(portion)?;
+        let lanes = portions::lanes(plan.layout(), axis, &plan.cells_read(operator, first)?)[lanes]
+            .to_vec();
+        let reducer = partials::reducer(plan, operator, self.reduce);
+        let mut adding = Adding::new(reducer, axis, lanes, groups, seed);
+        for inputs in bricks {
+            let bounds = plan.cells_read(operator, inputs.brick())?;
+            let boxes = adding.extend(plan.layout(), &bounds);
+            if !boxes.is_empty() {
+                let opened = Opened::for_summary(inputs, context).await?;
+                let goal = Goal::Tiles { boxes, bounds, ascending: Some(axis) };
+                adding.push(self.exchange.launch(opened, Purpose::Summary(goal)).await?.pass);
+            }
+        }
+        // One turn serves all the passes, so that the sums stay in the cache.
+        let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0);
+        let added = summarise(context, first, role, bytes, || adding, Adding::advance).await?;
+        Ok(added.into_totals().into_iter().map(|lane| context.computed("total", lane)).collect())
+    }
+
+    /// Turns the total of a tree's root into its results.
+    pub async fn conclude(&self, tree: &ColumnTree<'_>, total: Partial) -> Result<Partial> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
+        let (axis, (lanes, groups)) = (self.reduce.axis, portions::ranges(tree.portion())?);
+        let along = self.origin() + u64::from(groups.start)..self.origin() + u64::from(groups.end);
+        let cells = plan.cells_read(operator, tree.column().id())?;
+        let lanes = portions::lanes(plan.layout(), axis, &cells)[lanes].to_vec();
+        let reducer = partials::reducer(plan, operator, self.reduce);
+        let (plan, host) = (plan.clone(), context.local.platform.host.clone());
+        let concluding = context.compute_for_exchange(move || {
+            let (this, mut buffer) = (plan.operator(operator), Buffer::default());
+            let conclude = |(lane, total): (&Region, &Bytes)| {
+                let cells = lane.with(axis, along.clone());
+                let results = buffer.reset(cells.cells() as usize * this.dtype.size());
+                reducer.conclude(total, &cells, results).map_err(|overflow| {
+                    let cell = this.index_of(&overflow.cell);
+                    error!(Invalid, "the sum overflows 64 bits at cell {cell:?}")
+                })?;
+                host.computed("results", results);
+                Ok(Bytes::copy_from_slice(results))
+            };
+            let lanes = lanes.iter().zip(&total.lanes).map(conclude).collect::<Result<_>>()?;
+            Ok(Partial { lanes, ..total })
+        });
+        concluding.await
+    }
+}

@@ -1,0 +1,151 @@
+//! A scan's part in the exchange: each brick's carry, and its total.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use halocline_core::{Action, BrickId, Counter, Digest, Result, error};
+use halocline_pass::Goal;
+
+use super::{
+    Exchange, HaloFetch, PromisedTotal, Purpose, partials,
+    summaries::{pass_bytes, summarise},
+    tree::{Asker, ColumnTree},
+};
+use crate::{
+    crosscheck::{Cost, Role},
+    wire::{Partial, Portion, Term, Tree},
+    worker::inputs::{BrickInputs, Carry, Opened, Supplied, hash_lanes},
+};
+
+/// One scan of a run's formula.
+pub struct ScanOperator<'a> {
+    exchange: &'a Arc<Exchange>,
+    operator: usize,
+    axis: usize,
+}
+
+impl<'a> ScanOperator<'a> {
+    pub fn new(exchange: &'a Arc<Exchange>, operator: usize) -> Self {
+        let Action::Scan(scan) = exchange.plan.operator(operator).action else {
+            panic!("operator {operator} is not a scan")
+        };
+        Self { exchange, operator, axis: scan.axis }
+    }
+
+    /// All that the scan met before a brick. This is the only source of carries: it takes one that
+    /// this node has made locally if there is one, and otherwise asks the tree. Both have the same bits.
+    pub async fn carry(&self, brick: BrickId) -> Result<Carry> {
+        let (Exchange { context, plan, local_carries, .. }, operator) =
+            (&**self.exchange, self.operator);
+        let column = plan.column(operator, brick)?;
+        let local = local_carries.as_ref().and_then(|local| local.carry(operator, brick));
+        let must_ask = local.is_none() && column.has_carry(column.leaf());
+        let terms = [must_ask.then(|| Term::Carry(column.leaf())), column.seed().map(Term::Brick)];
+        let tree = Tree { operator, column: column.id(), portion: Portion::All };
+        let [asked, seed] =
+            ColumnTree::new(self.exchange, tree)?.ask_both(terms, Asker::Inputs).await?;
+        let carry = asked.or(local);
+        assert_eq!(carry.is_some(), column.has_carry(column.leaf()));
+        if carry.is_some() {
+            context.local.platform.host.reached("carry.received");
+        }
+        let dependants = plan.confirmed_column(operator, brick).map_or(0, |it| it.dependants());
+        let is_first = carry.is_none() && seed.is_none();
+        let is_isolated = self.axis != plan.time_axis() && is_first && dependants == 0;
+        Ok(Carry { carry, seed, dependants, is_isolated })
+    }
+
+    /// A brick's total, from this node's stored totals or from a pass.
+    pub async fn brick_total(
+        &self,
+        tree: &ColumnTree<'_>,
+        brick: BrickId,
+        seed: Option<Partial>,
+        role: Role,
+    ) -> Result<Partial> {
+        let (exchange, operator) = (self.exchange, self.operator);
+        let Exchange { context, plan, totals, crosscheck, .. } = &**exchange;
+        let room = exchange.reserve_summary(operator, brick, role).await;
+        let cells = plan.cells_read(operator, brick)?;
+        let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
+        let mut inputs = exchange.summary_inputs(operator, brick, HaloFetch::Now).await?;
+        let plain_key =
+            inputs.add(operator, cells, Supplied::Carry(Carry { seed, ..Carry::default() }));
+
+        // Only the balance checks a confirmed total, and its job may end before that happens. So
+        // such totals are stored under another key than cross-checked ones. Either kind can stand
+        // in for a pass, but it then gets whatever check that pass would have had.
+        let checked_key = Digest::of_value(&(plain_key, "cross-checked"));
+        let is_confirmed = plan.confirmed_column(operator, brick).is_some();
+        let cost = if is_confirmed { Cost::ConfirmedPass } else { Cost::Pass };
+        let (key, other_key) =
+            if is_confirmed { (plain_key, checked_key) } else { (checked_key, plain_key) };
+        let making = async {
+            let _room = room;
+            if role == Role::Author {
+                if let Some(lanes) = totals.reuse(other_key).await {
+                    return Ok(lanes);
+                }
+                context.resources.exchange_account().add(Counter::TotalsComputed, 1);
+            }
+            self.add_up(inputs, role).await
+        };
+        let claim = tree.claim(Term::Brick(brick), cost)?;
+        let making = crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash_lanes(lanes));
+        let lanes = match role {
+            Role::Author => totals.get_or_make(key, making).await?,
+            Role::Witness => making.await?,
+        };
+        Ok(if is_confirmed {
+            Partial { rounds, ..partials::with_proof(operator, brick, lanes) }
+        } else {
+            Partial { lanes, proof: 0, rounds }
+        })
+    }
+
+    /// Runs the pass that finds a brick's total.
+    async fn add_up(&self, inputs: BrickInputs, role: Role) -> Result<Vec<Bytes>> {
+        let (context, brick) = (&self.exchange.context, inputs.brick());
+        let opened = Opened::for_summary(inputs, context).await?;
+        let pass = self.exchange.launch(opened, Purpose::Summary(Goal::Total)).await?.pass;
+        let running = summarise(
+            context,
+            brick,
+            role,
+            pass_bytes(&pass),
+            || pass,
+            |pass| pass.advance(|_, _| unreachable!("a pass for a total delivers no tiles")),
+        );
+        let mut scans = running.await?.take_finished_scans().into_iter();
+        let scan = scans.find(|scan| scan.operator == self.operator).expect("the scan has ended");
+        Ok(scan.total.into_iter().map(|lane| context.computed("total", lane.into())).collect())
+    }
+
+    /// Lets the total that an output's pass is about to find serve as the brick's summary too, if
+    /// this is the node that would be asked for it.
+    pub fn offer(&self, brick: BrickId, total: &PromisedTotal) {
+        let (Exchange { context, plan, crosscheck, answers, .. }, operator) =
+            (&**self.exchange, self.operator);
+        let is_summariser = context.routes.replicas(brick).first() == Some(context.local.me());
+        // Such a total has no witness, so it serves only if the balance is check enough.
+        if !is_summariser || crosscheck.always_checks(Cost::ConfirmedPass) {
+            return;
+        }
+        let Ok(column) = plan.column(operator, brick) else { return };
+        let tree = Tree { operator, column: column.id(), portion: Portion::All };
+        let (exchange, PromisedTotal { key, lanes, .. }) = (self.exchange.clone(), total.clone());
+        let making = async move {
+            let lanes = lanes.map(|lanes| {
+                exchange.context.resources.exchange_account().add(Counter::TotalsComputed, 1);
+                lanes.map_err(|_| error!(Unavailable, "brick {brick} was not finished"))
+            });
+            Ok(partials::with_proof(
+                operator,
+                brick,
+                exchange.totals.get_or_make(key, lanes).await?,
+            ))
+        };
+        drop(answers.partial(tree, Term::Brick(brick), Role::Author, making));
+    }
+}

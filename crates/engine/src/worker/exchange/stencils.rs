@@ -1,0 +1,261 @@
+//! A stencil's part in the exchange: the *halos* that a brick needs from its neighbours.
+//!
+//! Halos are made from stored bricks, and never taken from a running pass, so any replica can give
+//! them. One replica makes a brick's whole boundary in one pass, and serves all its neighbours from that.
+//!
+//! Cache keys are made from the fingerprints of halos, and not from their cells. So a rerun first asks
+//! for fingerprints alone, which cost no reading, and then for cells only at the times that have changed.
+
+use std::sync::Arc;
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use halocline_core::{
+    Action, BrickId, Counter, DType, Node, Region, Result, Stencil, copy_cells, error,
+};
+use halocline_pass::Goal;
+
+use super::{
+    Exchange, HaloFetch, Purpose,
+    answers::BoundaryPart,
+    boundary::{Band, Boundary},
+    summaries::{pass_bytes, summarise},
+};
+use crate::{
+    crosscheck::{Claim, Cost, Role},
+    timeouts,
+    wire::{GetHalo, HaloReply, HaloTimes, Parcel, Subject},
+    worker::inputs::{Halo, HaloCells, Opened},
+};
+
+/// A halo comes in parts of about this size, so that each fits in a message.
+const PART_BYTES: u64 = 16 << 20;
+/// A boundary is made whole if the memo has room for this many of them.
+const KEPT_BOUNDARIES: u64 = 4;
+
+/// One stencil of a run's formula.
+pub struct StencilOperator<'a> {
+    exchange: &'a Arc<Exchange>,
+    operator: usize,
+    stencil: &'a Stencil,
+    /// The type of its input's cells.
+    dtype: DType,
+}
+
+impl<'a> StencilOperator<'a> {
+    pub fn new(exchange: &'a Arc<Exchange>, operator: usize) -> Result<Self> {
+        let formula = exchange.plan.formula();
+        let Some(Node { action: Action::Stencil(stencil), .. }) = formula.nodes.get(operator)
+        else {
+            return Err(error!(Internal, "operator {operator} is not a stencil"));
+        };
+        Ok(Self { exchange, operator, stencil, dtype: formula.input_of(operator).dtype })
+    }
+
+    /// What the window around some of a brick's cells has of other bricks. If `times` has any
+    /// times, it must have all of the window's.
+    pub async fn halos(
+        &self,
+        brick: BrickId,
+        cells: &Region,
+        times: HaloTimes,
+    ) -> Result<Vec<Halo>> {
+        let plan = &self.exchange.plan;
+        // A halo along time is whole tiles. If they are on this disk and need no exchange of their
+        // own, reading them costs less than a message.
+        let is_cheap = plan.depth(self.operator) == 0
+            && self.stencil.reaches.iter().all(|reach| reach.axis == plan.time_axis());
+        let shard = plan.layout().shard_of(brick);
+        let get = |(neighbour, region): (BrickId, Region)| async move {
+            if is_cheap
+                && plan.layout().shard_of(neighbour) == shard
+                && let Ok(halo) = self.make_here(neighbour, region.clone(), times).await
+            {
+                return Ok(halo);
+            }
+            self.fetch(neighbour, region, times).await
+        };
+        try_join_all(self.wanted(brick, cells).into_iter().map(get)).await
+    }
+
+    /// The boxes of other bricks that can affect some cells. Their order is part of the brick's key.
+    fn wanted(&self, brick: BrickId, cells: &Region) -> Vec<(BrickId, Region)> {
+        let (plan, mut wanted) = (&self.exchange.plan, Vec::new());
+        let window = self.stencil.window(&plan.operator(self.operator).domain, cells);
+        for (part, offset) in &window.parts {
+            for neighbour in plan.layout().bricks(part).filter(|&neighbour| neighbour != brick) {
+                let share =
+                    plan.layout().clip(neighbour, part).expect("the brick touches the part");
+                for region in split(self.stencil, share, self.dtype) {
+                    let is_needed = self.stencil.touches(&region.plus(offset), &window.inner);
+                    let halo = (neighbour, region);
+                    if is_needed && !wanted.contains(&halo) {
+                        wanted.push(halo);
+                    }
+                }
+            }
+        }
+        wanted
+    }
+
+    async fn fetch(&self, brick: BrickId, region: Region, times: HaloTimes) -> Result<Halo> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
+        let (local, account) = (&context.local, context.resources.output_account());
+        let call =
+            GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
+        let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
+        let asking = local.peers.any(context.routes.replicas(brick), &call, max_wait, account);
+        let (HaloReply { fingerprints, cells }, counts) = asking.await?;
+        account.merge(&counts);
+        account.add(Counter::MostRounds, 1);
+        local.platform.host.reached("halo.received");
+        Ok(Halo { region: call.region, fingerprints, cells: cells.map(HaloCells::Encoded) })
+    }
+
+    /// Makes a halo from a brick that this node stores, for one window alone.
+    fn make_here(
+        &self,
+        brick: BrickId,
+        region: Region,
+        times: HaloTimes,
+    ) -> BoxFuture<'_, Result<Halo>> {
+        Box::pin(async move {
+            let Boundary { fingerprints, mut bands } =
+                self.make_bands(brick, vec![region.clone()], times, Role::Author).await?;
+            Ok(Halo {
+                fingerprints: fingerprints.cut_to(&region.0[self.exchange.plan.time_axis()]),
+                cells: bands.pop().map(|band| HaloCells::Plain(band.cells)),
+                region,
+            })
+        })
+    }
+
+    /// Answers a request for a halo from the brick's boundary, which is made if nobody has asked yet.
+    pub async fn serve(&self, call: GetHalo) -> Result<HaloReply> {
+        let GetHalo { operator, brick, region, times, taker, .. } = call;
+        let Exchange { context, plan, answers, .. } = &**self.exchange;
+        let (part, bands) = self.bands_for(brick, &region, times)?;
+        let exchange = self.exchange.clone();
+        let making = async move {
+            StencilOperator::new(&exchange, operator)?.make_checked(brick, bands, times).await
+        };
+        let boundary = answers.boundary(operator, brick, part, making.boxed()).await?;
+
+        let (dtype, time) = (self.dtype, plan.time_axis());
+        let compress = context.local.settings.compress && taker != context.local.me().id;
+        let cut = move || {
+            let fingerprints = boundary.fingerprints.cut_to(&region.0[time]);
+            let Some(region) = times.clip(&region, time) else {
+                return Ok(HaloReply { fingerprints, cells: None });
+            };
+            let outside =
+                || error!(Internal, "the halo asked for is not on brick {brick}'s boundary");
+            let cells = boundary.cut(&region, dtype).ok_or_else(outside)?;
+            let cells = Some(Parcel::pack(dtype, &region, &cells, compress));
+            Result::<_>::Ok(HaloReply { fingerprints, cells })
+        };
+        let reply = context.compute_for_exchange(cut).await?;
+        context.local.platform.host.reached("halo.before_send");
+        Ok(reply)
+    }
+
+    /// The bands to make for one halo. That is all of them, unless the boundary is too large for the
+    /// memo to keep until all its neighbours have asked.
+    fn bands_for(
+        &self,
+        brick: BrickId,
+        halo: &Region,
+        times: HaloTimes,
+    ) -> Result<(BoundaryPart, Vec<Region>)> {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let reads = plan.operator(self.operator).reads();
+        let mut bands = self.stencil.rim(&reads, &plan.cells_read(self.operator, brick)?);
+        let bytes = bands.iter().map(Region::cells).sum::<u64>() * self.dtype.size() as u64;
+        if times == HaloTimes::All
+            && bytes * KEPT_BOUNDARIES > context.local.memory.memo_bytes
+            && let Some(number) = bands.iter().position(|band| band.contains(halo))
+        {
+            return Ok((BoundaryPart::Band(number), vec![bands.swap_remove(number)]));
+        }
+        Ok((BoundaryPart::Whole(times), bands))
+    }
+
+    /// Makes bands for other bricks to use, and has them cross-checked.
+    async fn make_checked(
+        &self,
+        brick: BrickId,
+        bands: Vec<Region>,
+        times: HaloTimes,
+    ) -> Result<Boundary> {
+        let (Exchange { context, plan, crosscheck, .. }, operator) =
+            (&**self.exchange, self.operator);
+        let making = self.make_bands(brick, bands.clone(), times, Role::Author);
+        // Fingerprints alone need no check, since a wrong one can only hide earlier work.
+        if times == HaloTimes::None {
+            return making.await;
+        }
+        let claim = Claim {
+            subject: Subject::Boundary { operator, brick, bands, times },
+            cost: Cost::Pass,
+            rests_on_balance: plan.depth(operator) > 0,
+            witnesses: context.routes.replicas(brick),
+            max_wait: plan.max_wait(operator, timeouts::SLOW_SUMMARY),
+        };
+        crosscheck.check(Role::Author, claim, making, Boundary::hash).await
+    }
+
+    /// The fingerprints of the stencil's input in a brick, and the cells of some bands at some times.
+    pub async fn make_bands(
+        &self,
+        brick: BrickId,
+        bands: Vec<Region>,
+        times: HaloTimes,
+        role: Role,
+    ) -> Result<Boundary> {
+        let (exchange, operator, dtype) = (self.exchange, self.operator, self.dtype);
+        let Exchange { context, plan, .. } = &**exchange;
+        let boxes: Vec<_> =
+            bands.iter().filter_map(|it| times.clip(it, plan.time_axis())).collect();
+        let input = plan.operator(operator).inputs[0];
+
+        let _room = exchange.reserve_summary(operator, brick, role).await;
+        let halos = if times == HaloTimes::All { HaloFetch::Now } else { HaloFetch::Later };
+        let inputs = exchange.summary_inputs(operator, brick, halos).await?;
+        let opened = Opened::for_summary(inputs, context).await?;
+        let fingerprints = opened.fingerprints.of(input).clone();
+        if boxes.is_empty() {
+            return Ok(Boundary { fingerprints, bands: Vec::new() });
+        }
+        let bounds = plan.operator(input).wanted.clone();
+        let goal = Goal::Tiles { boxes: boxes.clone(), bounds, ascending: None };
+        let pass = exchange.launch(opened, Purpose::Summary(goal)).await?.pass;
+        let bytes = pass_bytes(&pass);
+        let start = move || {
+            let bands: Vec<_> = boxes.into_iter().map(|it| Band::blank(it, dtype)).collect();
+            (pass, bands, dtype.size())
+        };
+        let running = summarise(context, brick, role, bytes, start, |(pass, bands, size)| {
+            pass.advance(|_, tile| {
+                for band in bands.iter_mut() {
+                    copy_cells((&tile.region, &tile.cells), (&band.region, &mut band.cells), *size);
+                }
+            })
+        });
+        let (_, mut bands, _) = running.await?;
+        for band in &mut bands {
+            context.local.platform.host.computed("halo", &mut band.cells);
+        }
+        Ok(Boundary { fingerprints, bands })
+    }
+}
+
+/// Cuts a halo into parts that fit in a message. The kernel allows cuts only on an axis that it reaches along.
+fn split(stencil: &Stencil, cells: Region, dtype: DType) -> impl Iterator<Item = Region> {
+    let axes = stencil.reaches.iter().map(|reach| reach.axis);
+    let axis = axes.max_by_key(|&axis| cells.len(axis)).expect("a stencil has a reach");
+    let step = (PART_BYTES / (cells.cells() / cells.len(axis) * dtype.size() as u64)).max(1);
+    let starts = cells.0[axis].clone().step_by(step as usize);
+    starts.map(move |start| cells.with(axis, start..cells.0[axis].end.min(start + step)))
+}

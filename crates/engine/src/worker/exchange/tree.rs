@@ -1,0 +1,237 @@
+//! The tree of a scan or a reduction over one column of bricks: totals go up, and carries come down.
+//!
+//! The tree is cut into *blocks* of a few levels. One replica of the bricks below a block *owns* it
+//! and evaluates its terms. No node then sees more than a few totals of a column, however long that
+//! is. A term has the same value wherever it is evaluated. So if a block's owner is silent the next
+//! replica is asked, and in the end the asker evaluates the term itself.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::{BoxFuture, OptionFuture, join};
+use halocline_core::{Action, BrickId, Column, Counter, Digest, Peer, Result, Subtree, error};
+use halocline_platform::Account;
+use tokio::time::timeout;
+
+use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, terms};
+use crate::{
+    crosscheck::{Claim, Cost, Role},
+    timeouts,
+    wire::{GetFace, Partial, Portion, Subject, Term, Tree},
+    worker::inputs::hash_lanes,
+};
+
+/// The nodes that may witness a sum of two terms besides its owners. It needs none of their bricks.
+const SPARE_WITNESSES: usize = 3;
+
+/// Who wants a term.
+#[derive(Clone, Copy)]
+pub enum Asker {
+    /// A brick that is gathering its inputs.
+    Inputs,
+    /// The summary of a piece of a chunk, which needs the total of the piece before it.
+    Summary,
+    /// This node, while it evaluates the block with this top. It evaluates that block's other terms too.
+    Block { top: Subtree, role: Role },
+}
+
+pub struct ColumnTree<'a> {
+    exchange: &'a Arc<Exchange>,
+    tree: Tree,
+    /// The column through its first brick.
+    column: Column<'a>,
+}
+
+/// The nodes to ask for a term, in order, and how long to give each before asking the next.
+struct Evaluators {
+    nodes: Vec<Peer>,
+    max_wait: Duration,
+}
+
+impl<'a> ColumnTree<'a> {
+    pub fn new(exchange: &'a Arc<Exchange>, tree: Tree) -> Result<Self> {
+        Ok(Self { exchange, tree, column: exchange.plan.column(tree.operator, tree.column)? })
+    }
+
+    pub fn portion(&self) -> Portion {
+        self.tree.portion
+    }
+
+    pub fn column(&self) -> &Column<'a> {
+        &self.column
+    }
+
+    fn reduction(&self) -> Option<ReduceOperator<'a>> {
+        let operator = self.tree.operator;
+        match &self.exchange.plan.operator(operator).action {
+            Action::Reduce(reduce) => Some(ReduceOperator::new(self.exchange, operator, reduce)),
+            _ => None,
+        }
+    }
+
+    fn account(&self, asker: Asker) -> &Account {
+        let resources = &self.exchange.context.resources;
+        match asker {
+            Asker::Inputs => resources.output_account(),
+            Asker::Summary | Asker::Block { .. } => resources.exchange_account(),
+        }
+    }
+
+    /// Gets two terms at once.
+    pub async fn ask_both(
+        &self,
+        terms: [Option<Term>; 2],
+        asker: Asker,
+    ) -> Result<[Option<Partial>; 2]> {
+        let [first, second] =
+            terms.map(|term| OptionFuture::from(term.map(|it| self.ask(it, asker))));
+        let (first, second) = join(first, second).await;
+        Ok([first.transpose()?, second.transpose()?])
+    }
+
+    /// Gets a term from whichever node should evaluate it.
+    pub async fn ask(&self, term: Term, asker: Asker) -> Result<Partial> {
+        let term = terms::simplified(&self.column, term);
+        if let Asker::Block { top, role } = asker
+            && terms::block(term) == Some(top)
+        {
+            return self.evaluate(term, role).await;
+        }
+        let (context, account) = (&self.exchange.context, self.account(asker));
+        let me = context.local.me();
+        let Evaluators { mut nodes, max_wait } = self.evaluators(term);
+        if terms::block(term).is_some() && !nodes.contains(me) {
+            nodes.push(me.clone());
+        }
+        // A partial may be megabytes, so this node's own is not packed and unpacked.
+        if nodes.first() == Some(me) {
+            if let Ok(Ok(partial)) = timeout(max_wait, self.give_out(term)).await {
+                return Ok(partial);
+            }
+            nodes.rotate_left(1);
+        }
+        let call = GetFace { run: context.id, tree: self.tree, term };
+        let (packed, counts) = context.local.peers.any(nodes, &call, max_wait, account).await?;
+        account.merge(&counts);
+        let dtype = partials::dtype(&self.exchange.plan, self.tree.operator, term);
+        let mut partial = context.compute_for_exchange(move || packed.unpack(dtype)).await?;
+        partial.rounds += 1;
+        account.add(Counter::MostRounds, partial.rounds);
+        Ok(partial)
+    }
+
+    fn evaluators(&self, term: Term) -> Evaluators {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let (nodes, for_one) = if let Term::Brick(brick) = term {
+            let nodes = match self.reduction() {
+                Some(reduction) => reduction.summarisers(brick),
+                None => context.routes.replicas(brick),
+            };
+            (nodes, timeouts::SLOW_SUMMARY)
+        } else {
+            let top = terms::block(term).expect("every other term is in a block");
+            let draw = Digest::of_value(&(self.tree, top)).number() as u64;
+            let brick = self.column.pick(top, draw);
+            let nodes = match self.reduction() {
+                Some(reduction) => reduction.owners(self.tree.portion, brick),
+                None => context.routes.replicas(brick),
+            };
+            // An owner may itself be waiting out a slow replica.
+            (nodes, 2 * timeouts::SLOW_SUMMARY)
+        };
+        Evaluators { nodes, max_wait: plan.max_wait(self.tree.operator, for_one) }
+    }
+
+    /// What the cross-check needs to know of a term that this node computes.
+    pub fn claim(&self, term: Term, cost: Cost) -> Result<Claim> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.tree.operator);
+        let Evaluators { nodes: mut witnesses, max_wait } = self.evaluators(term);
+        if cost == Cost::Slight {
+            witnesses.extend(context.routes.nodes_besides(&witnesses, SPARE_WITNESSES));
+        }
+        let adds_totals = match term {
+            Term::Brick(brick) => plan.column(operator, brick)?.seed().is_some(),
+            _ => true,
+        };
+        let is_scan = self.reduction().is_none();
+        let rests_on_balance = (is_scan && adds_totals) || plan.depth(operator) > 0;
+        let subject = Subject::Partial { tree: self.tree, term };
+        Ok(Claim { subject, cost, rests_on_balance, witnesses, max_wait })
+    }
+
+    /// Evaluates a term for a brick or for another block, unless this node has miscalculated.
+    pub async fn give_out(&self, term: Term) -> Result<Partial> {
+        self.exchange.crosscheck.admit()?;
+        self.evaluate(term, Role::Author).await
+    }
+
+    /// Evaluates a term on this node, once for each role.
+    pub fn evaluate(&self, term: Term, role: Role) -> BoxFuture<'static, Result<Partial>> {
+        let (exchange, tree) = (self.exchange.clone(), self.tree);
+        let making = async move {
+            let tree = ColumnTree::new(&exchange, tree)?;
+            match term {
+                Term::Brick(brick) => tree.make_leaf(brick, role).await,
+                _ => tree.make_checked(term, role).await,
+            }
+        };
+        self.exchange.answers.partial(tree, term, role, making)
+    }
+
+    /// Makes a brick's total.
+    async fn make_leaf(&self, brick: BrickId, role: Role) -> Result<Partial> {
+        let operator = self.tree.operator;
+        let seed = match self.exchange.plan.column(operator, brick)?.seed() {
+            Some(before) => Some(self.ask(Term::Brick(before), Asker::Summary).await?),
+            None => None,
+        };
+        match self.reduction() {
+            Some(reduction) => reduction.brick_total(self, brick, seed, role).await,
+            None => {
+                ScanOperator::new(self.exchange, operator)
+                    .brick_total(self, brick, seed, role)
+                    .await
+            }
+        }
+    }
+
+    /// Makes any other term, and has it cross-checked.
+    async fn make_checked(&self, term: Term, role: Role) -> Result<Partial> {
+        let making = self.make_inner(term, role);
+        // This portion gives only a cache key, and a wrong key can only hide earlier work.
+        if self.tree.portion == Portion::Hash {
+            return making.await;
+        }
+        let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
+        let claim = self.claim(term, if is_large { Cost::Pass } else { Cost::Slight })?;
+        self.exchange.crosscheck.check(role, claim, making, |it| hash_lanes(&it.lanes)).await
+    }
+
+    async fn make_inner(&self, term: Term, role: Role) -> Result<Partial> {
+        let asker =
+            Asker::Block { top: terms::block(term).expect("only a leaf is in no block"), role };
+        match (self.reduction(), term) {
+            (Some(reduction), Term::Total(subtree)) => {
+                if let Some(total) = reduction.total_at_once(self, subtree, role).await {
+                    return Ok(total);
+                }
+            }
+            (Some(reduction), Term::Results(root)) => {
+                // The root's total is of no use to others, so it is kept out of the memo if it can be.
+                let total = match reduction.total_at_once(self, root, role).await {
+                    Some(total) => total,
+                    None => self.ask(terms::total(&self.column, root), asker).await?,
+                };
+                return reduction.conclude(self, total).await;
+            }
+            _ => {}
+        }
+        let operands = terms::operands(&self.column, term);
+        let [Some(earlier), Some(later)] = self.ask_both(operands, asker).await? else {
+            return Err(error!(Internal, "{term:?} is not a sum of two terms"));
+        };
+        let (exchange, operator) = (self.exchange.clone(), self.tree.operator);
+        let add =
+            move || partials::join(&exchange.context, &exchange.plan, operator, earlier, later);
+        Ok(self.exchange.context.compute_for_exchange(add).await)
+    }
+}

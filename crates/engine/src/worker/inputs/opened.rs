@@ -1,0 +1,39 @@
+//! A brick's inputs, once the stored bricks among them are open.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halocline_core::Result;
+use halocline_platform::Account;
+use halocline_store::Brick;
+
+use super::{BrickFingerprints, BrickInputs, Supplied};
+use crate::worker::context::{Context, Sources};
+
+pub struct Opened {
+    pub inputs: BrickInputs,
+    /// By the operator that reads them.
+    pub bricks: BTreeMap<usize, Brick>,
+    pub fingerprints: BrickFingerprints,
+}
+
+impl Opened {
+    /// Reads each stored brick's index, but none of its tiles. It blocks.
+    pub fn new(inputs: BrickInputs, sources: &Sources, account: &Account) -> Result<Self> {
+        let mut bricks = BTreeMap::new();
+        for (&operator, part) in &inputs.parts {
+            if let Supplied::Stored(brick) = part.supplied {
+                bricks.insert(operator, sources.open(brick, account)?);
+            }
+        }
+        let fingerprints =
+            BrickFingerprints::new(&inputs, |operator| bricks[&operator].contents())?;
+        Ok(Self { inputs, bricks, fingerprints })
+    }
+
+    /// Opens the inputs of a pass that other bricks wait for.
+    pub async fn for_summary(inputs: BrickInputs, context: &Arc<Context>) -> Result<Self> {
+        let shared = context.clone();
+        let open = move || Self::new(inputs, &shared.sources, shared.resources.exchange_account());
+        context.local.store.blocking(move |_| open()).await
+    }
+}

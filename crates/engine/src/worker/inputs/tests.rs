@@ -1,0 +1,136 @@
+//! Keys must stay as they are, or stored work is lost. The values here were read from the files that
+//! release 0.1.0 wrote for `generate --shape time=64,y=8,x=16 --chunks time=8 --seed 7` in bricks of
+//! 16 KiB, and for jobs on that array. All are of brick 0.
+
+use bytes::Bytes;
+use halocline_core::{
+    Action, BrickId, DType, Digest, Field, JobId, Layout, Op, Program, Reach, Region, Schema,
+    StageId, Stencil, StencilKind,
+};
+use halocline_kernels::{Generator, tile};
+use halocline_store::{Buffer, Contents, Entry};
+
+use super::{BrickFingerprints, BrickInputs, Carry, Halo, Supplied, fingerprints::of_stored};
+use crate::{
+    wire::Partial,
+    worker::{context::StoredBrick, fixture, plan::StagePlan},
+};
+
+const BRICK_BYTES: u64 = 16 << 10;
+
+fn schema() -> Schema {
+    fixture::schema(&[64, 8, 16], &[8, 8, 16])
+}
+
+/// The index of one of the generated array's two bricks.
+fn source(brick: u64) -> Contents {
+    let (schema, generator) = (schema(), Generator::new(7, &[64, 8, 16], 0));
+    let layout = Layout::choose(&schema, BRICK_BYTES, 1);
+    let tiling = layout.tiling(&layout.clip(BrickId(brick), &schema.region).unwrap());
+    let hash = |region: Region| {
+        let mut cells = Buffer::new(region.cells() as usize * 4);
+        generator.fill(&region, &mut cells);
+        tile::hash(&cells)
+    };
+    let tiles = tiling.positions().points().map(|it| hash(tiling.tile(&it))).collect();
+    Contents { dtype: DType::Float32, tiling, tiles, total_hashes: Vec::new(), slabs: Vec::new() }
+}
+
+/// The inputs and slab keys of one operator over brick 0, if that has these contents.
+fn keyed(source: &Contents, action: Action, supplied: Supplied) -> (BrickInputs, Vec<Digest>) {
+    let plan = fixture::plan(&schema(), BRICK_BYTES, vec![action]);
+    let (mut inputs, cells) = (BrickInputs::new(plan, BrickId(0)), &source.tiling.region);
+    let shard = StageId { job: JobId(1), index: 0 }.shard(0);
+    let entry = Entry { hash: source.hash(), ..Entry::default() };
+    inputs.add(0, cells.clone(), Supplied::Stored(StoredBrick { shard, entry }));
+    inputs.add(1, cells.clone(), supplied);
+    let slab_keys = BrickFingerprints::new(&inputs, |_| source).unwrap().output_slab_keys(&inputs);
+    (inputs, slab_keys)
+}
+
+fn cumsum(source: &Contents, axis: usize, carry: Carry) -> (BrickInputs, Vec<Digest>) {
+    keyed(source, Action::Scan(fixture::cumsum(axis, false)), Supplied::Carry(carry))
+}
+
+fn smooth(source: &Contents, neighbour: &Contents) -> (BrickInputs, Vec<Digest>) {
+    let reaches = [1, 2].map(|axis| Reach { axis, before: 1, after: 1, periodic: false }).into();
+    let stencil = Stencil { kind: StencilKind::Smooth { center_weight: 1.0 }, reaches };
+    let region = neighbour.tiling.region.with(2, 8..9);
+    let fingerprints = of_stored(neighbour, &neighbour.tiling.region, 0);
+    let halos = vec![Halo { region, fingerprints, cells: None }];
+    keyed(source, Action::Stencil(stencil), Supplied::Halos(halos))
+}
+
+/// The brick's cache key, and the keys of its first and last slabs.
+fn spelled((inputs, slab_keys): &(BrickInputs, Vec<Digest>)) -> [String; 3] {
+    [inputs.output_key(), slab_keys[0], slab_keys[7]].map(|key| key.to_string())
+}
+
+fn changed_slabs(before: &[Digest], after: &[Digest]) -> Vec<usize> {
+    (0..before.len()).filter(|&slab| before[slab] != after[slab]).collect()
+}
+
+#[test]
+fn a_generated_brick_has_its_released_keys_in_the_first_epoch_only() {
+    let op = Op::Generate { seed: 7, time_axis: 0, field: Field::Simple };
+    let stage = Program::create(op, schema()).stages.remove(0);
+    let (layout, lineage) = (Layout::choose(&schema(), BRICK_BYTES, 1), Digest::of_value(&"a"));
+    let plan =
+        |epoch| StagePlan::new(stage.clone(), layout.clone(), lineage.number() as u64, epoch);
+    assert_eq!(plan(0).lineage_key(BrickId(0)), 0xecd9_d9f1_ef82_fbfc);
+    assert_ne!(plan(1).generated_key(BrickId(0)), plan(0).generated_key(BrickId(0)));
+    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "9873f9315a5ee524861aed8c2e71e42d");
+}
+
+#[test]
+fn scans_and_stencils_have_their_released_keys() {
+    assert_eq!(source(0).hash().to_string(), "5f671647393248c5911b65c19d7ce142");
+    let along_time = [
+        "eeb069416921e7420fb71cedceaf5270",
+        "79a981d12670f07fe8d9c87035e29f51",
+        "f83bfafad2f48ddc47b89aab6048d64e",
+    ];
+    assert_eq!(spelled(&cumsum(&source(0), 0, Carry::default())), along_time);
+
+    let along_x = [
+        "fad31bfbef91bf22f528d7fd67cb02e1",
+        "c0b6f1d7aa4a1a9fd2e24798b308ca31",
+        "2a1d663f67e89a8d31faf752e6c973e1",
+    ];
+    let scan = cumsum(&source(0), 2, Carry { dependants: 1, ..Carry::default() });
+    assert_eq!(spelled(&scan), along_x);
+    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "85e350cffa45e92198283db9f7ec8243");
+
+    let smoothed = [
+        "e6026f8f127f5864a03ee9302d2065b8",
+        "67a3641f68243749f8c7a2a95abd02d0",
+        "f097a278bfdae39907ba82f942fd840d",
+    ];
+    assert_eq!(spelled(&smooth(&source(0), &source(1))), smoothed);
+}
+
+#[test]
+fn a_changed_tile_changes_the_keys_of_just_the_slabs_that_depend_on_it() {
+    let changed = |brick| {
+        let mut contents = source(brick);
+        contents.tiles[5] = Digest::default();
+        contents
+    };
+    let scanned = |source: Contents, axis| cumsum(&source, axis, Carry::default()).1;
+    assert_eq!(changed_slabs(&scanned(source(0), 0), &scanned(changed(0), 0)), [5, 6, 7]);
+    assert_eq!(changed_slabs(&scanned(source(0), 2), &scanned(changed(0), 2)), [5]);
+    let smoothed = |neighbour: Contents| smooth(&source(0), &neighbour).1;
+    assert_eq!(changed_slabs(&smoothed(source(1)), &smoothed(changed(1))), [5]);
+}
+
+#[test]
+fn a_carry_changes_every_slab_but_not_the_key_of_the_total() {
+    let with = |lane: &'static [u8]| {
+        let carry = Some(Partial { lanes: vec![Bytes::from_static(lane)], ..Partial::default() });
+        cumsum(&source(0), 0, Carry { carry, dependants: 1, ..Carry::default() })
+    };
+    let ((first, first_slabs), (second, second_slabs)) = (with(b"one"), with(b"two"));
+    assert_ne!(first.output_key(), second.output_key());
+    assert_eq!(changed_slabs(&first_slabs, &second_slabs).len(), 8);
+    assert_eq!(first.total_key(1), second.total_key(1));
+}

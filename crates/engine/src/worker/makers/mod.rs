@@ -1,0 +1,146 @@
+//! How each kind of stage makes one brick of its output.
+
+mod brick_plan;
+mod copy;
+mod formula;
+mod generate;
+mod import;
+mod output;
+mod patch;
+mod write;
+
+use std::sync::Arc;
+
+use halocline_core::{BrickId, Digest, Op, Result, ShardId, error};
+
+pub use self::copy::Copier;
+use self::{
+    formula::FormulaMaker, generate::GenerateMaker, import::ImportMaker, patch::PatchMaker,
+};
+use super::{
+    context::{Context, Made},
+    exchange::{AnswerMemo, Exchange},
+    plan::FormulaPlan,
+    reuse::{Inspector, KeyLocks, Reuse},
+};
+use crate::{
+    Outside,
+    crosscheck::CrossCheck,
+    local::LocalNode,
+    reader::Reader,
+    replicator::Replicator,
+    wire::{Spec, Subject},
+};
+
+/// The parts of the node that makers are built from. All runs share them.
+pub struct Services {
+    pub local: LocalNode,
+    pub reader: Reader,
+    pub replicator: Replicator,
+    pub outside: Arc<dyn Outside>,
+    pub memo: Arc<AnswerMemo>,
+    pub key_locks: Arc<KeyLocks>,
+}
+
+/// Makes the bricks of one run.
+pub struct Maker {
+    context: Arc<Context>,
+    kind: Kind,
+}
+
+enum Kind {
+    Formula(FormulaMaker),
+    Generate(GenerateMaker),
+    Import(Box<ImportMaker>),
+    Patch(Box<PatchMaker>),
+    /// A client sends the bricks, and the run only [collects](Copier::collect_upload) them.
+    Upload,
+}
+
+impl Maker {
+    pub fn new(services: &Services, context: Arc<Context>, spec: Spec) -> Result<Self> {
+        let (local, account) = (&services.local, context.resources.exchange_account().clone());
+        let (catalog, peers, host) =
+            (local.catalog.clone(), local.peers.clone(), local.platform.host.clone());
+        let crosscheck = CrossCheck::new(context.id, spec.policy, catalog, peers, host, account);
+        // A node that has miscalculated may have stored wrong work.
+        let may_reuse = spec.reuse && !crosscheck.is_suspect();
+        let inspector = may_reuse.then(|| {
+            Inspector::new(context.clone(), services.replicator.clone(), spec.reuse_check)
+        });
+        let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), inspector));
+
+        let shared = context.clone();
+        let kind = match spec.stage.op {
+            Op::Formula(_) => {
+                let plan = Arc::new(FormulaPlan::new(context.plan.clone(), spec.tables)?);
+                let memo = services.memo.clone();
+                let exchange =
+                    Exchange::new(context.clone(), plan.clone(), reuse.clone(), crosscheck, memo);
+                Kind::Formula(FormulaMaker::new(shared, plan, reuse, exchange))
+            }
+            Op::Generate { .. } => Kind::Generate(GenerateMaker::new(shared, reuse)),
+            Op::Import { plan } => {
+                let outside = services.outside.clone();
+                Kind::Import(Box::new(ImportMaker::new(shared, reuse, crosscheck, outside, plan)))
+            }
+            Op::Patch { written } => {
+                let base = spec.base.ok_or_else(|| error!(Internal, "a patch needs a base"))?;
+                Kind::Patch(Box::new(PatchMaker::new(
+                    shared,
+                    services.reader.clone(),
+                    base,
+                    written,
+                )))
+            }
+            Op::Upload => Kind::Upload,
+        };
+        Ok(Self { context, kind })
+    }
+
+    /// Puts a shard's bricks in the order in which to start them, if `at_once` are made at a time.
+    pub fn order(&self, bricks: &mut [BrickId], at_once: usize) {
+        if let Kind::Formula(maker) = &self.kind {
+            maker.exchange().order(bricks, at_once);
+        }
+    }
+
+    /// Makes a brick, unless an earlier try at its shard did.
+    pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
+        assert_eq!(self.context.plan.layout().shard_of(brick), shard.index);
+        if let Some(made) = self.context.progress.made(brick) {
+            return Ok(made);
+        }
+        let made = match &self.kind {
+            Kind::Formula(maker) => maker.make(shard, brick).await?,
+            Kind::Generate(maker) => maker.make(shard, brick).await?,
+            Kind::Import(maker) => maker.make(shard, brick).await?,
+            Kind::Patch(maker) => maker.make(shard, brick).await?,
+            Kind::Upload => return Err(error!(Internal, "an upload's cells must be sent")),
+        };
+        self.context.progress.note_made(brick, made.clone());
+        Ok(made)
+    }
+
+    pub fn exchange(&self) -> Result<&Arc<Exchange>> {
+        match &self.kind {
+            Kind::Formula(maker) => Ok(maker.exchange()),
+            _ => Err(error!(Internal, "job {} has no formula", self.context.id.stage.job)),
+        }
+    }
+
+    pub fn importer(&self) -> Result<&ImportMaker> {
+        match &self.kind {
+            Kind::Import(maker) => Ok(maker),
+            _ => Err(error!(Internal, "job {} is not an import", self.context.id.stage.job)),
+        }
+    }
+
+    /// Computes again what another node is about to give out, and gives its hash.
+    pub async fn witness(&self, subject: Subject) -> Result<Digest> {
+        match subject {
+            Subject::Imported(cells) => self.importer()?.witness(cells).await,
+            _ => self.exchange()?.witness(subject).await,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The producer that turns a pass into a brick on the disk.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use halocline_core::{Digest, Result};
+use halocline_pass::FinishedScan;
+use halocline_platform::Host;
+use halocline_store::{Inheritance, Packer};
+use tokio::sync::oneshot;
+
+use crate::{
+    local::Producer,
+    worker::{
+        exchange::{Launched, PromisedTotal, pass_bytes},
+        inputs::{BrickInputs, hash_lanes},
+    },
+};
+
+/// The totals that a pass finds on its way, and those who wait for them. The maps are by operator.
+pub struct ScanTotals {
+    states: BTreeMap<usize, TotalState>,
+    waiting: BTreeMap<usize, oneshot::Sender<Vec<Bytes>>>,
+}
+
+enum TotalState {
+    /// The scan meets no other brick, so the pass need not find its total.
+    Unwanted,
+    Awaited,
+    Found(Vec<Bytes>),
+}
+
+impl ScanTotals {
+    pub fn of(inputs: &BrickInputs) -> Self {
+        let states = inputs.scans().map(|(operator, carry)| {
+            (operator, if carry.is_isolated { TotalState::Unwanted } else { TotalState::Awaited })
+        });
+        Self { states: states.collect(), waiting: BTreeMap::new() }
+    }
+
+    /// A scan's total, which comes when its last lane ends. None if no other brick needs it.
+    pub fn promise(&mut self, inputs: &BrickInputs, operator: usize) -> Option<PromisedTotal> {
+        let key = inputs.total_key(operator)?;
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.insert(operator, sender);
+        Some(PromisedTotal { operator, key, lanes: receiver.shared() })
+    }
+
+    fn note(&mut self, FinishedScan { operator, total, .. }: FinishedScan) {
+        if let Some(sender) = self.waiting.remove(&operator) {
+            drop(sender.send(total.clone()));
+        }
+        if let Some(state @ TotalState::Awaited) = self.states.get_mut(&operator) {
+            *state = TotalState::Found(total);
+        }
+    }
+
+    fn hashes(&self) -> Vec<Digest> {
+        let hash = |state: &TotalState| match state {
+            TotalState::Unwanted => Digest::default(),
+            TotalState::Awaited => panic!("a pass ended without one of its totals"),
+            TotalState::Found(total) => hash_lanes(total),
+        };
+        self.states.values().map(hash).collect()
+    }
+}
+
+/// A pass that makes some slabs, with all else that goes into their brick.
+pub struct Output {
+    launched: Launched,
+    totals: ScanTotals,
+    slab_keys: Vec<Digest>,
+    kept: Option<Inheritance>,
+    host: Arc<dyn Host>,
+}
+
+impl Output {
+    pub fn new(
+        launched: Launched,
+        totals: ScanTotals,
+        slab_keys: Vec<Digest>,
+        kept: Option<Inheritance>,
+        host: Arc<dyn Host>,
+    ) -> Self {
+        Self { launched, totals, slab_keys, kept, host }
+    }
+}
+
+impl Producer for Output {
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        let has_more = self.launched.pass.advance(|position, tile| {
+            self.host.computed("cells", &mut tile.cells);
+            packer.add_with(position, &tile.cells, &tile.packings);
+        })?;
+        for scan in self.launched.take_finished_scans() {
+            self.totals.note(scan);
+        }
+        Ok(has_more)
+    }
+
+    fn inheritance(&mut self) -> Option<Inheritance> {
+        self.kept.take()
+    }
+
+    fn slab_keys(&mut self) -> Vec<Digest> {
+        mem::take(&mut self.slab_keys)
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        pass_bytes(&self.launched.pass)
+    }
+
+    fn total_hashes(&self) -> Vec<Digest> {
+        self.totals.hashes()
+    }
+}

@@ -1,0 +1,135 @@
+//! The plan of a stage that computes a formula: each operator's cells, columns and keys.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use halocline_core::{
+    Action, BrickId, Column, Digest, Error, Formula, Gather, Layout, Node, Region, Result, Stored,
+    Table, ensure, error,
+};
+use serde::Serialize;
+
+use super::StagePlan;
+use crate::{local::DEPTHS, wire::Kept};
+
+/// An operator is named by its place in the formula.
+pub struct FormulaPlan {
+    stage: Arc<StagePlan>,
+    formula: Arc<Formula>,
+    /// Each operator's [outline](Node::outline) and [depth](Formula::depths).
+    outlines: Vec<Digest>,
+    depths: Vec<usize>,
+    /// The stored arrays that it gathers from.
+    tables: BTreeMap<Stored, Kept>,
+}
+
+impl FormulaPlan {
+    pub fn new(stage: Arc<StagePlan>, tables: BTreeMap<Stored, Kept>) -> Result<Self> {
+        let formula = Arc::new(stage.stage().formula().expect("the stage has a formula").clone());
+        let depths = formula.depths();
+        ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
+        let outlines = formula.nodes.iter().map(Node::outline).collect();
+        Ok(Self { stage, formula, outlines, depths, tables })
+    }
+
+    pub fn stage(&self) -> &StagePlan {
+        &self.stage
+    }
+
+    pub fn formula(&self) -> &Arc<Formula> {
+        &self.formula
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        self.stage.layout()
+    }
+
+    pub fn time_axis(&self) -> usize {
+        self.layout().time_axis
+    }
+
+    pub fn operator(&self, operator: usize) -> &Node {
+        &self.formula.nodes[operator]
+    }
+
+    /// The operator whose cells are stored.
+    pub fn root(&self) -> usize {
+        self.formula.nodes.len() - 1
+    }
+
+    /// The longest chain of exchanges that an operator's input waits for.
+    pub fn depth(&self, operator: usize) -> usize {
+        self.depths[operator]
+    }
+
+    /// How long to wait for an operator's summary, if each exchange below it may take `for_one` too.
+    pub fn max_wait(&self, operator: usize, for_one: Duration) -> Duration {
+        for_one * (1 + self.depths[operator] as u32)
+    }
+
+    /// The cells of a brick that an operator makes. A scan goes through all that it reads.
+    pub fn cells_made(&self, operator: usize, brick: BrickId) -> Result<Region> {
+        match self.operator(operator) {
+            Node { action: Action::Scan(_), .. } => self.cells_read(operator, brick),
+            Node { wanted, .. } => self.layout().clip(brick, wanted).ok_or_else(|| unused(brick)),
+        }
+    }
+
+    /// The cells of a brick of its inputs that an operator reads.
+    pub fn cells_read(&self, operator: usize, brick: BrickId) -> Result<Region> {
+        self.layout().clip(brick, &self.operator(operator).reads()).ok_or_else(|| unused(brick))
+    }
+
+    /// The column of a scan's or a reduction's bricks that passes through one of them.
+    pub fn column(&self, operator: usize, through: BrickId) -> Result<Column<'_>> {
+        let this = self.formula.nodes.get(operator);
+        let column = this.and_then(|this| Column::of(self.layout(), this, &this.reads(), through));
+        column.ok_or_else(|| error!(Internal, "operator {operator} has no tree"))
+    }
+
+    /// A scan's column among the bricks of the output, if the pass that makes this brick's output
+    /// goes through that scan. Each replica then finds the brick's total for itself, so the
+    /// [balance](crate::worker::balance) *confirms* the total that the tree used.
+    pub fn confirmed_column(&self, operator: usize, brick: BrickId) -> Option<Column<'_>> {
+        let output = &self.stage.stage().output;
+        let is_in_output = self.layout().clip(brick, output).is_some();
+        if !is_in_output || !self.formula.in_pass(&[self.root()]).contains(&operator) {
+            return None;
+        }
+        Column::of(self.layout(), self.operator(operator), output, brick)
+    }
+
+    /// The cache key of something that an operator makes. `what` keeps different things apart.
+    pub fn cache_key(
+        &self,
+        operator: usize,
+        what: &str,
+        cells: &Region,
+        inputs: &impl Serialize,
+    ) -> Digest {
+        self.stage.cache_key(cells, &(self.outlines[operator], what, inputs))
+    }
+
+    pub fn table(&self, stored: Stored) -> Result<&Kept> {
+        self.tables.get(&stored).ok_or_else(|| error!(Internal, "the assignment lacks {stored:?}"))
+    }
+
+    /// A hash that stands for what some of a gather's cells take of its table.
+    pub fn table_hash(&self, operator: usize, gather: &Gather, cells: &Region) -> Result<Digest> {
+        let taken = gather.project(cells);
+        let table = match &gather.table {
+            Table::Constant(region, all) => {
+                Digest::of(&halocline_pass::cut(region, all, &taken, self.operator(operator).dtype))
+            }
+            Table::Stored(stored) => {
+                let Kept { layout, located, .. } = self.table(*stored)?;
+                let manifests = layout.shards(&taken).into_iter().map(|it| located.pages.get(&it));
+                Digest::of_value(&manifests.collect::<Vec<_>>())
+            }
+        };
+        Ok(Digest::of_value(&(taken, gather.lookups(cells), table)))
+    }
+}
+
+fn unused(brick: BrickId) -> Error {
+    error!(Internal, "the job does not read brick {brick}")
+}

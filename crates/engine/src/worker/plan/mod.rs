@@ -1,0 +1,83 @@
+//! What a stage is to do. A plan never changes, and its methods are arithmetic and hashing.
+
+mod formula;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use formula::FormulaPlan;
+use halocline_core::{Action, BrickId, Digest, Layout, Region, Stage};
+use halocline_store::Key;
+use serde::Serialize;
+
+/// What every kind of stage has: an output on a grid, and keys for its bricks.
+pub struct StagePlan {
+    stage: Stage,
+    layout: Arc<Layout>,
+    /// See [`halocline_catalog::Submission::lineage`].
+    lineage: u64,
+    /// See [`halocline_catalog::Scrutiny::epoch`].
+    epoch: u32,
+}
+
+impl StagePlan {
+    pub fn new(stage: Stage, layout: Layout, lineage: u64, epoch: u32) -> Self {
+        Self { stage, layout: Arc::new(layout), lineage, epoch }
+    }
+
+    pub fn stage(&self) -> &Stage {
+        &self.stage
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// The cells of one of the output's bricks.
+    pub fn cells_of(&self, brick: BrickId) -> Region {
+        self.layout.clip(brick, &self.stage.output).expect("the brick is in the output")
+    }
+
+    /// The output's bricks in some shards. They are in the direction of the formula's last scan,
+    /// so that the totals which are made first are the ones that are needed first.
+    pub fn bricks_by_shard(&self, is_wanted: impl Fn(u32) -> bool) -> BTreeMap<u32, Vec<BrickId>> {
+        let mut shards = self.layout.deal_to(&self.stage.output, is_wanted);
+        let operators = self.stage.formula().into_iter().flat_map(|formula| &formula.nodes);
+        let last_scan = operators.rev().find_map(|operator| match operator.action {
+            Action::Scan(scan) => Some(scan),
+            _ => None,
+        });
+        if last_scan.is_some_and(|scan| scan.reverse) {
+            shards.values_mut().for_each(|bricks| bricks.reverse());
+        }
+        shards
+    }
+
+    /// The cache key of some cells that are made from `inputs`.
+    ///
+    /// Stored work is found by its key, so changing what is hashed here, or in which order, loses
+    /// all earlier work. Leaving out anything that the cells depend on gives wrong results.
+    pub fn cache_key(&self, cells: &Region, inputs: &impl Serialize) -> Digest {
+        let grid = (&self.layout.cuts, self.layout.time_axis);
+        self.in_epoch(Digest::of_value(&(halocline_kernels::VERSION, grid, cells, inputs)))
+    }
+
+    /// The cache key of a brick of a stage that generates its cells.
+    pub fn generated_key(&self, brick: BrickId) -> Digest {
+        self.cache_key(&self.cells_of(brick), &(&self.stage.op, self.stage.output.shape()))
+    }
+
+    /// Makes a key find only the work of this job's epoch. The first epoch's keys are unchanged.
+    pub fn in_epoch(&self, key: Digest) -> Digest {
+        if self.epoch == 0 { key } else { Digest::of_value(&(key, self.epoch)) }
+    }
+
+    /// The number that this brick has in every run of the same steps on an array of the same name.
+    pub fn lineage_key(&self, brick: BrickId) -> u64 {
+        Key::in_lineage(self.lineage, brick).lineage_key
+    }
+
+    /// The name under which one of the output's bricks is stored.
+    pub fn brick_key(&self, brick: BrickId, cache_key: Digest) -> Key {
+        Key { cache_key, lineage_key: self.lineage_key(brick), brick }
+    }
+}

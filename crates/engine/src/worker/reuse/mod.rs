@@ -1,0 +1,87 @@
+//! Finding earlier work on this node's disk. If a run may not reuse any, nothing here finds any.
+
+mod check;
+mod locks;
+mod totals;
+
+use std::sync::Arc;
+
+use halocline_core::{BrickId, Digest, ShardId};
+use halocline_store::{Entry, Key, Size};
+
+pub use self::{
+    check::Inspector,
+    locks::{KeyLock, KeyLocks},
+    totals::StoredTotals,
+};
+use super::context::{Context, Made, Origin, StoredBrick};
+
+/// A brick that has its name in a shard of the output.
+pub struct Placed {
+    pub entry: Entry,
+    pub size: Size,
+    /// For each scan in its pass, the hash of the brick's total.
+    pub total_hashes: Vec<Digest>,
+}
+
+impl Placed {
+    pub fn into_made(self, origin: Origin) -> Made {
+        Made::new(self.entry, self.size, origin)
+    }
+}
+
+pub struct Reuse {
+    context: Arc<Context>,
+    locks: Arc<KeyLocks>,
+    /// None if the run is to ignore earlier work.
+    inspector: Option<Inspector>,
+}
+
+impl Reuse {
+    pub fn new(context: Arc<Context>, locks: Arc<KeyLocks>, inspector: Option<Inspector>) -> Self {
+        Self { context, locks, inspector }
+    }
+
+    fn is_allowed(&self) -> bool {
+        self.inspector.is_some()
+    }
+
+    /// Waits for any other job that is making this key here, and keeps others waiting in turn.
+    pub async fn lock(&self, cache_key: Digest) -> Option<KeyLock> {
+        if self.is_allowed() { Some(self.locks.lock(cache_key).await) } else { None }
+    }
+
+    /// The latest brick on this node with the same lineage key, some of whose slabs may still hold.
+    pub fn previous_output(&self, brick: BrickId) -> Option<StoredBrick> {
+        if !self.is_allowed() {
+            return None;
+        }
+        let Context { local, plan, .. } = &*self.context;
+        let (entry, shard) = local.store.latest_in(plan.lineage_key(brick))?;
+        Some(StoredBrick { shard, entry })
+    }
+
+    /// Whether an earlier brick is sound enough to go into the one with this key, whole or in part.
+    pub async fn approves(&self, earlier: StoredBrick, key: Key) -> bool {
+        match &self.inspector {
+            Some(inspector) => inspector.approves(earlier, key.lineage_key).await,
+            None => false,
+        }
+    }
+
+    /// Links an earlier brick with the same cache key into a shard. None if there is no sound one.
+    pub async fn link(&self, shard: ShardId, key: Key) -> Option<Placed> {
+        let Context { local, sources, resources, .. } = &*self.context;
+        let (found, from) = local.store.find(key.cache_key)?;
+        let earlier = StoredBrick { shard: from, entry: found };
+        if !self.approves(earlier, key).await {
+            return None;
+        }
+        let entry = Entry { key, ..found };
+        let linking =
+            sources.link(earlier, StoredBrick { shard, entry }, resources.output_account());
+        let brick = linking.await.ok()?;
+        let total_hashes = brick.contents().total_hashes.clone();
+        Some(Placed { entry, size: Size::linked(brick.stored_bytes()), total_hashes })
+    }
+}

@@ -1,0 +1,75 @@
+//! Bricks' totals and scans' checkpoints on this node's disk, which spare later jobs a pass.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use halocline_core::{Counter, Digest, Result};
+
+use super::{KeyLock, Reuse};
+use crate::worker::context::Context;
+
+/// A larger total costs more to store than to make again.
+const MOST_STORED_BYTES: usize = 4 << 20;
+
+/// Each value has one entry for each lane of a brick.
+#[derive(Clone)]
+pub struct StoredTotals(Arc<Reuse>);
+
+impl StoredTotals {
+    pub fn new(reuse: Arc<Reuse>) -> Self {
+        Self(reuse)
+    }
+
+    /// The stored total with this key, or else the one that `make` gives. Either is stored for this
+    /// job, so that it outlives the job that first made it.
+    pub async fn get_or_make(
+        &self,
+        key: Digest,
+        make: impl Future<Output = Result<Vec<Bytes>>>,
+    ) -> Result<Vec<Bytes>> {
+        let lock = self.0.lock(key).await;
+        let lanes = match self.reuse(key).await {
+            Some(lanes) => lanes,
+            None => make.await?,
+        };
+        self.store(key, lanes.clone(), lock);
+        Ok(lanes)
+    }
+
+    /// Reads a total, and counts it as reused in the job's stats.
+    pub async fn reuse(&self, key: Digest) -> Option<Vec<Bytes>> {
+        let lanes = self.read(key).await?;
+        self.0.context.resources.exchange_account().add(Counter::TotalsReused, 1);
+        Some(lanes)
+    }
+
+    /// Whether [`read`](Self::read) is likely to find this key. It does no I/O.
+    pub fn has(&self, key: Digest) -> bool {
+        self.0.is_allowed() && self.0.context.local.totals.has(key)
+    }
+
+    pub async fn read(&self, key: Digest) -> Option<Vec<Bytes>> {
+        if !self.0.is_allowed() {
+            return None;
+        }
+        let local = self.0.context.local.clone();
+        let read = move || postcard::from_bytes(&local.totals.get(key)?).ok();
+        self.0.context.local.workers().io(read).await
+    }
+
+    /// Stores a value in the background, and then gives up the lock.
+    pub fn store(&self, key: Digest, lanes: Vec<Bytes>, lock: Option<KeyLock>) {
+        if lanes.iter().map(Bytes::len).sum::<usize>() > MOST_STORED_BYTES {
+            return;
+        }
+        let Context { local, id, resources, .. } = &*self.0.context;
+        let (node, job, account) =
+            (local.clone(), id.stage.job, resources.exchange_account().clone());
+        local.workers().spawn_io(Box::new(move || {
+            let bytes = postcard::to_stdvec(&lanes).expect("plain data always serialises");
+            // A total that cannot be stored costs a later job a pass, and nothing else.
+            drop(node.totals.put(job, key, &bytes, &account));
+            drop(lock);
+        }));
+    }
+}
