@@ -5,9 +5,12 @@ mod formula;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub use formula::FormulaPlan;
-use halocline_core::{Action, BrickId, Digest, Layout, Region, Stage};
+use halocline_core::{Action, BrickId, Digest, Field, Layout, Op, Region, Stage};
 use halocline_store::Key;
 use serde::Serialize;
+
+/// The number that stands for [`Op::Generate`] when it is hashed.
+const GENERATE_TAG: u32 = 2;
 
 /// What every kind of stage has: an output on a grid, and keys for its bricks.
 pub struct StagePlan {
@@ -63,7 +66,14 @@ impl StagePlan {
 
     /// The cache key of a brick of a stage that generates its cells.
     pub fn generated_key(&self, brick: BrickId) -> Digest {
-        self.cache_key(&self.cells_of(brick), &(&self.stage.op, self.stage.output.shape()))
+        let (cells, shape) = (self.cells_of(brick), self.stage.output.shape());
+        match &self.stage.op {
+            // These keys were released before the operation had a field, so they leave it out.
+            Op::Generate { seed, time_axis, field: Field::Simple } => {
+                self.cache_key(&cells, &(GENERATE_TAG, seed, time_axis, shape))
+            }
+            op => self.cache_key(&cells, &(op, shape)),
+        }
     }
 
     /// Makes a key find only the work of this job's epoch. The first epoch's keys are unchanged.
