@@ -2,6 +2,8 @@
 
 mod cells;
 mod exchange;
+#[cfg(test)]
+mod golden;
 mod job;
 mod policy;
 mod probe;
@@ -28,6 +30,12 @@ macro_rules! calls {
     ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:ident)?;)*) => {
         #[derive(Serialize, Deserialize)]
         pub enum Message { $($name($name)),* }
+
+        #[cfg(test)]
+        fn add_replies(golden: &mut golden::Golden) {
+            $(golden.add::<$reply>(concat!("the reply to ", stringify!($name)));)*
+        }
+
         $(
             $(#[$doc])*
             #[derive(Clone, Serialize, Deserialize)]
