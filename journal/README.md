@@ -38,6 +38,9 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The benchmark's yardstick](yardstick.md) | Cold runs, against the limit of the disks |
 | [Small jobs](small-jobs.md) | Millisecond turns, and few round trips |
 | [Sharing a disk](disk-sharing.md) | Bulk work pauses for small jobs |
+| [Priority and counts](priority.md) | One class on each piece of work, which the platform honours |
+| [Stored records and messages](records.md) | Record types of plain numbers, and generated samples of every message |
+| [Errors](errors.md) | The kind, whether to retry, and the source are apart |
 | [The catalog](catalog.md) | Raft on five voters, over a pure state machine |
 | [The shape of the catalog crate](catalog-shape.md) | Typed requests, one view with every cache, golden bytes, and invariants that the simulator checks |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |

@@ -141,7 +141,7 @@ async fn prepare_on(
 /// A client tries node after node, so a plan that stopped one would stop them all.
 fn contain<T>(plan: impl FnOnce() -> Result<T>) -> Result<T> {
     halocline_formats::files::survive(plan).map_err(|cause| {
-        error!(Invalid, "these steps broke the planner, which is a bug in Halocline: {cause}")
+        error!(Internal, "these steps broke the planner, which is a bug in Halocline: {cause}")
     })?
 }
 
