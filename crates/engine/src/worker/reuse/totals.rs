@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use halocline_core::{Counter, Digest, Result};
+use halocline_store::{decode_total, encode_total};
 
 use super::{KeyLock, Reuse};
 use crate::worker::context::Context;
@@ -53,7 +54,7 @@ impl StoredTotals {
             return None;
         }
         let local = self.0.context.local.clone();
-        let read = move || postcard::from_bytes(&local.totals.get(key)?).ok();
+        let read = move || decode_total(&local.totals.get(key)?);
         self.0.context.local.workers().io(read).await
     }
 
@@ -66,7 +67,7 @@ impl StoredTotals {
         let (node, job, account) =
             (local.clone(), id.stage.job, resources.exchange_account().clone());
         local.workers().spawn_io(Box::new(move || {
-            let bytes = postcard::to_stdvec(&lanes).expect("plain data always serialises");
+            let bytes = encode_total(&lanes);
             // A total that cannot be stored costs a later job a pass, and nothing else.
             drop(node.totals.put(job, key, &bytes, &account));
             drop(lock);
