@@ -9,7 +9,7 @@ use halocline_store::{Store, Totals};
 
 use crate::{
     Coordinator, Ingest, Outside, Probe, Reader, Replicator, Reservation, Settings, Witnesses,
-    local::LocalNode, replicator::Alarms, worker::Worker,
+    coordinator::FanOut, local::LocalNode, replicator::Alarms, worker::Worker,
 };
 
 /// A handle to a running node.
@@ -19,6 +19,7 @@ pub struct Engine(Arc<Parts>);
 pub struct Parts {
     pub(crate) local: LocalNode,
     pub(crate) coordinator: Coordinator,
+    pub(crate) fan_out: FanOut,
     pub(crate) worker: Worker,
     pub(crate) reader: Reader,
     pub(crate) replicator: Replicator,
@@ -73,6 +74,7 @@ impl Engine {
                 peers: local.peers.clone(),
             },
             witnesses: Witnesses::new(local.catalog.clone(), local.peers.clone()),
+            fan_out: FanOut::new(local.clone()),
             local,
             coordinator,
             reader,

@@ -32,9 +32,9 @@ impl Engine {
         match message {
             Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
             Message::Order(call) => reply(call, |call| self.worker.obey(call)).await,
-            Message::Relay(call) => reply(call, |call| self.coordinator.relay(call)).await,
+            Message::Forward(call) => reply(call, |call| self.fan_out.forward(call)).await,
             Message::Release(call) => {
-                self.coordinator.forward_release(&call);
+                self.fan_out.forward_release(&call);
                 reply(call, |call| self.worker.release(call)).await
             }
             Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,

@@ -1,110 +1,134 @@
-//! Reaching many nodes through a few.
+//! Reaching many workers through a few.
 //!
-//! A coordinator is also a replica, and would finish last if it spoke to a thousand nodes itself.
-//! So it keeps a few lines, each to a *squad* whose first node passes the orders on and brings the
-//! reports back. In a small job every squad is one node. A relay remembers nothing, so any other
-//! can take its place.
+//! A coordinator is a worker too, and would finish last if it spoke to a thousand nodes itself. So
+//! it divides them into a few *groups*. The first node of each is its *forwarder*, which passes the
+//! assignments on and brings the reports back. In a small job every group is one node. A forwarder
+//! remembers nothing, so any other node can take its place.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use halocline_core::{Counters, Peer, Result};
+use halocline_core::{Counters, JobId, Peer, Result};
 use halocline_platform::Account;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    coordinator::Coordinator,
-    local::errand,
+    local::{LocalNode, errand},
     timeouts,
-    wire::{Heard, Order, Relay, Release},
+    wire::{Forward, Heard, Order, Release},
 };
 
-impl Coordinator {
-    /// Divides nodes into squads. The same nodes give the same squads whoever asks, so a relay's
-    /// connections are still open from the last job. A silent node is a squad of its own.
-    pub(super) fn squads(&self, nodes: &[Peer], max_wait: Duration) -> Vec<Vec<Peer>> {
-        let mut nodes = nodes.to_vec();
-        nodes.sort();
-        let mut squads = Vec::new();
-        for squad in nodes.chunks(nodes.len().div_ceil(self.local.settings.lines).max(1)) {
-            let (silent, heard): (Vec<_>, Vec<_>) =
-                squad.iter().cloned().partition(|peer| self.local.peers.is_silent(peer, max_wait));
-            squads.extend(silent.into_iter().map(|peer| vec![peer]));
-            squads.extend((!heard.is_empty()).then_some(heard));
-        }
-        squads
+/// Sends a coordinator's messages to its workers, and forwards those of other coordinators.
+pub struct FanOut {
+    local: LocalNode,
+}
+
+impl FanOut {
+    pub fn new(local: LocalNode) -> Self {
+        Self { local }
     }
 
-    /// Gives a squad its orders, and says what came of each.
-    pub(super) async fn order_squad(&self, call: Relay, account: &Account) -> Vec<Heard> {
-        let Relay { orders, max_wait, .. } = &call;
-        if orders.len() == 1 {
-            return self.pass_on(call, account).await;
+    /// Divides nodes into groups. The same nodes give the same groups whoever asks, so a forwarder's
+    /// connections are still open from the last job. A silent node is a group of its own.
+    pub fn groups(&self, nodes: &[Peer], max_silence: Duration) -> Vec<Vec<Peer>> {
+        let mut nodes = nodes.to_vec();
+        nodes.sort();
+        let mut groups = Vec::new();
+        for group in nodes.chunks(nodes.len().div_ceil(self.local.settings.lines).max(1)) {
+            let (silent, answering): (Vec<_>, Vec<_>) = group
+                .iter()
+                .cloned()
+                .partition(|peer| self.local.peers.is_silent(peer, max_silence));
+            groups.extend(silent.into_iter().map(|peer| vec![peer]));
+            if !answering.is_empty() {
+                groups.push(answering);
+            }
         }
-        let (relay, max_wait, count) = (orders[0].0.clone(), *max_wait, orders.len());
-        let hold = orders.iter().map(|(_, order)| order.hold).max().unwrap_or_default();
-        let of_relay = tokio::select! {
+        groups
+    }
+
+    /// Gives a group its assignments, and says what came of each.
+    pub async fn send(&self, call: Forward, account: &Account) -> Vec<Heard> {
+        let count = call.assignments.len();
+        if count == 1 {
+            return self.send_each(call, account).await;
+        }
+        let (forwarder, max_silence) = (call.assignments[0].0.clone(), call.max_silence);
+        let hold = call.assignments.iter().map(|(_, it)| it.hold).max().unwrap_or_default();
+        let of_forwarder = tokio::select! {
             biased;
-            reply = self.local.peers.send(&relay, call, Some(account)) => match reply {
+            reply = self.local.peers.send(&forwarder, call, Some(account)) => match reply {
                 Ok((heard, counts)) => {
                     account.merge(&counts);
                     return heard;
                 }
                 Err(_) => Heard::Down,
             },
-            () = self.local.peers.silence(&relay, max_wait) => Heard::Down,
-            () = sleep(hold + 4 * max_wait) => Heard::Nothing,
+            () = self.local.peers.silence(&forwarder, max_silence) => Heard::Down,
+            () = sleep(hold + 4 * max_silence) => Heard::Nothing,
         };
-        std::iter::once(of_relay).chain(std::iter::repeat_n(Heard::Nothing, count - 1)).collect()
+        // A forwarder that fails says nothing about the rest of its group.
+        let mut heard = vec![Heard::Nothing; count];
+        heard[0] = of_forwarder;
+        heard
     }
 
-    pub(crate) async fn relay(&self, call: Relay) -> Result<(Vec<Heard>, Counters)> {
+    /// Acts as the forwarder of a group.
+    pub async fn forward(&self, call: Forward) -> Result<(Vec<Heard>, Counters)> {
         let account = errand(0);
-        Ok((self.pass_on(call, &account).await, account.take()))
+        Ok((self.send_each(call, &account).await, account.take()))
     }
 
-    async fn pass_on(&self, call: Relay, account: &Account) -> Vec<Heard> {
-        let Relay { spec, orders, max_wait } = call;
-        let pass = |(peer, order)| self.order_node(peer, order, spec.clone(), max_wait, account);
-        join_all(orders.into_iter().map(pass)).await
+    async fn send_each(&self, call: Forward, account: &Account) -> Vec<Heard> {
+        let Forward { spec, assignments, max_silence } = call;
+        let send = |(peer, mut assignment): (Peer, Order)| {
+            if let Some(setup) = &mut assignment.setup {
+                setup.spec = spec.clone();
+            }
+            self.send_one(peer, assignment, max_silence, account)
+        };
+        join_all(assignments.into_iter().map(send)).await
     }
 
-    async fn order_node(
+    async fn send_one(
         &self,
         peer: Peer,
-        mut order: Order,
-        spec: Bytes,
-        max_wait: Duration,
+        assignment: Order,
+        max_silence: Duration,
         account: &Account,
     ) -> Heard {
-        let hold = order.hold;
-        if let Some(setup) = &mut order.setup {
-            setup.spec = spec;
-        }
+        let (peers, hold) = (&self.local.peers, assignment.hold);
         tokio::select! {
             biased;
-            reply = self.local.peers.send(&peer, order, Some(account)) => match reply {
+            reply = peers.send(&peer, assignment, Some(account)) => match reply {
                 Ok(Some(report)) => Heard::Report(report.into()),
                 Ok(None) => Heard::Forgotten,
                 Err(_) => Heard::Down,
             },
-            () = sleep(hold).then(|()| self.local.peers.silence(&peer, max_wait)) => Heard::Down,
-            () = sleep(hold + 3 * max_wait) => Heard::Nothing,
+            () = sleep(hold).then(|()| peers.silence(&peer, max_silence)) => Heard::Down,
+            () = sleep(hold + 3 * max_silence) => Heard::Nothing,
         }
     }
 
-    /// Passes a release on to the other nodes of this one's squad.
-    pub(crate) fn forward_release(&self, call: &Release) {
-        call.pass_to.iter().for_each(|peer| self.release_squad(vec![peer.clone()], call));
+    /// Tells these workers, in the background, that a job has ended.
+    pub fn release(&self, workers: &[Peer], job: JobId, has_leftovers: bool) {
+        for mut group in self.groups(workers, timeouts::JOB_POLL) {
+            let forwarder = group.remove(0);
+            self.send_release(forwarder, Release { job, has_leftovers, pass_to: group });
+        }
     }
 
-    /// Sends a release to a squad's first node, which passes it on.
-    pub(crate) fn release_squad(&self, mut squad: Vec<Peer>, call: &Release) {
-        let (first, peers) = (squad.remove(0), self.local.peers.clone());
-        let call = Release { pass_to: squad, ..*call };
+    /// Passes a release on to the rest of this node's group.
+    pub fn forward_release(&self, call: &Release) {
+        for peer in &call.pass_to {
+            self.send_release(peer.clone(), Release { pass_to: Vec::new(), ..*call });
+        }
+    }
+
+    fn send_release(&self, peer: Peer, call: Release) {
+        let peers = self.local.peers.clone();
         tokio::spawn(
-            async move { timeout(timeouts::RELEASE, peers.send(&first, call, None)).await },
+            async move { timeout(timeouts::RELEASE, peers.send(&peer, call, None)).await },
         );
     }
 }

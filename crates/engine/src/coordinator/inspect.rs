@@ -1,24 +1,16 @@
 //! Looking inside a job: its bricks by phase, and where its time goes.
 
 use halocline_catalog::{Job, JobState};
-use halocline_core::{JobId, Result, error};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use halocline_core::{JobId, Result};
+use tokio::time::{sleep, timeout};
 
+use super::watch::not_here;
 use crate::{
     chart::Chart,
     coordinator::Coordinator,
     timeouts,
     wire::{Inspect, Inspection, Progress},
 };
-
-/// Asks a job's conductor for an inspection. Its chart is missing if nobody was watching.
-pub struct Look {
-    pub wants_chart: bool,
-    pub reply: oneshot::Sender<Inspection>,
-}
 
 impl Coordinator {
     /// A job's record, and its insides: from its coordinator while it runs, or else from the record.
@@ -47,16 +39,13 @@ impl Coordinator {
 
     pub(crate) async fn inspect_here(&self, call: Inspect) -> Result<Inspection> {
         let Inspect { job, wants_chart } = call;
-        let not_here = || error!(Unavailable, "this node does not coordinate job {job}");
-        let looks = self.posts.lock().get(&job).map(|it| it.looks.clone()).ok_or_else(not_here)?;
+        let handle = self.handle(job)?;
         loop {
-            let (reply, answer) = oneshot::channel();
-            looks.send(Look { wants_chart, reply }).await.map_err(|_| not_here())?;
-            let inspection = answer.await.map_err(|_| not_here())?;
+            let inspection = handle.look(wants_chart).await.ok_or_else(|| not_here(job))?;
             if inspection.chart.is_some() == wants_chart {
                 return Ok(inspection);
             }
-            // The open orders must come back, and then those that ask for the bricks.
+            // The open assignments must be answered first, and then new ones that ask for the bricks.
             sleep(2 * timeouts::REPORT_HOLD + timeouts::REPORT_HOLD / 4).await;
         }
     }

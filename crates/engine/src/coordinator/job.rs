@@ -1,269 +1,290 @@
-//! One job's stages in turn, and its commit.
+//! Running one job's stages in turn, and committing the last.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, ops::ControlFlow};
 
-use halocline_catalog::{Dispute, FinishedShard, Job, JobState, Member, Outcome, Stats, Verdict};
-use halocline_core::{
-    BrickId, Counter, Error, ErrorKind, NodeId, Peer, Result, StageId, Stored, error,
+use halocline_catalog::{
+    Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Stats, Verdict,
 };
+use halocline_core::{BrickId, Counter, Error, ErrorKind, StageId, error};
 use halocline_platform::{Account, Priority, Share};
-use tokio::{
-    sync::{mpsc, watch},
-    time::{Instant, sleep},
-};
+use halocline_store::Manifest;
+use tokio::time::{Instant, sleep};
 
 use super::{
-    Brief, News,
+    FanOut,
+    arrays::{Arrays, StageSetup},
     costs::{Costs, chunks_of},
-    inspect::Look,
-    tally::Finished,
+    observers::Observers,
+    participants::Participants,
+    shards,
+    stage::{StageDriver, StageOutcome},
+    tally::{Finished, Halt},
 };
 use crate::{
-    coordinator::Coordinator,
-    local::user_number,
+    local::{LocalNode, insist, user_number},
     timeouts,
-    wire::{Kept, Release, RunId},
+    wire::{Policy, RunId},
 };
 
-/// A job that has had this many coordinators is not passed on again.
-const COORDINATORS: u64 = 16;
+/// A job whose fence has reached this is not passed on to another coordinator again.
+const MOST_COORDINATORS: u64 = 16;
 
-/// Why a run gave no output.
-pub enum Setback {
-    /// Its nodes disagreed, and the job has ended or must start again.
-    Overruled(Box<Job>),
-    /// These bricks cannot be made.
-    Failure(Error, Vec<BrickId>),
+/// What the node that took a request has in hand, and a successor would not.
+pub struct InitialState {
+    /// Where the first source is, if that was asked while the job was being recorded.
+    pub first_source: Option<Located>,
+    /// The manifests of an upload.
+    pub uploaded: Option<BTreeMap<u32, Manifest>>,
 }
 
-pub struct Conductor {
-    pub coordinator: Coordinator,
-    pub job: Job,
-    pub brief: Brief,
-    /// Its sources, and the stages that it has finished.
-    pub arrays: BTreeMap<Stored, Kept>,
-    pub news: watch::Sender<News>,
-    pub looks: mpsc::Receiver<Look>,
-    /// Until when the nodes report their bricks. It outlasts a stage, which may be shorter than a look.
-    pub watched_until: Instant,
-    pub costs: Costs,
-    pub tickets: u64,
-    /// Every node that was given an order.
-    pub nodes: BTreeSet<Peer>,
-    /// Those that were not answering while the last run stood still. Some may have come back since.
-    pub absent: BTreeSet<NodeId>,
+/// Why a driver has stopped.
+pub enum Ending {
+    /// The job has committed, failed or been cancelled.
+    Ended(Box<Job>),
+    /// Its nodes disagreed, and the catalog has raised its fence so that it starts again.
+    StartsAgain(Box<Job>),
+    /// Another coordinator has it.
+    TakenOver,
+}
+
+/// Drives one job under one fence.
+pub struct JobDriver {
+    local: LocalNode,
+    job: Job,
+    initial: InitialState,
+    arrays: Arrays,
+    participants: Participants,
+    observers: Observers,
+    costs: Costs,
     /// Whether some stage so far has checked only a sample of what its nodes computed alone.
-    pub has_unchecked: bool,
-    /// Incarnations that have ended. A node that cannot reach the catalog may not know.
-    pub void: BTreeSet<(NodeId, u64)>,
+    has_unchecked: bool,
 }
 
-impl Conductor {
-    pub fn new(
-        coordinator: Coordinator,
-        job: Job,
-        brief: Brief,
-        news: watch::Sender<News>,
-        looks: mpsc::Receiver<Look>,
-    ) -> Self {
-        let share = Share {
-            user: user_number(&job.submission.user),
-            job: job.id.0,
-            priority: Priority::LargeAwaited,
-        };
-        let costs = Costs::new(Account::new(share));
+impl JobDriver {
+    pub fn new(local: LocalNode, job: Job, initial: InitialState, observers: Observers) -> Self {
+        let user = user_number(&job.submission.user);
+        let share = Share { user, job: job.id.0, priority: Priority::LargeAwaited };
         Self {
-            coordinator,
+            local,
             job,
-            brief,
-            arrays: BTreeMap::new(),
-            news,
-            looks,
-            watched_until: Instant::now(),
-            costs,
-            tickets: 0,
-            nodes: BTreeSet::new(),
-            absent: BTreeSet::new(),
+            initial,
+            arrays: Arrays::default(),
+            participants: Participants::default(),
+            observers,
+            costs: Costs::new(Account::new(share)),
             has_unchecked: false,
-            void: BTreeSet::new(),
         }
     }
 
-    /// Runs the job, and gives its final record, unless another coordinator has taken over.
-    pub async fn run(&mut self) -> Option<Box<Job>> {
-        if let Err(error) = self.locate_sources().await {
-            return self.fail(error, None).await;
+    fn catalog(&self) -> &Catalog {
+        &self.local.catalog
+    }
+
+    fn last_stage(&self) -> u32 {
+        self.job.submission.program.stages.len() as u32 - 1
+    }
+
+    pub async fn run(&mut self) -> Ending {
+        let first_source = self.initial.first_source.take();
+        match Arrays::of_sources(self.catalog(), &self.job.submission, first_source).await {
+            Ok(arrays) => self.arrays = arrays,
+            Err(error) => return self.fail(error, None).await,
         }
         self.costs.located = Instant::now();
-        let last = self.job.submission.program.stages.len() as u32 - 1;
-        let stage = StageId { job: self.job.id, index: 0 };
-        let mut run = RunId { stage, attempt: self.job.scrutiny.attempt };
+        let mut index = 0;
         loop {
-            let (spec, manifests) = match self.spec(run).await {
-                Ok(told) => told,
-                Err(error) => return self.fail(error, None).await,
-            };
-            self.has_unchecked = spec.policy.has_unchecked;
-            match self.drive(run, spec, manifests).await {
-                Ok(shards) if run.stage.index < last => {
-                    self.keep(run.stage, shards);
-                    run.stage.index += 1;
-                }
-                Ok(shards) => match self.commit(&shards).await {
-                    Verdict::Ended(job) => return Some(job),
-                    Verdict::Fenced => return None,
-                    // Ask for new receipts. Nodes that did not restart answer at once.
-                    Verdict::Stale(nodes) => {
-                        let receipts = shards.values().flat_map(|shard| &shard.holders);
-                        let cited = receipts.map(|(peer, it)| (peer.id, it.incarnation));
-                        self.void.extend(cited.filter(|(node, _)| nodes.contains(node)));
-                        sleep(timeouts::JOB_POLL / 2).await;
-                    }
-                },
-                Err(Setback::Overruled(job)) if job.state != JobState::Running => return Some(job),
-                Err(Setback::Overruled(job)) => {
-                    self.coordinator.take_up(*job, None);
-                    return None;
-                }
-                Err(Setback::Failure(error, bricks)) => {
-                    // Whatever one replica says of its own copy, an absent one may have a good one.
-                    if error.is_retryable() && error.kind != ErrorKind::Full {
-                        // A restarted replica takes no orders until the catalog has let it rejoin.
-                        if self.coordinator.local.catalog.steady_for() < timeouts::REJOIN {
-                            continue;
-                        }
-                        // Nobody repairs an earlier stage's output, but an heir makes it again.
-                        let may_do_better = run.stage.index > 0 || self.may_be_cut_off();
-                        if may_do_better && self.job.fence < COORDINATORS {
-                            return self.resign().await;
-                        }
-                    }
-                    return self.fail(error, (run.stage.index == last).then_some(bricks)).await;
-                }
+            match self.try_stage(index).await {
+                ControlFlow::Continue(next) => index = next,
+                ControlFlow::Break(ending) => return ending,
             }
         }
     }
 
-    /// Reports that replicas disagreed. It succeeds if the job may go on as it is.
-    pub async fn dispute(&mut self, dispute: Dispute) -> Result<(), Setback> {
-        tracing::error!(job = %self.job.id, outvoted = ?dispute.outvoted, "{}", dispute.what);
-        let job = insist(|| self.coordinator.local.catalog.dispute(dispute.clone())).await;
-        let job = job.map_err(|error| Setback::Failure(error, Vec::new()))?;
-        if job.state != JobState::Running || job.fence != self.job.fence {
-            return Err(Setback::Overruled(Box::new(job)));
+    /// Runs a stage once. It continues with the stage to run next, which may be the same one again.
+    async fn try_stage(&mut self, index: u32) -> ControlFlow<Ending, u32> {
+        let stage = StageId { job: self.job.id, index };
+        let run = RunId { stage, attempt: self.job.scrutiny.attempt };
+        let setup = self.arrays.setup(self.catalog(), &self.job, index, self.has_unchecked).await;
+        let setup = match setup {
+            Ok(setup) => setup,
+            Err(error) => return ControlFlow::Break(self.fail(error, None).await),
+        };
+        let policy = setup.spec.policy.clone();
+        self.has_unchecked = policy.has_unchecked;
+        let outcome = self.drive(run, setup).await;
+        if let Some(dispute) = dispute_of(run, &policy, &outcome) {
+            self.report(dispute).await?;
         }
-        self.job.scrutiny = job.scrutiny;
-        Ok(())
+        match outcome.result {
+            Ok(shards) if index < self.last_stage() => {
+                self.arrays.add_stage(&self.job.submission, stage, shards);
+                ControlFlow::Continue(index + 1)
+            }
+            Ok(shards) => self.commit(&shards).await.map_continue(|()| index),
+            Err(Halt::Stuck { error, unfinished }) => {
+                let job = &self.job.submission;
+                let stage = &job.program.stages[index as usize];
+                let bricks = unfinished.bricks(job.layout_of(index as usize), &stage.output);
+                self.retry_or_give_up(index, error, bricks).await.map_continue(|()| index)
+            }
+            Err(Halt::Tied(_)) => {
+                unreachable!("the catalog ends the attempt in which there is a tie")
+            }
+        }
     }
 
-    async fn commit(&self, shards: &BTreeMap<u32, Finished>) -> Verdict {
-        let finished = |shard: &Finished| FinishedShard {
+    async fn drive(&mut self, run: RunId, setup: StageSetup) -> StageOutcome {
+        let plans =
+            shards::plan(&setup.spec, self.catalog().copies(), self.initial.uploaded.as_ref());
+        let Self { local, job, participants, observers, costs, .. } = self;
+        StageDriver::new(local, job, participants, observers, costs).run(run, setup, plans).await
+    }
+
+    /// Tells the catalog that replicas disagreed. It continues if the job may go on as it is.
+    async fn report(&mut self, dispute: Dispute) -> ControlFlow<Ending> {
+        tracing::error!(job = %self.job.id, outvoted = ?dispute.outvoted, "{}", dispute.what);
+        match insist(|| self.catalog().dispute(dispute.clone())).await {
+            Ok(job) if job.state != JobState::Running => {
+                ControlFlow::Break(Ending::Ended(job.into()))
+            }
+            Ok(job) if job.fence != self.job.fence => {
+                ControlFlow::Break(Ending::StartsAgain(job.into()))
+            }
+            Ok(job) => {
+                self.job.scrutiny = job.scrutiny;
+                ControlFlow::Continue(())
+            }
+            Err(error) => ControlFlow::Break(self.fail(error, None).await),
+        }
+    }
+
+    /// Asks the catalog to commit. It continues if some node has restarted since its receipt: the
+    /// stage is then run again, and the nodes that have not restarted answer at once.
+    async fn commit(&mut self, shards: &BTreeMap<u32, Finished>) -> ControlFlow<Ending> {
+        let record = |shard: &Finished| FinishedShard {
             page: shard.sealed.manifest,
             stored_bytes: shard.sealed.stored_bytes,
             shared_bytes: shard.sealed.shared_bytes,
-            receipts: shard.holders.iter().map(|&(_, receipt)| receipt).collect(),
+            receipts: shard.holders.iter().map(|holder| holder.receipt).collect(),
         };
         // Reused bricks and substitutes' copies would hide how fast each node computes.
         let is_fair_race = self.costs.account.count(Counter::Substitutes) == 0
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let outcome = Outcome::Commit {
-            shards: shards.iter().map(|(&index, shard)| (index, finished(shard))).collect(),
+            shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
             paces: if is_fair_race { self.costs.paces() } else { Vec::new() },
         };
-        let sealed = shards.values().map(|shard| &shard.sealed);
-        self.coordinator.local.platform.host.reached("job.before_commit");
-        let verdict =
-            self.finish(outcome, self.costs.of_commit(&self.job.submission, sealed)).await;
-        self.coordinator.local.platform.host.reached("job.after_commit");
-        verdict
+        let stats =
+            self.costs.of_commit(&self.job.submission, shards.values().map(|it| &it.sealed));
+        self.local.platform.host.reached("job.before_commit");
+        let verdict = self.finish(outcome, stats).await;
+        self.local.platform.host.reached("job.after_commit");
+        match verdict {
+            Verdict::Ended(job) => ControlFlow::Break(Ending::Ended(job)),
+            Verdict::Fenced => ControlFlow::Break(Ending::TakenOver),
+            Verdict::Stale(nodes) => {
+                for holder in shards.values().flat_map(|shard| &shard.holders) {
+                    if nodes.contains(&holder.peer.id) {
+                        self.participants.note_refused(holder.receipt);
+                    }
+                }
+                sleep(timeouts::JOB_POLL / 2).await;
+                ControlFlow::Continue(())
+            }
+        }
     }
 
-    /// Whether some node is silent to this one, and no other vouches that it is down.
-    fn may_be_cut_off(&self) -> bool {
-        let Self { coordinator, nodes, absent, .. } = self;
-        let is_unconfirmed = |member: &Member| {
-            (member.alive || coordinator.local.catalog.leads())
-                && nodes.contains(&member.peer)
-                && (absent.contains(&member.peer.id)
-                    || coordinator.local.peers.is_silent(&member.peer, timeouts::JOB_POLL))
-        };
-        coordinator.local.catalog.members().iter().any(is_unconfirmed)
+    /// Decides what to do about a stage that could not make some bricks. It continues to try again.
+    async fn retry_or_give_up(
+        &self,
+        index: u32,
+        error: Error,
+        unfinished: Vec<BrickId>,
+    ) -> ControlFlow<Ending> {
+        // Whatever one replica says of its own copy, an absent one may have a good one.
+        if error.is_retryable() && error.kind != ErrorKind::Full {
+            // A replica that has restarted takes no assignment until the catalog has let it rejoin.
+            if self.catalog().steady_for() < timeouts::REJOIN {
+                return ControlFlow::Continue(());
+            }
+            // Nobody repairs an earlier stage's output, but a successor computes it again.
+            let successor_may_succeed =
+                index > 0 || self.participants.may_be_out_of_reach(&self.local);
+            if successor_may_succeed && self.job.fence < MOST_COORDINATORS {
+                return ControlFlow::Break(self.resign().await);
+            }
+        }
+        // Only the last stage's bricks are the output's.
+        let unfinished = (index == self.last_stage()).then_some(unfinished);
+        ControlFlow::Break(self.fail(error, unfinished).await)
     }
 
     /// Passes the job to any other live node, which starts again from the first stage.
-    async fn resign(&self) -> Option<Box<Job>> {
-        let Self { coordinator, job, .. } = self;
+    async fn resign(&self) -> Ending {
+        let Self { local, job, .. } = self;
         tracing::warn!(job = %job.id, "replicas cannot be reached from here; passing the job on");
         loop {
-            let members = coordinator.local.catalog.members();
-            let others = members.iter().filter(|it| it.alive && it.peer != *coordinator.local.me());
-            if let Some(heir) = others.min_by_key(|_| coordinator.local.platform.host.random())
-                && coordinator
-                    .local
-                    .catalog
-                    .hand_over(job.id, job.fence, heir.peer.id)
-                    .await
-                    .is_ok()
+            let members = local.catalog.members();
+            let others = members.iter().filter(|member| member.alive && member.peer != *local.me());
+            if let Some(successor) = others.min_by_key(|_| local.platform.host.random())
+                && local.catalog.hand_over(job.id, job.fence, successor.peer.id).await.is_ok()
             {
-                return None;
+                return Ending::TakenOver;
             }
             sleep(timeouts::JOB_POLL).await;
         }
     }
 
     /// Fails the job with these bricks of its output unfinished, or else all of them.
-    async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Option<Box<Job>> {
-        let error = if self.brief.manifests.is_empty() { error } else { lost_part(error) };
-        let (job, output) = (&self.job.submission, &self.job.submission.program.output);
+    async fn fail(&self, error: Error, bricks: Option<Vec<BrickId>>) -> Ending {
+        let error = if self.initial.uploaded.is_some() { lost_part(error) } else { error };
+        let job = &self.job.submission;
         let unfinished = match bricks {
             Some(bricks) => chunks_of(job, bricks),
-            None => vec![output.chunks_of(&output.region)],
+            None => vec![job.program.output.chunks_of(&job.program.output.region)],
         };
         let stats = self.costs.of_failure(job, &unfinished);
         match self.finish(Outcome::Fail { error, unfinished }, stats).await {
-            Verdict::Ended(job) => Some(job),
-            Verdict::Stale(_) | Verdict::Fenced => None,
+            Verdict::Ended(job) => Ending::Ended(job),
+            Verdict::Stale(_) | Verdict::Fenced => Ending::TakenOver,
         }
     }
 
     /// Only the catalog can say whether a job has ended, so this asks until it answers.
     async fn finish(&self, outcome: Outcome, stats: Stats) -> Verdict {
-        let (catalog, Job { id, fence, .. }) = (&self.coordinator.local.catalog, &self.job);
+        let Job { id, fence, .. } = self.job;
         loop {
-            match catalog.finish(*id, *fence, outcome.clone(), stats.clone()).await {
+            match self.catalog().finish(id, fence, outcome.clone(), stats.clone()).await {
                 Ok(verdict) => return verdict,
-                Err(error) => tracing::warn!(job = %self.job.id, "cannot end the job yet: {error}"),
+                Err(error) => tracing::warn!(job = %id, "cannot end the job yet: {error}"),
             }
             sleep(timeouts::JOB_POLL).await;
         }
     }
 
-    /// Stops the replicas, and lets them drop what they hold in memory. Any that is not told does so
-    /// when its lease ends, which is soon enough after a quick commit.
-    pub fn release(self, state: &JobState) {
+    /// Tells the workers and the clients that the job has ended. A worker that is not told drops the
+    /// job when its lease ends, which is soon enough after a quick commit.
+    pub fn announce_end(self, job: Box<Job>) {
         let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
-        let is_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
-        if is_quick && !has_leftovers && matches!(state, JobState::Committed(_)) {
-            return;
+        let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
+        if !was_quick || has_leftovers || !matches!(job.state, JobState::Committed(_)) {
+            FanOut::new(self.local).release(&self.participants.assigned(), job.id, has_leftovers);
         }
-        let call = Release { job: self.job.id, has_leftovers, pass_to: Vec::new() };
-        for squad in self.coordinator.squads(&Vec::from_iter(self.nodes), timeouts::JOB_POLL) {
-            self.coordinator.release_squad(squad, &call);
-        }
+        self.observers.set_ended(job);
     }
 }
 
-/// Asks the catalog until it answers, or the job is taken away.
-pub async fn insist<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Result<T> {
-    loop {
-        match ask().await {
-            Err(error) if error.kind == ErrorKind::Unavailable => sleep(timeouts::JOB_POLL).await,
-            answer => return answer,
-        }
+/// What the catalog must be told of a stage, if its replicas disagreed.
+fn dispute_of(run: RunId, policy: &Policy, outcome: &StageOutcome) -> Option<Dispute> {
+    let outvoted = outcome.outvoted.clone();
+    match &outcome.result {
+        Err(Halt::Tied(what)) => Some(policy.tie(run, outvoted, what.clone())),
+        _ if outvoted.is_empty() => None,
+        _ => Some(policy.dispute(run, outvoted, "replicas made different bricks".into())),
     }
 }
 
-/// Whatever befell a part, its client still has it.
+/// The error for an upload's client. Whatever befell a part, the client still has it.
 pub(crate) fn lost_part(cause: Error) -> Error {
     match cause.kind {
         ErrorKind::Full => cause,

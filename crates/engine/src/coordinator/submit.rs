@@ -5,7 +5,7 @@ use halocline_core::{
     Digest, Error, ErrorKind, Labels, Op, Program, Result, Schema, Stage, check_name,
 };
 
-use super::{Edit, stages::shards_read};
+use super::{Edit, arrays::shards_read};
 use crate::coordinator::Coordinator;
 
 /// A job, as a user asks for it.

@@ -16,7 +16,7 @@ use halocline_platform::Account;
 use halocline_store::{Buffer, Entry, Key, Manifest};
 
 use crate::{
-    coordinator::{Brief, lost_part},
+    coordinator::{InitialState, lost_part},
     ingest::{
         Ingest,
         arrival::{Arrival, Arrived},
@@ -195,18 +195,21 @@ impl Ingest {
         // A retry must not start the work again while an earlier try is still at it.
         if let Some(peer) = &record.coordinator {
             let call = Watch { job, hold: Duration::from_secs(1) };
-            while let Ok((_, ended)) = self.local.peers.call(peer, &call, None).await {
-                if ended.is_some() {
+            while let Ok(news) = self.local.peers.call(peer, &call, None).await {
+                if news.ended.is_some() {
                     return Ok(());
                 }
             }
         }
         // No other node could take over without the hashes, so the client waits here for the end.
-        let mut news = self
-            .coordinator
-            .coordinate(self.local.catalog.claim(job).await?, Brief { manifests, located: None });
-        let ended = news.wait_for(|(_, ended)| ended.is_some()).await;
-        ended.map(drop).map_err(|_| error!(Unavailable, "another node has taken over upload {job}"))
+        let initial = InitialState { first_source: None, uploaded: Some(manifests) };
+        let mut handle = self.coordinator.coordinate(self.local.catalog.claim(job).await?, initial);
+        ensure!(
+            handle.wait_for_end().await,
+            Unavailable,
+            "another node has taken over upload {job}"
+        );
+        Ok(())
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod bricks;
 mod budget;
-mod lag;
+mod health;
 mod peers;
 mod settings;
 mod tiles;
@@ -12,12 +12,15 @@ use std::{ops::Deref, sync::Arc};
 pub use bricks::{PRODUCER_BYTES, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, DEPTHS, Memory, Reservation};
 use halocline_catalog::Catalog;
-use halocline_core::{Digest, Peer, Placement, ReplicaSet, Result, error};
+use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use peers::Peers;
 pub use settings::Settings;
 pub use tiles::*;
+use tokio::time::sleep;
+
+use crate::timeouts;
 
 /// A handle to the services of the node that this process runs.
 #[derive(Clone)]
@@ -82,6 +85,16 @@ impl LocalNode {
         incarnation.ok_or_else(|| {
             error!(Unavailable, "node {} has not yet joined the cluster", self.me().addr)
         })
+    }
+}
+
+/// Asks the catalog until it answers. The caller bounds the wait, by dropping the future.
+pub async fn insist<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Result<T> {
+    loop {
+        match ask().await {
+            Err(error) if error.kind == ErrorKind::Unavailable => sleep(timeouts::JOB_POLL).await,
+            answer => return answer,
+        }
     }
 }
 

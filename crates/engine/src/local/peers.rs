@@ -1,60 +1,46 @@
-//! Calling other nodes: noticing which are silent, and hedging around them.
-//!
-//! A busy node may take long over an answer, so slowness and silence are told apart. While a call
-//! waits, the peer is pinged, and it is silent from the first ping that goes unanswered. Every
-//! timeout here is stretched by the [`Lag`].
+//! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, NodeId, Peer, Result, error};
+use halocline_core::{Counter, Peer, Result, error};
 use halocline_platform::{Account, Channel, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    local::lag::{LONE_FAULTS, Lag},
+    local::health::PeerHealth,
     timeouts,
     wire::{Call, Message, Ping},
 };
 
-const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
+/// How often a call is sent to a live peer that leaves it unanswered.
 const SENDS: usize = 7;
-
-#[derive(Default)]
-struct Contact {
-    heard: Option<Instant>,
-    silent_since: Option<Instant>,
-    /// When the last ping left, if it is still open.
-    pinged: Option<Instant>,
-}
 
 #[derive(Clone)]
 pub struct Peers {
     network: Arc<dyn Network>,
     catalog: Catalog,
-    contacts: Arc<Mutex<BTreeMap<NodeId, Contact>>>,
-    lag: Arc<Mutex<Lag>>,
+    health: Arc<Mutex<PeerHealth>>,
     pub throttle: Arc<Throttle>,
 }
 
 impl Peers {
     pub fn new(network: Arc<dyn Network>, catalog: Catalog) -> Self {
-        let (contacts, lag, throttle) = Default::default();
-        Self { network, catalog, contacts, lag, throttle }
+        Self { network, catalog, health: Arc::default(), throttle: Arc::default() }
     }
 
-    fn stretch(&self, plain: Duration) -> Duration {
-        self.lag.lock().stretch(plain)
+    fn scale(&self, plain: Duration) -> Duration {
+        self.health.lock().scale(plain)
     }
 
     /// Sleeps for this long, and for longer while everything is late.
-    pub async fn wait(&self, plain: Duration) {
+    async fn wait(&self, plain: Duration) {
         let start = Instant::now();
         sleep(plain).await;
-        while start.elapsed() < self.stretch(plain) {
+        while start.elapsed() < self.scale(plain) {
             sleep(plain).await;
         }
     }
@@ -87,9 +73,7 @@ impl Peers {
             }
         }
         let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)??;
-        let mut contacts = self.contacts.lock();
-        let contact = contacts.entry(peer.id).or_default();
-        (contact.heard, contact.silent_since) = (Some(Instant::now()), None);
+        self.health.lock().note_heard(peer.id);
         Ok(reply)
     }
 
@@ -178,80 +162,54 @@ impl Peers {
         }
     }
 
-    /// Whether the peer has been silent this long. The catalog's word counts unless it has just been heard.
+    /// Whether the peer has been silent this long, or the catalog doubts it and it has not just been heard.
     pub fn is_silent(&self, peer: &Peer, long: Duration) -> bool {
-        let (heard, silent_since) =
-            self.contacts.lock().get(&peer.id).map_or((None, None), |c| (c.heard, c.silent_since));
-        let is_unheard =
-            heard.is_none_or(|heard| heard.elapsed() > self.stretch(timeouts::PING_AGAIN_AFTER));
-        let is_silent = silent_since.is_some_and(|since| since.elapsed() >= self.stretch(long))
-            || (is_unheard && self.catalog.doubts(peer.id));
+        let health = self.health.lock();
+        let is_silent = health.is_silent_for(peer.id, long)
+            || (!health.was_just_heard(peer.id) && self.catalog.doubts(peer.id));
+        drop(health);
         if is_silent {
-            // Otherwise a peer that nobody asks could never clear its name.
-            self.ping(Channel::Control, peer);
+            // Callers avoid a silent peer, so without a ping it would never be heard again.
+            self.ping_if_due(Channel::Control, peer);
         }
         is_silent
     }
 
-    /// Ends once the peer has been silent this long, and has had one more chance.
+    /// Ends once the peer has been silent this long, and has had one more chance to answer.
     pub async fn silence(&self, peer: &Peer, long: Duration) {
         self.silence_on(Channel::Control, peer, long).await;
     }
 
     async fn silence_on(&self, channel: Channel, peer: &Peer, long: Duration) {
         loop {
-            sleep(self.stretch(timeouts::PING_AFTER)).await;
-            if self.ping(channel, peer).is_some_and(|since| since.elapsed() >= self.stretch(long)) {
+            sleep(self.scale(timeouts::PING_AFTER)).await;
+            self.ping_if_due(channel, peer);
+            if self.health.lock().is_silent_for(peer.id, long) {
                 return;
             }
         }
     }
 
-    /// Ends once the peer is silent while most others answer. Many are slow at once when a large job
-    /// opens its connections.
+    /// Ends once the peer is silent while most others answer.
     async fn lone_silence(&self, channel: Channel, peer: &Peer) {
         loop {
             self.silence_on(channel, peer, timeouts::HEDGE_SILENCE).await;
-            let lately = JUST_SILENT.start..self.stretch(JUST_SILENT.end);
-            let contacts = self.contacts.lock();
-            let silences = contacts.values().filter_map(|contact| contact.silent_since);
-            if silences.filter(|since| lately.contains(&since.elapsed())).count() <= LONE_FAULTS {
+            if !self.health.lock().are_many_silent() {
                 return;
             }
         }
     }
 
-    /// Pings the peer if that is due, and says since when it has been silent.
-    ///
     /// The first ping takes the channel of the call that waits, whose connection is already open.
-    /// Any more take the one that bulk data cannot delay.
-    fn ping(&self, channel: Channel, peer: &Peer) -> Option<Instant> {
-        let is_past = |last: Option<Instant>, pause| {
-            last.is_none_or(|last| last.elapsed() >= self.stretch(pause))
-        };
-        let mut contacts = self.contacts.lock();
-        let contact = contacts.entry(peer.id).or_default();
-        if is_past(contact.heard, timeouts::PING_AFTER)
-            && is_past(contact.pinged, timeouts::PING_AGAIN_AFTER)
-        {
-            let channel = if contact.silent_since.is_none() { channel } else { Channel::Control };
-            let (peers, peer, now) = (self.clone(), peer.clone(), Instant::now());
-            contact.pinged = Some(now);
-            contact.silent_since.get_or_insert(now);
-            tokio::spawn(async move {
-                let answer = peers.send_on(channel, &peer, Ping {}, None);
-                if let Ok(Ok(())) = timeout(timeouts::PING, answer).await {
-                    peers.lag.lock().note(peer.id, now.elapsed());
-                }
-                peers
-                    .contacts
-                    .lock()
-                    .entry(peer.id)
-                    .or_default()
-                    .pinged
-                    .take_if(|last| *last == now);
-            });
-        }
-        contact.silent_since
+    /// Any more take the control channel, which bulk data cannot delay.
+    fn ping_if_due(&self, channel: Channel, peer: &Peer) {
+        let Some(ping) = self.health.lock().begin_ping(peer.id) else { return };
+        let channel = if ping.is_repeat { Channel::Control } else { channel };
+        let (peers, peer) = (self.clone(), peer.clone());
+        tokio::spawn(async move {
+            let answer =
+                timeout(timeouts::PING, peers.send_on(channel, &peer, Ping {}, None)).await;
+            peers.health.lock().end_ping(ping, matches!(answer, Ok(Ok(()))));
+        });
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use halocline_catalog::{Located, Stats, Submission, Version};
+use halocline_catalog::{Job, Located, Stats, Submission, Version};
 use halocline_core::{
     BrickId, Counters, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
 };
@@ -172,6 +172,14 @@ pub struct Progress {
     pub bricks_done: u64,
     /// The bricks of this stage.
     pub bricks_total: u64,
+}
+
+/// What a job's coordinator tells those who wait for it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct JobNews {
+    pub progress: Progress,
+    /// Its record, once it has ended.
+    pub ended: Option<Box<Job>>,
 }
 
 /// A job at one moment.

@@ -11,7 +11,6 @@ mod probe;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use halocline_catalog::Job;
 use halocline_core::{BrickId, Counter, Counters, Digest, JobId, NodeId, Peer, Region, ShardId};
 use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
@@ -72,20 +71,20 @@ calls! {
         is_watched: bool,
     } -> Option<Report>;
 
-    /// Has a node give these orders, and wait for what comes of them.
-    Control Relay {
-        /// Goes into each order's setup, so that it travels here only once.
+    /// Has a node send these assignments, and wait for what comes of them.
+    Control Forward {
+        /// Goes into each assignment's setup, so that it travels here only once.
         spec: Bytes,
-        orders: Vec<(Peer, Order)>,
+        assignments: Vec<(Peer, Order)>,
         /// How long a node may be silent before it counts as down.
-        max_wait: Duration,
+        max_silence: Duration,
     } -> (Vec<Heard>, Counters);
 
     /// Tells a replica that a job has ended, and whether it may hold copies that were not committed.
     Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
 
     /// Waits up to `hold` for a job to end, at its coordinator.
-    Control Watch { job: JobId, hold: Duration } -> (Progress, Option<Box<Job>>);
+    Control Watch { job: JobId, hold: Duration } -> JobNews;
 
     /// Asks a job's coordinator how its stage stands.
     Control Inspect { job: JobId, wants_chart: bool } -> Inspection;

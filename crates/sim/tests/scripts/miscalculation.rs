@@ -4,12 +4,16 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
 
+use bytes::Bytes;
 use fastrand::Rng;
+use futures::future::BoxFuture;
 use halocline_catalog::{JobState, Sanction};
+use halocline_engine::Engine;
+use halocline_platform::{Channel, Handler};
 use halocline_sim::{Cluster, Setup, miscalculate, suspects};
 use serde_json::{Value, json};
 
@@ -36,10 +40,6 @@ fn spoil_once(cluster: &Cluster, kind: &'static str, nth: u32) -> impl Fn() -> O
         });
     }
     move || Some(culprit.load(Relaxed)).filter(|&node| node != u32::MAX).map(|node| node as usize)
-}
-
-fn keeps_bricks(cluster: &Cluster, node: usize) -> bool {
-    cluster.machines[node].drive().files().iter().any(|(path, _)| path.starts_with("shards/"))
 }
 
 /// With bricks this large, [`noise`] has so few that every pass is checked.
@@ -109,19 +109,39 @@ fn one_flipped_bit_that_cannot_be_traced_starts_the_job_again_and_blames_nobody(
     }
 }
 
+/// Holds back a node's reports to coordinators while the flag is set.
+struct Reticent(Engine, Arc<AtomicBool>);
+
+impl Handler for Reticent {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let (reply, is_holding) = (self.0.handle(channel, request), self.1.clone());
+        Box::pin(async move {
+            let reply = reply.await;
+            while channel == Channel::Control && is_holding.load(Relaxed) {
+                tokio::time::sleep(SECOND / 10).await;
+            }
+            reply
+        })
+    }
+}
+
 #[test]
 fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
-    let cluster = Cluster::new(few_bricks(0));
+    let is_holding = Arc::new(AtomicBool::new(false));
+    let flag = is_holding.clone();
+    let wrap = move |engine| Arc::new(Reticent(engine, flag.clone())) as Arc<dyn Handler>;
+    let cluster = Cluster::with_handler(few_bricks(0), wrap);
     play(&cluster, async |client, source| {
         let culprit = spoil_once(&cluster, "total", 0);
         client.always_reuse();
-        // The job waits a second for this keeper, so it is cancelled before it draws its balance.
-        let sleeper = (0..7).find(|&node| keeps_bricks(&cluster, node)).unwrap();
-        cluster.pause(sleeper, true);
+        // With no report the coordinator draws no balance, so nobody notices the wrong total.
+        is_holding.store(true, Relaxed);
         let job = client.derive(&source, &cumsum(), "b").await.unwrap();
         cluster.until(|| culprit().is_some()).await;
-        assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
-        cluster.pause(sleeper, false);
+        cluster.sleep(SECOND / 10).await;
+        let cancelled = client.cancel(&job).await;
+        assert_eq!((cancelled.state, cancelled.scrutiny.epoch), (JobState::Cancelled, 0));
+        is_holding.store(false, Relaxed);
         cluster.sleep(SECOND).await;
         let (_, job) = derive(client, &source, &last_days()).await;
         assert_eq!(job.stats.counts["disagreements"], 1);

@@ -1,7 +1,12 @@
-//! Who has which shard. It makes decisions, and does no I/O.
+//! The bookkeeping of one stage: who is working on which shard, and who has finished it.
+//!
+//! It does no I/O, and is given the time. [`ballot`] compares the replicas' results, and
+//! [`reinforce`] finds other nodes for a shard that is short of receipts.
 
 mod ballot;
 mod reinforce;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,10 +14,11 @@ use std::{
 };
 
 use halocline_catalog::Receipt;
-use halocline_core::{BrickId, Counter, Error, NodeId, Peer};
+use halocline_core::{BrickId, Counter, Error, Layout, NodeId, Peer, Region, ReplicaSet};
 use tokio::time::Instant;
 
 use self::ballot::Outline;
+use super::shards::ShardPlan;
 use crate::{
     crosscheck::vote::{Ballot, Decision},
     wire::{Report, Sealed, ShardTask, Suspects, TaskState, Ticket},
@@ -21,15 +27,34 @@ use crate::{
 /// A shard with all its receipts.
 pub struct Finished {
     pub sealed: Sealed,
-    pub holders: Vec<(Peer, Receipt)>,
+    /// One for each copy.
+    pub holders: Vec<Holder>,
+}
+
+/// A node that has synced a shard.
+pub struct Holder {
+    pub peer: Peer,
+    pub receipt: Receipt,
 }
 
 /// Why a run must stop.
 pub enum Halt {
     /// Nodes computed different values, and there is no majority to say which is right.
     Tied(String),
-    /// These shards cannot be finished. Each comes with its unfinished bricks, if not all are.
-    Stuck(Error, Vec<(u32, Option<Vec<BrickId>>)>),
+    /// Some shards cannot be finished.
+    Stuck { error: Error, unfinished: Unfinished },
+}
+
+/// The shards that are short of receipts. Each has its unfinished bricks, unless all of them are.
+pub struct Unfinished(BTreeMap<u32, Option<Vec<BrickId>>>);
+
+impl Unfinished {
+    /// The unfinished bricks of a stage that makes these cells.
+    pub fn bricks(self, layout: &Layout, output: &Region) -> Vec<BrickId> {
+        let mut all = layout.deal(output);
+        let of_shard = |(shard, known): (u32, Option<_>)| known.or_else(|| all.remove(&shard));
+        self.0.into_iter().filter_map(of_shard).flatten().collect()
+    }
 }
 
 /// One node's work on one shard.
@@ -43,7 +68,7 @@ struct Attempt {
 }
 
 struct Shard {
-    replicas: Vec<Peer>,
+    replicas: ReplicaSet,
     first_task: ShardTask,
     attempts: BTreeMap<NodeId, Attempt>,
     /// What each node that computed it found, and the result of that vote.
@@ -53,7 +78,8 @@ struct Shard {
     quickest: Option<Duration>,
 }
 
-struct Node {
+/// What the coordinator knows of one worker.
+struct WorkerState {
     peer: Peer,
     is_down: bool,
     /// Whether the catalog's leader has lost touch with it too.
@@ -76,34 +102,33 @@ pub struct Tally {
     shards: BTreeMap<u32, Shard>,
     /// The shards that are short of receipts from live nodes.
     open: BTreeSet<u32>,
-    nodes: BTreeMap<NodeId, Node>,
+    nodes: BTreeMap<NodeId, WorkerState>,
     started: Instant,
     last_progress: Instant,
 }
 
 impl Tally {
-    /// Gives each shard's task to its first replicas.
+    /// Gives each shard's task to its makers. New attempts are numbered on from `ticket`.
     pub fn new(
         copies: usize,
         suspects: Suspects,
         ticket: Ticket,
-        shards: impl Iterator<Item = (u32, Vec<Peer>, ShardTask)>,
+        plans: Vec<ShardPlan>,
         now: Instant,
     ) -> Self {
-        let (open, nodes) = Default::default();
         let mut tally = Self {
             copies,
             suspects,
             ticket,
             shards: BTreeMap::new(),
-            open,
-            nodes,
+            open: BTreeSet::new(),
+            nodes: BTreeMap::new(),
             started: now,
             last_progress: now,
         };
-        for (index, replicas, task) in shards {
+        for ShardPlan { index, replicas, makers, task } in plans {
             let shard = Shard {
-                replicas: replicas.clone(),
+                replicas,
                 first_task: task.clone(),
                 attempts: BTreeMap::new(),
                 ballot: Ballot::default(),
@@ -112,10 +137,9 @@ impl Tally {
             };
             tally.shards.insert(index, shard);
             tally.open.insert(index);
-            replicas
-                .iter()
-                .take(copies)
-                .for_each(|replica| tally.assign(index, replica, task.clone(), now));
+            for maker in &makers {
+                tally.assign(index, maker, task.clone(), now);
+            }
         }
         tally
     }
@@ -125,8 +149,8 @@ impl Tally {
         self.node(peer).is_down = is_down;
     }
 
-    fn node(&mut self, peer: &Peer) -> &mut Node {
-        self.nodes.entry(peer.id).or_insert_with(|| Node {
+    fn node(&mut self, peer: &Peer) -> &mut WorkerState {
+        self.nodes.entry(peer.id).or_insert_with(|| WorkerState {
             peer: peer.clone(),
             is_down: false,
             is_missed: false,
@@ -177,7 +201,7 @@ impl Tally {
         attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.task.clone()))).collect()
     }
 
-    pub fn last_ticket(&self) -> u64 {
+    pub fn tasks_given(&self) -> u64 {
         self.ticket.1
     }
 
@@ -254,7 +278,7 @@ impl Tally {
         self.nodes[&id].shards.clone().into_iter().for_each(|index| self.recount(index));
     }
 
-    fn live(&self, index: u32) -> impl Iterator<Item = (&Node, &Attempt)> {
+    fn live(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Attempt)> {
         self.shards[&index]
             .attempts
             .iter()
@@ -263,14 +287,14 @@ impl Tally {
     }
 
     /// The live nodes that have the shard as its replicas agreed it to be.
-    fn holders(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
+    fn holders(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Sealed)> {
         let decision = self.shards[&index].decision;
         let sealed = self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)));
         sealed.filter(move |(_, sealed)| decision == Decision::Agreed(Outline::of(sealed)))
     }
 
     /// The holders that count towards a commit.
-    fn receipts(&self, index: u32) -> impl Iterator<Item = (&Node, &Sealed)> {
+    fn receipts(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Sealed)> {
         self.holders(index).filter(|(node, _)| !node.is_void)
     }
 
@@ -296,18 +320,20 @@ impl Tally {
             holders.sort_by_key(|(node, _)| {
                 shard
                     .replicas
+                    .all()
                     .iter()
                     .position(|replica| *replica == node.peer)
                     .unwrap_or(usize::MAX)
             });
             let sealed =
                 holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.reused.len());
-            let receipt = |(node, _): &(&Node, _)| {
-                (node.peer.clone(), Receipt { node: node.peer.id, incarnation: node.incarnation })
+            let holder = |(node, _): &(&WorkerState, _)| Holder {
+                peer: node.peer.clone(),
+                receipt: Receipt { node: node.peer.id, incarnation: node.incarnation },
             };
             let finished = Finished {
                 sealed: sealed.expect("it has holders").clone(),
-                holders: holders[..self.copies].iter().map(receipt).collect(),
+                holders: holders[..self.copies].iter().map(holder).collect(),
             };
             (index, finished)
         };

@@ -6,7 +6,7 @@ use halocline_catalog::{Member, Racks};
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
-use super::{Attempt, Halt, Shard, Tally, is_copy};
+use super::{Attempt, Halt, Shard, Tally, Unfinished, is_copy};
 use crate::{
     timeouts,
     wire::{ShardTask, TaskState},
@@ -76,12 +76,13 @@ impl Tally {
             _ => return None,
         };
         let is_for_anyone = is_copy(&task) || task == ShardTask::Generate;
-        let has_room = is_for_anyone && shard.attempts.len() < shard.replicas.len() + SUBSTITUTES;
+        let has_room =
+            is_for_anyone && shard.attempts.len() < shard.replicas.all().len() + SUBSTITUTES;
         let outsiders = members.iter().filter(|member| {
             member.takes_data() && (has_room || shard.attempts.contains_key(&member.peer.id))
         });
         let is_member = |peer: &&Peer| members.iter().any(|member| member.peer.id == peer.id);
-        let replicas = shard.replicas.iter().filter(|peer| !is_for_anyone || is_member(peer));
+        let replicas = shard.replicas.all().iter().filter(|peer| !is_for_anyone || is_member(peer));
         let candidates =
             replicas.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
         let racks = members.iter().map(|member| (member.peer.id, member.rack.as_deref()));
@@ -103,9 +104,10 @@ impl Tally {
             };
             let load = self.nodes.get(&peer.id).map_or(0, |node| node.copies_asked);
             // The same replicas get the same substitute from job to job, which keeps groups few.
-            let draw = Digest::of_value(&(shard.replicas.first().map(|first| first.id), peer.id));
+            let draw =
+                Digest::of_value(&(shard.replicas.all().first().map(|first| first.id), peer.id));
             let crowds = racks.crowds(peer.id, self.hopes(index));
-            Some(((has_failed, !shard.replicas.contains(peer), crowds, load, draw), peer))
+            Some(((has_failed, !shard.replicas.all().contains(peer), crowds, load, draw), peer))
         });
         ranked.min().map(|(_, peer)| (peer.clone(), task.clone()))
     }
@@ -123,6 +125,7 @@ impl Tally {
         let absent = |shard: &Shard| -> Vec<_> {
             shard
                 .replicas
+                .all()
                 .iter()
                 .filter(|it| self.is_down(it.id))
                 .map(|it| it.addr.clone())
@@ -161,28 +164,6 @@ impl Tally {
                     .cloned(),
             )
         };
-        Halt::Stuck(error, self.open.iter().map(unfinished).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::Report;
-
-    #[test]
-    fn a_replica_that_returns_too_late_to_make_progress_has_been_absent() {
-        let (start, replica) = (Instant::now(), Peer { id: NodeId(1), addr: "n1:1".into() });
-        let shards = [(0, vec![replica.clone()], ShardTask::Compute)];
-        let mut tally = Tally::new(1, <_>::default(), (1, 0), shards.into_iter(), start);
-        tally.lose(replica.id);
-        assert!(
-            tally.report(replica.id, &Report::default(), start + timeouts::STAGE_STUCK).is_ok()
-        );
-        assert!(!tally.is_down(replica.id) && tally.has_been_absent(replica.id));
-
-        let progress = Report { bricks_done: 1, ..Report::default() };
-        assert!(tally.report(replica.id, &progress, start + 2 * timeouts::STAGE_STUCK).is_ok());
-        assert!(!tally.has_been_absent(replica.id));
+        Halt::Stuck { error, unfinished: Unfinished(self.open.iter().map(unfinished).collect()) }
     }
 }

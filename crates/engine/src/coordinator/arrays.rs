@@ -1,0 +1,161 @@
+//! Where a job's arrays are, and so which nodes work on each stage, and with what.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use halocline_catalog::{Catalog, Input, Job, Located, Source, Submission};
+use halocline_core::{Digest, NodeId, Op, Peer, Placement, Result, StageId, Stored};
+
+use super::tally::Finished;
+use crate::{
+    local::{insist, user_number},
+    wire::{Base, Kept, Policy, ReuseCheck, Spec},
+};
+
+/// The hashes of the manifests that one node has, by array and shard.
+pub type Manifests = BTreeMap<(Stored, u32), Digest>;
+
+/// What the workers are told when a stage starts.
+pub struct StageSetup {
+    /// The same for all of them.
+    pub spec: Spec,
+    /// For each node, its own shards of the arrays that the stage reads.
+    pub manifests: BTreeMap<NodeId, Manifests>,
+}
+
+/// A job's sources, and the stages that it has finished.
+#[derive(Default)]
+pub struct Arrays(BTreeMap<Stored, Kept>);
+
+impl Arrays {
+    /// Asks the catalog where a job's sources are, but for the first if that is `known`.
+    pub async fn of_sources(
+        catalog: &Catalog,
+        job: &Submission,
+        mut known: Option<Located>,
+    ) -> Result<Self> {
+        let locate = |(index, source): (usize, &Source)| {
+            let Source { cells, layout, region, .. } = source.clone();
+            let known = known.take();
+            async move {
+                let located = match known {
+                    Some(located) => located,
+                    None => insist(|| catalog.locate(cells, Some(shards_read(job, index)))).await?,
+                };
+                Result::<_>::Ok((Stored::Source(index), Kept { cells, layout, region, located }))
+            }
+        };
+        let locating: Vec<_> = job.input.sources().iter().enumerate().map(locate).collect();
+        Ok(Self(try_join_all(locating).await?.into_iter().collect()))
+    }
+
+    /// Notes where a finished stage's shards are, for later stages to read.
+    pub fn add_stage(&mut self, job: &Submission, cells: StageId, shards: BTreeMap<u32, Finished>) {
+        let holders = |shard: Finished| shard.holders.into_iter().map(|holder| holder.peer);
+        let located = Located {
+            pages: shards.iter().map(|(&index, shard)| (index, shard.sealed.manifest)).collect(),
+            placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
+        };
+        let index = cells.index as usize;
+        let layout = job.layout_of(index).clone();
+        let region = job.program.stages[index].output.clone();
+        self.0.insert(Stored::Stage(index), Kept { cells, layout, region, located });
+    }
+
+    fn placement(&self, array: Stored) -> &Placement {
+        &self.0[&array].located.placement
+    }
+
+    /// Works out what to tell the workers of a stage. All the stages before it must have been added.
+    pub async fn setup(
+        &self,
+        catalog: &Catalog,
+        job: &Job,
+        stage_index: u32,
+        earlier_has_unchecked: bool,
+    ) -> Result<StageSetup> {
+        let (submission, index) = (&job.submission, stage_index as usize);
+        let stage = submission.program.stages[index].clone();
+        let layout = submission.layout_of(index).clone();
+        let mut reads = BTreeSet::new();
+        let mut tables = BTreeMap::new();
+        let mut base = None;
+        // Each shard's work goes to its replicas in the first of these that has the shard.
+        let mut placements: Vec<&Placement> = Vec::new();
+        let located_base;
+        match (&stage.op, &submission.input) {
+            (Op::Formula(formula), _) => {
+                reads = formula.reads();
+                tables.extend(formula.tables().map(|(table, _)| (table, self.0[&table].clone())));
+                placements.extend(reads.iter().map(|&array| self.placement(array)));
+                placements.push(self.placement(Stored::Source(formula.grid)));
+            }
+            (Op::Patch { .. }, Input::Edit { base: version, .. }) => {
+                // The base may have moved since the job was placed.
+                located_base = insist(|| catalog.locate(version.cells, None)).await?;
+                base =
+                    Some(Base { version: *version.clone(), manifests: located_base.pages.clone() });
+                if version.layout == layout {
+                    placements.push(&located_base.placement);
+                }
+                let new_cells = Stored::Stage(index - 1);
+                reads.insert(new_cells);
+                placements.push(self.placement(new_cells));
+            }
+            _ => {}
+        }
+        placements.extend(submission.input.placement());
+        let shards = layout.shards(&stage.extent()).into_iter();
+        let placement: Placement = shards.map(|it| (it, replicas_of(&placements, it))).collect();
+
+        let nodes = placement.nodes().len();
+        let spec = Spec {
+            user: user_number(&submission.user),
+            reuse: submission.reuse,
+            epoch: job.scrutiny.epoch,
+            policy: Policy::new(&job.scrutiny, &stage, &layout, nodes, earlier_has_unchecked),
+            reuse_check: ReuseCheck::of(submission, index),
+            lineage: submission.lineage(stage_index),
+            reads: reads.iter().map(|array| (*array, self.0[array].cells)).collect(),
+            stage,
+            layout,
+            tables,
+            base,
+            placement,
+        };
+        Ok(StageSetup { spec, manifests: self.manifests_by_node(&reads) })
+    }
+
+    fn manifests_by_node(&self, arrays: &BTreeSet<Stored>) -> BTreeMap<NodeId, Manifests> {
+        let mut by_node = BTreeMap::<NodeId, Manifests>::new();
+        for array in arrays {
+            let located = &self.0[array].located;
+            for (&shard, &manifest) in &located.pages {
+                for replica in located.placement.keepers(shard) {
+                    by_node.entry(replica.id).or_default().insert((*array, shard), manifest);
+                }
+            }
+        }
+        by_node
+    }
+}
+
+/// The shards of one of a job's sources that it has any use for.
+pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
+    let layout = &job.input.sources()[source].layout;
+    job.program.reads(source).iter().flat_map(|cells| layout.shards(cells)).collect()
+}
+
+/// A shard's replicas in the first of these placements that has it.
+///
+/// A result that is longer than its source, as one with empty periods can be, reaches shards that
+/// none has. Each of those borrows the replicas of a shard that the source does have.
+fn replicas_of(placements: &[&Placement], shard: u32) -> Vec<Peer> {
+    let borrowed = || {
+        let source = placements.last()?;
+        let turn = (shard as usize).checked_rem(source.shards().count())?;
+        Some(source.keepers(source.shards().nth(turn)?))
+    };
+    let mut choices = placements.iter().map(|placement| placement.keepers(shard));
+    choices.find(|replicas| !replicas.is_empty()).or_else(borrowed).unwrap_or_default()
+}

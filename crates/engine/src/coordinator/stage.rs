@@ -1,0 +1,284 @@
+//! Running one stage: sending each worker its assignment, and hearing its reports.
+//!
+//! An assignment is a long poll. It lists all of a worker's tasks, and the worker answers with a
+//! report once it has news or has held the call for a while. The driver then sends it again. The
+//! [`Tally`] decides what the tasks are; this module only moves messages.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use halocline_catalog::{Job, Receipt};
+use halocline_core::{Counter, NodeId, Peer};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use super::{
+    FanOut,
+    arrays::{Manifests, StageSetup},
+    costs::Costs,
+    observers::{Look, Observers},
+    participants::Participants,
+    shards::ShardPlan,
+    tally::{Finished, Halt, Tally},
+};
+use crate::{
+    chart::{Chart, Shown},
+    local::LocalNode,
+    timeouts,
+    wire::{Forward, Heard, Inspection, Order, Progress, RunId, Setup},
+};
+
+/// What came of running a stage.
+pub struct StageOutcome {
+    /// Every shard with its receipts, or why there are too few.
+    pub result: Result<BTreeMap<u32, Finished>, Halt>,
+    /// The nodes whose copy of some shard lost a vote.
+    pub outvoted: BTreeSet<NodeId>,
+}
+
+/// The parts of a job's driver that a stage uses.
+pub struct StageDriver<'a> {
+    local: &'a LocalNode,
+    job: &'a Job,
+    participants: &'a mut Participants,
+    observers: &'a mut Observers,
+    costs: &'a mut Costs,
+}
+
+/// A stage that is running.
+struct Polling<'a> {
+    driver: StageDriver<'a>,
+    run: RunId,
+    /// The stage's [`Spec`](crate::wire::Spec), serialised once for all workers.
+    spec: Bytes,
+    tally: Tally,
+    polls: BTreeMap<NodeId, Poll>,
+    /// One for each fan-out group that has assignments open.
+    in_flight: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
+    /// How long a worker may be silent before it counts as down.
+    max_silence: Duration,
+}
+
+/// How the polling of one worker stands.
+#[derive(Default)]
+struct Poll {
+    manifests: Manifests,
+    /// The revision of its last report. None if it must be sent the setup.
+    seen: Option<u64>,
+    /// Whether it has reported that it has done all that it was given.
+    is_done: bool,
+    /// Counts the assignments sent to it. The answer to any but the last is ignored.
+    serial: u64,
+}
+
+/// What came of one assignment.
+struct Answer {
+    peer: Peer,
+    serial: u64,
+    heard: Heard,
+}
+
+impl<'a> StageDriver<'a> {
+    pub fn new(
+        local: &'a LocalNode,
+        job: &'a Job,
+        participants: &'a mut Participants,
+        observers: &'a mut Observers,
+        costs: &'a mut Costs,
+    ) -> Self {
+        Self { local, job, participants, observers, costs }
+    }
+
+    /// Runs a stage until each of its shards is synced on enough live nodes, or cannot be.
+    pub async fn run(self, run: RunId, setup: StageSetup, plans: Vec<ShardPlan>) -> StageOutcome {
+        let StageSetup { spec, manifests } = setup;
+        self.observers.set_progress(Progress {
+            stage: run.stage.index,
+            stages: self.job.submission.program.stages.len() as u32,
+            bricks_done: 0,
+            bricks_total: spec.layout.positions(&spec.stage.output).cells(),
+        });
+        self.costs.times.begin(run);
+        let copies = self.local.catalog.copies() as usize;
+        let last_attempt = (self.job.fence, self.participants.tasks_given());
+        let suspects = spec.policy.suspects.clone();
+        let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
+        let mut polling = Polling {
+            driver: self,
+            run,
+            spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
+            tally: Tally::new(copies, suspects, last_attempt, plans, Instant::now()),
+            polls: manifests.into_iter().map(poll).collect(),
+            in_flight: FuturesUnordered::new(),
+            max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
+        };
+        let result = polling.until_finished(spec.placement.nodes()).await;
+        let Polling { driver, tally, .. } = polling;
+        driver.participants.note_end_of_stage(&tally);
+        driver.costs.account.add(Counter::Substitutes, tally.substitutes());
+        StageOutcome { result, outvoted: tally.outvoted() }
+    }
+}
+
+impl Polling<'_> {
+    async fn until_finished(&mut self, nodes: &[Peer]) -> Result<BTreeMap<u32, Finished>, Halt> {
+        let local = self.driver.local;
+        for peer in nodes {
+            self.tally.meet(peer, local.peers.is_silent(peer, self.max_silence));
+        }
+        for group in FanOut::new(local.clone()).groups(nodes, self.max_silence) {
+            self.assign(group, Duration::ZERO);
+        }
+        let mut ticks = interval(timeouts::STAFFING_PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let with_new_tasks = tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    self.publish_progress();
+                    self.tally.reinforce(&local.catalog.members(), Instant::now())?
+                }
+                Some(answers) = self.in_flight.next() => self.hear_group(answers)?,
+                Some(look) = self.driver.observers.next_look() => {
+                    self.show(look);
+                    continue;
+                }
+            };
+            if let Some(shards) = self.tally.finished()? {
+                return Ok(shards);
+            }
+            for peer in with_new_tasks {
+                self.polls.entry(peer.id).or_default().is_done = false;
+                self.assign(vec![peer], Duration::ZERO);
+            }
+        }
+    }
+
+    fn publish_progress(&self) {
+        let progress = self.driver.observers.progress();
+        let bricks_done = self.tally.bricks_done().min(progress.bricks_total);
+        self.driver.observers.set_progress(Progress { bricks_done, ..progress });
+    }
+
+    /// Answers from the reports in hand. They list no bricks unless somebody was watching already.
+    fn show(&mut self, Look { wants_chart, reply }: Look) {
+        let StageDriver { local, job, observers, costs, .. } = &mut self.driver;
+        let chart = (wants_chart && observers.is_watched()).then(|| {
+            let stage = &job.submission.program.stages[self.run.stage.index as usize];
+            let live = self.polls.keys().filter(|&&node| !self.tally.is_down(node));
+            let reports = live.filter_map(|&node| costs.reports.get(&(self.run, node)));
+            let phases = reports.flat_map(|report| report.phases.iter().copied());
+            let shown = Shown::of(&job.submission.layout, &stage.output);
+            Chart::of_reports(shown, local.catalog.copies(), phases)
+        });
+        let stats = costs.so_far(&job.submission);
+        drop(reply.send(Inspection { progress: observers.progress(), stats, chart }));
+        if wants_chart {
+            observers.note_chart_wanted();
+        }
+    }
+
+    /// Takes in a group's answers, and polls it again. It gives the nodes that have new tasks
+    /// because of those answers, which the caller sends at once.
+    fn hear_group(&mut self, answers: Vec<Answer>) -> Result<BTreeSet<Peer>, Halt> {
+        let mut group = Vec::new();
+        for Answer { peer, serial, heard } in answers {
+            if self.polls[&peer.id].serial == serial {
+                self.hear(&peer, heard)?;
+                group.push(peer);
+            }
+        }
+        let (members, now) = (self.driver.local.catalog.members(), Instant::now());
+        let reinforce = |peer: &Peer| self.tally.reinforce_around(peer.id, &members, now);
+        let with_new_tasks: BTreeSet<_> = group.iter().flat_map(reinforce).collect();
+        group.retain(|peer| !with_new_tasks.contains(peer));
+
+        // A node that seems down leaves its group. It must not hold up the others, and it may only
+        // be cut off from their forwarder.
+        let (down, up): (Vec<_>, Vec<_>) =
+            group.into_iter().partition(|peer| self.tally.is_down(peer.id));
+        for peer in down {
+            self.assign(vec![peer], 2 * timeouts::STAFFING_PERIOD);
+        }
+        if up.iter().any(|peer| !self.polls[&peer.id].is_done) {
+            self.assign(up, Duration::ZERO);
+        } else if !up.is_empty() {
+            // From now on the polls only show that they are alive, and a small job ends before that.
+            self.assign(up, timeouts::STAFFING_PERIOD);
+        }
+        Ok(with_new_tasks)
+    }
+
+    fn hear(&mut self, peer: &Peer, heard: Heard) -> Result<(), Halt> {
+        let StageDriver { local, participants, costs, .. } = &mut self.driver;
+        let poll = self.polls.entry(peer.id).or_default();
+        match heard {
+            Heard::Report(report) => {
+                costs.times.hear(peer, false);
+                poll.seen = Some(report.revision);
+                poll.is_done = !report.is_busy();
+                local.platform.host.reached("job.report_heard");
+                let receipt = Receipt { node: peer.id, incarnation: report.incarnation };
+                self.tally.set_void(peer.id, participants.is_refused(receipt));
+                let result = self.tally.report(peer.id, &report, Instant::now());
+                costs.reports.insert((self.run, peer.id), *report);
+                result?;
+            }
+            Heard::Forgotten => {
+                poll.seen = None;
+                poll.is_done = false;
+                self.tally.forget(peer.id);
+            }
+            Heard::Nothing => {}
+            Heard::Down => {
+                costs.times.hear(peer, true);
+                self.tally.lose(peer.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// After a pause, sends a group its tasks as they stand now. That replaces any open assignment.
+    fn assign(&mut self, group: Vec<Peer>, pause: Duration) {
+        let is_group_busy =
+            group.iter().any(|peer| !self.polls.entry(peer.id).or_default().is_done);
+        let mut assignments = Vec::new();
+        let mut pending = Vec::new();
+        for peer in group {
+            let poll = self.polls.entry(peer.id).or_default();
+            poll.serial += 1;
+            // A node that seems down answers at once to show that it is not. So does one that has
+            // finished, or it would delay the receipts of the rest of its group.
+            let must_answer_at_once =
+                self.tally.is_down(peer.id) || (is_group_busy && poll.is_done);
+            let setup = || Setup { spec: Bytes::new(), manifests: poll.manifests.clone() };
+            let assignment = Order {
+                run: self.run,
+                setup: poll.seen.is_none().then(setup),
+                tasks: self.tally.tasks(peer.id),
+                seen: poll.seen,
+                hold: if must_answer_at_once { Duration::ZERO } else { timeouts::REPORT_HOLD },
+                is_watched: self.driver.observers.is_watched(),
+            };
+            self.driver.participants.note_assigned(&peer);
+            pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
+            assignments.push((peer, assignment));
+        }
+        let needs_spec = assignments.iter().any(|(_, assignment)| assignment.setup.is_some());
+        let spec = if needs_spec { self.spec.clone() } else { Bytes::new() };
+        let call = Forward { spec, assignments, max_silence: self.max_silence };
+        let fan_out = FanOut::new(self.driver.local.clone());
+        let account = self.driver.costs.account.clone();
+        let exchange = async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let all_heard = fan_out.send(call, &account).await;
+            pending.into_iter().zip(all_heard).map(|(it, heard)| Answer { heard, ..it }).collect()
+        };
+        self.in_flight.push(exchange.boxed());
+    }
+}

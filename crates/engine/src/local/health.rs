@@ -1,0 +1,200 @@
+//! This node's one opinion on whether each peer is answering. It does no I/O.
+//!
+//! A busy node may take long over an answer, so slowness and silence are told apart. While a call
+//! waits, its peer is pinged. The peer is *silent* from the first ping that goes unanswered until
+//! anything is heard from it.
+//!
+//! Hedges and substitutes get round one slow node, but when all are slow they only add load. So
+//! every timeout is scaled by how long several different peers have just taken over a ping.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use halocline_core::NodeId;
+use tokio::time::Instant;
+
+use crate::timeouts;
+
+/// This many peers can be slow or silent through faults of their own. More means overload.
+const LONE_FAULTS: usize = 3;
+/// The peers whose last round trips are remembered.
+const ROUND_TRIPS_KEPT: usize = 16;
+/// The longest round trip that the plain timeouts allow for.
+const PROMPT: Duration = Duration::from_millis(100);
+const MOST_SCALE: u32 = 16;
+/// A round trip counts for this many times its length, which outlasts the pause between pings.
+const ROUND_TRIP_LIFE: u32 = 10;
+/// A peer has just fallen silent if it has been so for this long.
+const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct PeerHealth {
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The newest first.
+    round_trips: VecDeque<RoundTrip>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Contact {
+    heard: Option<Instant>,
+    silent_since: Option<Instant>,
+    /// When the last ping left, if it is still open.
+    pinged: Option<Instant>,
+}
+
+struct RoundTrip {
+    peer: NodeId,
+    took: Duration,
+    expires: Instant,
+}
+
+/// A ping that the caller must send, and then pass to [`PeerHealth::end_ping`].
+#[derive(Clone, Copy)]
+pub struct OpenPing {
+    peer: NodeId,
+    sent: Instant,
+    /// Whether the peer had left an earlier ping unanswered.
+    pub is_repeat: bool,
+}
+
+impl PeerHealth {
+    fn contact(&self, peer: NodeId) -> Contact {
+        self.contacts.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// What a timeout should be at present.
+    pub fn scale(&self, plain: Duration) -> Duration {
+        let now = Instant::now();
+        let slow = self.round_trips.iter().filter(|trip| trip.took > PROMPT && trip.expires > now);
+        let mut slow: Vec<_> = slow.map(|trip| trip.took).collect();
+        slow.sort_unstable();
+        match slow.iter().nth_back(LONE_FAULTS) {
+            Some(took) => plain.mul_f64(took.div_duration_f64(PROMPT)),
+            None => plain,
+        }
+    }
+
+    /// Whether a scaled timeout has passed since some event, or the event has never happened.
+    fn is_overdue(&self, event: Option<Instant>, plain: Duration) -> bool {
+        event.is_none_or(|at| at.elapsed() >= self.scale(plain))
+    }
+
+    pub fn note_heard(&mut self, peer: NodeId) {
+        let contact = self.contacts.entry(peer).or_default();
+        contact.heard = Some(Instant::now());
+        contact.silent_since = None;
+    }
+
+    /// Whether a peer has left pings unanswered for this long.
+    pub fn is_silent_for(&self, peer: NodeId, plain: Duration) -> bool {
+        let since = self.contact(peer).silent_since;
+        since.is_some() && self.is_overdue(since, plain)
+    }
+
+    /// Whether a peer has been heard so lately that this outweighs the catalog's doubts about it.
+    pub fn was_just_heard(&self, peer: NodeId) -> bool {
+        !self.is_overdue(self.contact(peer).heard, timeouts::PING_AGAIN_AFTER)
+    }
+
+    /// Whether so many peers have just fallen silent that the cause is overload, as when a large job
+    /// opens all its connections.
+    pub fn are_many_silent(&self) -> bool {
+        let lately = JUST_SILENT.start..self.scale(JUST_SILENT.end);
+        let silences = self.contacts.values().filter_map(|contact| contact.silent_since);
+        silences.filter(|since| lately.contains(&since.elapsed())).count() > LONE_FAULTS
+    }
+
+    /// Starts a ping if one is due. The peer counts as silent until it is next heard.
+    pub fn begin_ping(&mut self, peer: NodeId) -> Option<OpenPing> {
+        let Contact { heard, pinged, silent_since } = self.contact(peer);
+        if !self.is_overdue(heard, timeouts::PING_AFTER)
+            || !self.is_overdue(pinged, timeouts::PING_AGAIN_AFTER)
+        {
+            return None;
+        }
+        let sent = Instant::now();
+        let contact =
+            Contact { heard, pinged: Some(sent), silent_since: silent_since.or(Some(sent)) };
+        self.contacts.insert(peer, contact);
+        Some(OpenPing { peer, sent, is_repeat: silent_since.is_some() })
+    }
+
+    pub fn end_ping(&mut self, ping: OpenPing, was_answered: bool) {
+        if was_answered {
+            self.note_round_trip(ping.peer, ping.sent.elapsed());
+        }
+        self.contacts.entry(ping.peer).or_default().pinged.take_if(|last| *last == ping.sent);
+    }
+
+    fn note_round_trip(&mut self, peer: NodeId, took: Duration) {
+        let took = took.min(MOST_SCALE * PROMPT);
+        self.round_trips.retain(|trip| trip.peer != peer);
+        self.round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+        let expires = Instant::now() + ROUND_TRIP_LIFE * took;
+        self.round_trips.push_front(RoundTrip { peer, took, expires });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn after(trips: impl IntoIterator<Item = (u64, Duration)>) -> PeerHealth {
+        let mut health = PeerHealth::default();
+        trips.into_iter().for_each(|(peer, took)| health.note_round_trip(NodeId(peer), took));
+        health
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_slow_peers_stretch_nothing() {
+        assert_eq!(after((0..100).map(|ping| (ping % 3, SECOND))).scale(SECOND), SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_slow_peers_stretch_timeouts_within_a_bound() {
+        let slow = |took| after((0..4).map(move |peer| (peer, took)));
+        assert_eq!(slow(5 * PROMPT).scale(SECOND), 5 * SECOND);
+        assert_eq!(slow(60 * SECOND).scale(SECOND), MOST_SCALE * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn prompt_answers_or_time_end_the_stretch() {
+        let slow = (0..4).map(|peer| (peer, SECOND));
+        let recovered = after(slow.clone().chain((4..20).map(|peer| (peer, PROMPT))));
+        assert_eq!(recovered.scale(SECOND), SECOND);
+        let forgotten = after(slow);
+        tokio::time::sleep(ROUND_TRIP_LIFE * SECOND).await;
+        assert_eq!(forgotten.scale(SECOND), SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_silent_from_its_first_unanswered_ping_until_it_is_heard() {
+        let (mut health, peer) = (PeerHealth::default(), NodeId(1));
+        assert!(!health.is_silent_for(peer, Duration::ZERO));
+        assert!(!health.begin_ping(peer).unwrap().is_repeat);
+        assert!(health.begin_ping(peer).is_none());
+        tokio::time::sleep(timeouts::PING_AGAIN_AFTER).await;
+        assert!(health.begin_ping(peer).unwrap().is_repeat);
+        assert!(health.is_silent_for(peer, timeouts::PING_AGAIN_AFTER));
+        health.note_heard(peer);
+        assert!(!health.is_silent_for(peer, Duration::ZERO) && health.was_just_heard(peer));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_peers_that_fall_silent_together_mean_overload_for_a_while() {
+        let mut health = PeerHealth::default();
+        for peer in 0..=LONE_FAULTS as u64 {
+            assert!(!health.are_many_silent());
+            health.begin_ping(NodeId(peer));
+            tokio::time::sleep(JUST_SILENT.start).await;
+        }
+        assert!(health.are_many_silent());
+        tokio::time::sleep(JUST_SILENT.end).await;
+        assert!(!health.are_many_silent());
+    }
+}
