@@ -117,7 +117,7 @@ async fn answer(api: &Api, question: &[u8]) -> Result<Digest> {
     );
     match postcard::from_bytes::<Task>(task)?.repeat(api).await {
         // To refuse what the other node accepted is a result too, and counts as a vote.
-        Err(refusal) if refusal.kind == ErrorKind::Invalid => {
+        Err(refusal) if matches!(refusal.kind, ErrorKind::Invalid | ErrorKind::Internal) => {
             Ok(Digest::of(refusal.message.as_bytes()))
         }
         outcome => outcome,

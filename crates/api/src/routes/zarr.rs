@@ -124,7 +124,8 @@ fn ranged(bytes: Bytes, range: Option<Range>) -> Response {
 }
 
 fn refusal(mut error: Error) -> Response {
-    if !matches!(error.kind, ErrorKind::Gone | ErrorKind::Denied | ErrorKind::Invalid) {
+    use ErrorKind::{Denied, Gone, Internal, Invalid};
+    if !matches!(error.kind, Gone | Denied | Invalid | Internal) {
         error.kind = ErrorKind::Unavailable;
     }
     let printable = |c: char| if c.is_ascii_graphic() { c } else { ' ' };

@@ -106,7 +106,7 @@ impl State {
     }
 
     fn stale_receipts(&self, shards: &BTreeMap<u32, FinishedShard>) -> Result<Vec<NodeId>> {
-        ensure!(!shards.is_empty(), Invalid, "a commit needs at least one shard");
+        ensure!(!shards.is_empty(), Internal, "a commit needs at least one shard");
         let copies = self.copies as usize;
         for (index, shard) in shards {
             ensure!(
