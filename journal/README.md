@@ -11,6 +11,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Protecting an output](protection.md) | Three keepers each compute it |
 | [A node that miscalculates](miscalculation.md) | A witness repeats what one node computes, and an epoch voids kept work |
 | [The shape of the engine](engine-shape.md) | Five parts over one shared node, with imports one way |
+| [The shape of the worker](worker-shape.md) | A pass with no I/O, one maker for each kind of stage, and one plan for each brick |
 | [A fourth copy](fourth-copy.md) | No |
 | [Slow nodes](pace.md) | They get less of a new array |
 | [Orders to many nodes](squads.md) | Through at most 32 relays |
