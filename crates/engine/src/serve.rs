@@ -39,7 +39,7 @@ impl Engine {
             }
             Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
-            Message::GetFace(call) => reply(call, |call| self.worker.serve_face(call)).await,
+            Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
             Message::GetDigest(call) => reply(call, |call| self.witnesses.answer(call)).await,

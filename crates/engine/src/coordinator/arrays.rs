@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use halocline_catalog::{Catalog, Input, Job, Located, Source, Submission};
-use halocline_core::{Digest, NodeId, Op, Peer, Placement, Result, StageId, Stored};
+use halocline_core::{Digest, NodeId, Op, Peer, Placement, Program, Result, StageId, Stored};
 
 use super::tally::Finished;
 use crate::{
@@ -98,9 +98,8 @@ impl Arrays {
                 if version.layout == layout {
                     placements.push(&located_base.placement);
                 }
-                let new_cells = Stored::Stage(index - 1);
-                reads.insert(new_cells);
-                placements.push(self.placement(new_cells));
+                reads.insert(Program::NEW_CELLS);
+                placements.push(self.placement(Program::NEW_CELLS));
             }
             _ => {}
         }

@@ -90,7 +90,7 @@ calls! {
     Control Inspect { job: JobId, wants_chart: bool } -> Inspection;
 
     /// Asks for a total, a carry, or a reduction's results.
-    Bulk GetFace { run: RunId, tree: Tree, term: Term } -> (PackedPartial, Counters), CarryBytesSent;
+    Bulk GetPartial { run: RunId, tree: Tree, term: Term } -> (PackedPartial, Counters), CarryBytesSent;
 
     /// Asks for cells at the edge of a brick of a stencil's input: the fingerprints of all of
     /// them, and the cells themselves at some `times`.

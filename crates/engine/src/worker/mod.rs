@@ -42,7 +42,7 @@ use crate::{
     reader::Reader,
     replicator::Replicator,
     wire::{
-        GetFace, GetHalo, GetImported, GetOpinion, HaloReply, Opinion, Order, PackedPartial,
+        GetHalo, GetImported, GetOpinion, GetPartial, HaloReply, Opinion, Order, PackedPartial,
         Parcel, Release, Report,
     },
 };
@@ -101,7 +101,10 @@ impl Worker {
         Ok(())
     }
 
-    pub(crate) async fn serve_face(&self, call: GetFace) -> Result<(PackedPartial, Counters)> {
+    pub(crate) async fn serve_partial(
+        &self,
+        call: GetPartial,
+    ) -> Result<(PackedPartial, Counters)> {
         let run = self.runs.wait_for(call.run).await?;
         let partial = run.maker().exchange()?.serve_partial(call.tree, call.term).await?;
         Ok((partial, run.take_exchange_counts()))

@@ -16,7 +16,7 @@ use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator,
 use crate::{
     crosscheck::{Claim, Cost, Role},
     timeouts,
-    wire::{GetFace, Partial, Portion, Subject, Term, Tree},
+    wire::{GetPartial, Partial, Portion, Subject, Term, Tree},
     worker::inputs::hash_lanes,
 };
 
@@ -109,7 +109,7 @@ impl<'a> ColumnTree<'a> {
             }
             nodes.rotate_left(1);
         }
-        let call = GetFace { run: context.id, tree: self.tree, term };
+        let call = GetPartial { run: context.id, tree: self.tree, term };
         let (packed, counts) = context.local.peers.any(nodes, &call, max_wait, account).await?;
         account.merge(&counts);
         let dtype = partials::dtype(&self.exchange.plan, self.tree.operator, term);
