@@ -3,8 +3,8 @@
     python benchmarks/cpu.py target/release/halocline --dir /var/tmp
 
 Times are milliseconds in user space plus those in the kernel, averaged over the runs. The source
-is in the page cache. The node keeps the only copy, so it also reads every total and rim itself,
-where each of three keepers would read a third.
+is in the page cache. The node keeps the only copy, so it also reads every total and boundary
+itself, where each of three replicas would read a third.
 """
 
 import argparse

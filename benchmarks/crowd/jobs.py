@@ -31,7 +31,7 @@ def run(lab: Lab, nodes: int) -> None:
     os.kill(stopped, signal.SIGSTOP)
     for pid in killed:
         os.kill(pid, signal.SIGKILL)
-    # Three faults are one too many if they are a shard's keepers, which is rare among hundreds.
+    # Three faults are one too many if they are a shard's replicas, which is rare among hundreds.
     until(lambda: lab.call("jobs?limit=1")[0]["state"] != "running")
     os.kill(stopped, signal.SIGCONT)
     show(lab, running)

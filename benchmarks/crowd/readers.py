@@ -18,13 +18,13 @@ def run(lab: Lab, readers: int) -> None:
     lab.job("generate", output="fresh", dims=["time", "x"], shape=SHAPE)
     with meter.costs(f"{readers} readers", lab.leader()):
         asyncio.run(read_all(lab, readers))
-    # Only a keeper has a shard.
-    keepers = {shard.parents[1].name for shard in lab.folder.glob("node*/shards/*")}
-    pids = [int((lab.folder / f"{keeper}.pid").read_text()) for keeper in sorted(keepers)]
+    # Only a replica has a shard.
+    replicas = {shard.parents[1].name for shard in lab.folder.glob("node*/shards/*")}
+    pids = [int((lab.folder / f"{replica}.pid").read_text()) for replica in sorted(replicas)]
     for pid in pids:
         sent = sum(meter.connections(pid).values(), Counter[str]())["bytes_sent"] / 1e6
         print(
-            f"a keeper sent {sent:.0f} MB, and peaked at {meter.memory_mib(pid, 'VmHWM'):.0f} MiB"
+            f"a replica sent {sent:.0f} MB, and peaked at {meter.memory_mib(pid, 'VmHWM'):.0f} MiB"
         )
     time.sleep(25)
     print(

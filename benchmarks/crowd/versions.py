@@ -29,7 +29,7 @@ def run(lab: Lab, versions: int) -> None:
     start = time.monotonic()
     asyncio.run(store(lab, versions))
     print(f"{versions} versions stored in {time.monotonic() - start:.0f} s")
-    # Keepers remember each job of that burst until its lease ends.
+    # Replicas remember each job of that burst until its lease ends.
     time.sleep(LEASE_SECONDS)
     latencies(lab, leader, f"{versions} versions")
     with meter.costs("ls", leader):

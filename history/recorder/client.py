@@ -7,7 +7,7 @@ import time
 from history.log import Call, Json
 from history.recorder import inputs
 from history.recorder.memory import Memory
-from history.recorder.plans import Draft, stand_in
+from history.recorder.plans import Draft, dummy
 from history.recorder.session import Session, Shared
 
 _LONG = {"dims": inputs.DIMS, "shape": [40_000, 1, 1], "chunks": [2, 1, 1], "dtype": "float32"}
@@ -83,8 +83,8 @@ class Client(Session):
         other, found = self.known_array(), None
         if other and other["name"] != source["name"]:
             theirs = self.attempt("labels", pin(other))
-            found = (other, stand_in(other, theirs.reply)) if theirs.ok else None
-        return Draft(self.rng, stand_in(source, labels.reply), found).draw(self.next_kind)
+            found = (other, dummy(other, theirs.reply)) if theirs.ok else None
+        return Draft(self.rng, dummy(source, labels.reply), found).draw(self.next_kind)
 
     def next_kind(self) -> str:
         return self.memory.next_kind()

@@ -1,4 +1,4 @@
-"""Random requests. Each step is tried on a stand-in for the source, and left out if refused."""
+"""Random requests. Each step is tried on a dummy for the source, and left out if refused."""
 
 import random
 from collections.abc import Callable
@@ -18,13 +18,13 @@ _PLAIN = ["cumsum"] * 3 + ["smooth"] * 3 + ["cummax", "cummin", "ffill", "bfill"
 _GROUPS = [*PARTS, *PERIODS, *["month", "dayofyear"] * 4]
 
 
-def stand_in(array: Json, labels: Json) -> Array:
+def dummy(array: Json, labels: Json) -> Array:
     cells = np.ones(array["shape"], array["dtype"])
     return Array(cells, array["dims"], array["chunks"], array["grid_origin"], coords_of(labels))
 
 
 class Draft:
-    """One request. It opens `other`, which is a version and its stand-in, at most once."""
+    """One request. It opens `other`, which is a version and its dummy, at most once."""
 
     def __init__(self, rng: random.Random, source: Array, other: tuple[Json, Array] | None) -> None:
         self._rng, self._other = rng, other

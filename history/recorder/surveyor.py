@@ -11,7 +11,7 @@ from history.recorder import inputs
 from history.recorder.client import pin
 from history.recorder.files import Porter
 from history.recorder.grower import Grower
-from history.recorder.plans import stand_in
+from history.recorder.plans import dummy
 from history.reference import Overflow, Refused, Unfit, run
 from history.reference.reductions import FOLDS
 
@@ -113,7 +113,7 @@ class Surveyor(Grower, Porter):
         if any(step["op"] == "open" for step in steps):
             return False
         try:
-            run(stand_in(source, self.call("labels", pin(source)).reply), steps)
+            run(dummy(source, self.call("labels", pin(source)).reply), steps)
         except (Refused, Overflow, Unfit):
             return False
         return True

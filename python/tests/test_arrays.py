@@ -38,7 +38,7 @@ def test_masked_cells_are_missing(client: halocline.Client, dtype: str, stored: 
     assert_same(client.put(fresh(), values).read(), np.array([1, N, 3], stored))
 
 
-def test_a_large_read_comes_in_parts_though_a_keeper_is_dead(own_cluster: Cluster) -> None:
+def test_a_large_read_comes_in_parts_though_a_replica_is_dead(own_cluster: Cluster) -> None:
     values = np.arange(150 * 2 * 190 * 300, dtype=np.int32).reshape(150, 2, 190, 300)
     client = halocline.connect(own_cluster.dir)
     whole = client.put("whole", values, ["t", "z", "y", "x"], (7, 2, 190, 110))

@@ -12,8 +12,8 @@ from .recipes import CHAIN, RECIPES, Plain
 
 #: It holds some coast.
 SAMPLE = {"lat": slice(80, 104), "lon": slice(164, 196)}
-#: Smoothing and a derivative look this far, so the sample's rim is left out.
-RIM = 4
+#: Smoothing and a derivative look this far, so the sample's margin is left out.
+MARGIN = 4
 #: Of the largest value. Dask's sums are in float32.
 TOLERANCE = 1e-3
 
@@ -24,7 +24,7 @@ def check(root: str, line: str, read: Callable[[sea.Ranges], NDArray[Any]]) -> N
     inputs = [sea.read(root, name, SAMPLE).astype(np.float64) for name in recipe.inputs]
     with xr.set_options(use_flox=False):
         whole = recipe.function(Plain(), *inputs).transpose(*inputs[0].dims).values
-    expected, found = (it[..., RIM:-RIM, RIM:-RIM] for it in (whole, read(SAMPLE)))
+    expected, found = (it[..., MARGIN:-MARGIN, MARGIN:-MARGIN] for it in (whole, read(SAMPLE)))
     assert found.dtype == recipe.dtype
     assert len(np.unique(expected)) > 20
     if line in ("anomaly-total", "year-to-date", "cumsum", "chain"):

@@ -70,7 +70,7 @@ function describe(job) {
     ["Read", bytes("bytes_read")],
     ["Written", bytes("bytes_written")],
     ["Sent", bytes("bytes_sent")],
-    ["Stand-ins", stats.stand_ins > 0 && number(stats.stand_ins)],
+    ["Substitutes", stats.stand_ins > 0 && number(stats.stand_ins)],
   ]);
 }
 

@@ -101,7 +101,8 @@ function safety({ losses_tolerable: losses, copies, ...each }) {
 /** @param {Status} status */
 function repair({ settled, repair_bytes, move_bytes, groups_filling }) {
   if (settled) return tile("Repair", "good", "Settled", "Every copy is on a live node");
-  const detail = `${counted(groups_filling, "group")} filling, ${size(move_bytes)} to move`;
+  const sets = counted(groups_filling, "replica set");
+  const detail = `${sets} under repair, ${size(move_bytes)} to move`;
   if (repair_bytes > 0) return tile("Repair", "warn", `${size(repair_bytes)} to mend`, detail);
   return tile("Repair", "busy", groups_filling > 0 ? "Checking" : "Moving", detail);
 }

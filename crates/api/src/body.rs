@@ -5,7 +5,7 @@ use futures::StreamExt;
 use halocline_core::{Result, ensure, error};
 use halocline_engine::{Engine, Reservation};
 
-use crate::server::PATIENCE;
+use crate::server::CLIENT_TIMEOUT;
 
 /// A body this small takes no more than its connection's own buffers. It skips the budget, so that
 /// a submit or a cancel never queues behind uploads.
@@ -27,7 +27,9 @@ pub async fn receive(
     let mut bytes = Vec::with_capacity(declared.unwrap_or(0) as usize);
     let mut pieces = body.into_data_stream();
     let stalled = |_| error!(Unavailable, "the request's body stopped arriving; send it again");
-    while let Some(piece) = tokio::time::timeout(PATIENCE, pieces.next()).await.map_err(stalled)? {
+    while let Some(piece) =
+        tokio::time::timeout(CLIENT_TIMEOUT, pieces.next()).await.map_err(stalled)?
+    {
         let piece = piece.map_err(|cause| error!(Invalid, "the body is cut short: {cause}"))?;
         ensure!((bytes.len() + piece.len()) as u64 <= most, Invalid, "{}", too_long());
         bytes.extend_from_slice(&piece);

@@ -19,12 +19,12 @@ use crate::{Api, rate::Rates, routes, sessions::Sessions};
 /// Open connections. Further ones wait.
 const CONNECTIONS: usize = 8192;
 /// How long a client may keep a connection, or room in the memory budget, without moving a byte.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a connection that has had its last answer is still read from.
 const LINGER: Duration = Duration::from_secs(10);
 
-/// Serves the API to `clients` until the node is parting and has answered those that it has. Each
-/// user may make `request_rate` requests a second.
+/// Serves the API to `clients` until the node is shutting down and has answered those that it has.
+/// Each user may make `request_rate` requests a second.
 pub async fn serve(
     engine: Engine,
     gateway: Gateway,
@@ -48,7 +48,7 @@ pub async fn serve(
             arrival = arrival => arrival,
         };
         let mut stream = TimeoutWriter::new(stream);
-        stream.set_timeout(Some(PATIENCE));
+        stream.set_timeout(Some(CLIENT_TIMEOUT));
         let service = TowerToHyperService::new(router.clone());
         let catalog = catalog.clone();
         tokio::spawn(async move {
@@ -57,7 +57,7 @@ pub async fn serve(
                 let mut connection = pin!(
                     http1::Builder::new()
                         .timer(TokioTimer::new())
-                        .header_read_timeout(PATIENCE)
+                        .header_read_timeout(CLIENT_TIMEOUT)
                         .serve_connection(TokioIo::new(stream.as_mut()), service)
                 );
                 select! {

@@ -155,7 +155,9 @@ impl Client {
                 Ok(body) => return Ok(body),
                 // The node is well, and moving to another would only spread the flood.
                 Err(Miss::Limited(cause, wait)) => {
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.patience {
+                    if first_failure.get_or_insert_with(Instant::now).elapsed()
+                        >= self.retry_timeout
+                    {
                         return Err(cause);
                     }
                     sleep(wait.mul_f64(1.0 + fastrand::f64())).await;
@@ -181,7 +183,7 @@ impl Client {
             let failing = first_failure.get_or_insert_with(Instant::now).elapsed();
             let is_certain = stranger.is_some() || start.elapsed() < PING;
             let is_down = all_failed && !self.nodes.has_answered() && is_certain;
-            if is_down || refusals.len() == REFUSALS || failing >= self.patience {
+            if is_down || refusals.len() == REFUSALS || failing >= self.retry_timeout {
                 // A node's own account says more than another's silence.
                 let cause = refusals.pop().or(stranger).or(silence);
                 return Err(cause.expect("the last attempt failed"));

@@ -57,7 +57,7 @@ pub struct Client {
     token: Arc<str>,
     nodes: Arc<Nodes>,
     connections: Arc<Connections>,
-    patience: Duration,
+    retry_timeout: Duration,
     /// Whether it asks the cluster for its other nodes.
     learns: bool,
 }
@@ -99,7 +99,7 @@ impl Client {
             token: token.into(),
             nodes: Arc::new(Nodes::new(urls)?),
             connections: Arc::new(Connections::new(token)),
-            patience: Duration::from_secs(30),
+            retry_timeout: Duration::from_secs(30),
             learns: true,
         })
     }
@@ -108,12 +108,12 @@ impl Client {
     pub fn for_token(&self, token: &str) -> Result<Self> {
         let client = Self::new(self.nodes.shuffled(), token)?;
         client.nodes.begin_refresh();
-        Ok(client.with_patience(self.patience))
+        Ok(client.with_retry_timeout(self.retry_timeout))
     }
 
     /// Sets how long a call keeps trying after its first failure. The default is 30 seconds.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
     }
 
     /// Has it ignore `HTTPS_PROXY` and the like.

@@ -159,34 +159,34 @@ mod tests {
     #[test]
     fn each_node_is_tried_before_any_is_tried_again() {
         let nodes = Nodes::new(["https://a:1", "https://b:1"]).unwrap();
-        let (keeper, start) = (parse("https://keeper:1").unwrap(), Instant::now());
+        let (replica, start) = (parse("https://replica:1").unwrap(), Instant::now());
         let attempt = |_| {
-            let url = nodes.pick(std::slice::from_ref(&keeper));
+            let url = nodes.pick(std::slice::from_ref(&replica));
             (url.host_str().unwrap().to_owned(), nodes.failed(&url, start))
         };
         let tried: Vec<_> = (0..4).map(attempt).collect();
-        let expected = [("keeper", false), ("a", false), ("b", true), ("keeper", true)];
+        let expected = [("replica", false), ("a", false), ("b", true), ("replica", true)];
         assert_eq!(tried, expected.map(|(host, all)| (host.to_owned(), all)));
     }
 
     #[test]
     fn a_node_that_fails_any_call_is_left_for_the_next_that_answers() {
         let nodes = Nodes::new(["https://a:1", "https://b:1"]).unwrap();
-        let [a, keeper] = ["https://a:1", "https://keeper:1"].map(|url| parse(url).unwrap());
+        let [a, replica] = ["https://a:1", "https://replica:1"].map(|url| parse(url).unwrap());
         nodes.answered(&a);
-        nodes.answered(&keeper);
+        nodes.answered(&replica);
         assert_eq!(nodes.current(), a);
         nodes.failed(&a, Instant::now());
-        nodes.answered(&keeper);
+        nodes.answered(&replica);
         nodes.answered(&a);
-        assert_eq!([nodes.current(), nodes.pick(&[])], [keeper.clone(), keeper]);
+        assert_eq!([nodes.current(), nodes.pick(&[])], [replica.clone(), replica]);
     }
 
     #[test]
     fn a_key_keeps_its_node_and_keys_spread() {
         let nodes = Nodes::new(["https://a:1"]).unwrap();
-        let keepers = ["https://b:1", "https://c:1", "https://d:1"].map(String::from);
-        let firsts = || (0..200).map(|key| nodes.usable_for(key, &keepers).remove(0));
+        let replicas = ["https://b:1", "https://c:1", "https://d:1"].map(String::from);
+        let firsts = || (0..200).map(|key| nodes.usable_for(key, &replicas).remove(0));
         assert!(firsts().eq(firsts()));
         assert_eq!(firsts().collect::<std::collections::HashSet<_>>().len(), 3);
     }

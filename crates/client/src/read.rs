@@ -1,4 +1,4 @@
-//! Cells out: in parts, several at a time, and where possible straight from their keepers.
+//! Cells out: in parts, several at a time, and where possible straight from their replicas.
 
 use std::sync::Arc;
 
@@ -63,7 +63,7 @@ impl Client {
     async fn route(&self, array: &ArrayInfo, region: &Region) -> Result<Vec<(Region, Vec<Url>)>> {
         let call = about(array, Method::GET, "parts").query("box", Ranges::from(region));
         let mut parts: Vec<Part> = self.json(call).await?;
-        // Neighbours share a keeper and a stripe.
+        // Neighbours share a replica and a stripe.
         fastrand::shuffle(&mut parts);
         let route = |part: &Part| {
             let cells = Region::from(&part.ranges);

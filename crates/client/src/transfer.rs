@@ -89,7 +89,7 @@ impl Client {
         self.json(Call::post(&["uploads"]).json(request)).await
     }
 
-    /// Takes each part from `source`, and sends it to one of its keepers. Tells `sent` of each.
+    /// Takes each part from `source`, and sends it to one of its replicas. Tells `sent` of each.
     /// Returns the job once it has ended, or cancels it on an error.
     pub async fn upload(
         &self,

@@ -16,7 +16,7 @@ const INTERPOLATION: u32 = 2;
 /// is made where that brick of the grid is kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Formula {
-    /// The job's source whose layout and keepers the stage has.
+    /// The index of the job's source from which the stage takes its layout and its replicas.
     pub grid: usize,
     /// Each comes after its inputs, and feeds the last, which is stored.
     pub nodes: Vec<Node>,
@@ -54,7 +54,7 @@ pub enum Action {
     Reduce(Reduce),
 }
 
-/// An array on the keepers' disks.
+/// An array on the replicas' disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stored {
     /// One of the versions that the job reads.

@@ -49,7 +49,7 @@ pub struct StageId {
     pub index: u32,
 }
 
-/// The bricks of one stage's output that are kept together, with the page that lists them.
+/// The bricks of one stage's output that are kept together, with the manifest that lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId {
     /// The stage that made them.

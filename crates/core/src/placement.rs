@@ -1,4 +1,4 @@
-//! Which nodes keep which shards.
+//! Which nodes store which shards.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Peer, ReplicaSet};
 
-/// The keepers of some shards, best first. Each node is spelled out once, to keep orders small.
+/// The replicas of some shards, best first. Each node's address is stored once, to keep
+/// assignments small.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     nodes: Vec<Peer>,
@@ -29,7 +30,7 @@ impl Placement {
         ReplicaSet::new(self.keepers(shard), copies)
     }
 
-    /// A shard's keepers.
+    /// A shard's replicas.
     pub fn keepers(&self, shard: u32) -> Vec<Peer> {
         let places = self.shards.get(&shard).into_iter().flatten();
         places.map(|&place| self.nodes[place as usize].clone()).collect()
@@ -39,15 +40,15 @@ impl Placement {
 impl<K: IntoIterator<Item = Peer>> FromIterator<(u32, K)> for Placement {
     fn from_iter<I: IntoIterator<Item = (u32, K)>>(shards: I) -> Self {
         let (mut placement, mut places) = (Self::default(), BTreeMap::new());
-        for (shard, keepers) in shards {
-            let keepers = keepers.into_iter().map(|peer| {
+        for (shard, replicas) in shards {
+            let replicas = replicas.into_iter().map(|peer| {
                 *places.entry(peer.id).or_insert_with(|| {
                     placement.nodes.push(peer);
                     placement.nodes.len() as u32 - 1
                 })
             });
-            let keepers = keepers.collect();
-            placement.shards.insert(shard, keepers);
+            let replicas = replicas.collect();
+            placement.shards.insert(shard, replicas);
         }
         placement
     }

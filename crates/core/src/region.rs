@@ -187,7 +187,7 @@ struct Loop {
 fn copy_runs<T: Copy>(loops: &[Loop], run: usize, source: &[T], target: &mut [T]) {
     match loops {
         [] => target[..run].copy_from_slice(&source[..run]),
-        // A constant length turns the copy of a one-cell rim into a single move.
+        // A constant length turns the copy of a one-cell boundary into a single move.
         [rows] if run == 4 => copy_rows(rows, 4, source, target),
         [rows] if run == 8 => copy_rows(rows, 8, source, target),
         [rows] => copy_rows(rows, run, source, target),

@@ -38,7 +38,7 @@ pub const TARGETS: [Target; 10] = {
         of("pieces", wire::pieces, wire::piece_seeds),
         of("tiles", storage::tile, storage::tile_seeds),
         of("bricks", storage::brick, storage::brick_seeds),
-        of("pages", storage::page, storage::page_seeds),
+        of("pages", storage::manifest, storage::manifest_seeds),
         of("records", halocline_catalog::parses_as_record, catalog::record_seeds),
         of("catalog", catalog::files, catalog::file_seeds),
         Target { is_json: true, ..of("plans", plans::plan, plans::plan_seeds) },

@@ -110,7 +110,7 @@ fn with_files<T>(files: &[(&str, &[u8])], work: impl AsyncFnOnce(Store, &Machine
 /// Paths and contents.
 pub type Files = Vec<(String, Vec<u8>)>;
 
-/// A shard of one brick, which its page lists twice, and a file of totals.
+/// A shard of one brick, which its manifest lists twice, and a file of totals.
 static SOUND: LazyLock<(Entry, Files)> = LazyLock::new(|| {
     let build = async |store: Store, machine: &Machine| {
         let mut draft = Draft::new(&store, SHARD, DType::UInt8, tiling(), &account()).await?;
@@ -164,12 +164,12 @@ pub fn brick_seeds(_: &mut Rng) -> Vec<Vec<u8>> {
     vec![SOUND.1[0].1.clone()]
 }
 
-/// The bytes as a page under their own hash, as a file of totals, and as a brick's name.
-pub fn page(bytes: &[u8]) -> bool {
+/// The bytes as a manifest under their own hash, as a file of totals, and as a brick's name.
+pub fn manifest(bytes: &[u8]) -> bool {
     let hash = Digest::of(bytes);
     let name = String::from_utf8_lossy(bytes).replace('/', "");
-    let [page, brick] = [format!("{FOLDER}/page-{hash}"), format!("{FOLDER}/0{name}")];
-    with_files(&[(&page, bytes), ("totals/1", bytes), (&brick, &[])], async |store, machine| {
+    let [manifest, brick] = [format!("{FOLDER}/page-{hash}"), format!("{FOLDER}/0{name}")];
+    with_files(&[(&manifest, bytes), ("totals/1", bytes), (&brick, &[])], async |store, machine| {
         let total =
             Totals::open(machine.drive().mount()).ok().and_then(|it| it.get(Digest([2; 16])));
         assert!(
@@ -180,7 +180,7 @@ pub fn page(bytes: &[u8]) -> bool {
     })
 }
 
-pub fn page_seeds(_: &mut Rng) -> Vec<Vec<u8>> {
+pub fn manifest_seeds(_: &mut Rng) -> Vec<Vec<u8>> {
     let name = SOUND.1[0].0[FOLDER.len() + 1..].into();
     SOUND.1[1..].iter().map(|(_, bytes)| bytes.clone()).chain([name]).collect()
 }

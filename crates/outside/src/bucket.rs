@@ -71,8 +71,8 @@ impl Bucket {
             .with_region(location.region.as_deref().unwrap_or("us-east-1"))
             .with_bucket_name(name)
             .with_retry(RetryConfig { retry_timeout: RETRY_TIME, ..RetryConfig::default() });
-        let client = |patience| {
-            let options = options.clone().with_timeout_disabled().with_read_timeout(patience);
+        let client = |timeout| {
+            let options = options.clone().with_timeout_disabled().with_read_timeout(timeout);
             let client = builder.clone().with_client_options(options).build();
             client.map_err(|cause| error!(Invalid, "cannot use {}: {cause}", location.url))
         };

@@ -54,14 +54,14 @@ pub struct Exported {
 }
 
 /// One export that is running here, or has ended and not yet been asked after.
-struct Errand {
+struct RunningExport {
     news: watch::Sender<Result<Exported>>,
     asked: Notify,
 }
 
 /// The exports that this node sees through.
 #[derive(Default)]
-pub(crate) struct Running(Mutex<BTreeMap<(StageId, PathBuf), Arc<Errand>>>);
+pub(crate) struct Running(Mutex<BTreeMap<(StageId, PathBuf), Arc<RunningExport>>>);
 
 /// Some cells of a store, for one node to write.
 #[derive(Serialize, Deserialize)]
@@ -84,10 +84,10 @@ impl Gateway {
         let start = || {
             let (gateway, engine, key) = (self.clone(), engine.clone(), key.clone());
             let news = watch::Sender::new(Ok(Exported::default()));
-            let errand = Arc::new(Errand { news, asked: Notify::new() });
-            let running = errand.clone();
+            let entry = Arc::new(RunningExport { news, asked: Notify::new() });
+            let running = entry.clone();
             tokio::spawn(async move {
-                let Errand { news, asked } = &*running;
+                let RunningExport { news, asked } = &*running;
                 let writing = async {
                     let ended = gateway.write_store(&engine, export, labels, news).await;
                     news.send_modify(|news| *news = ended);
@@ -102,16 +102,16 @@ impl Gateway {
                     () = writing => {}
                 }
             });
-            errand
+            entry
         };
-        let errand = self.exports.0.lock().entry(key.clone()).or_insert_with(start).clone();
+        let entry = self.exports.0.lock().entry(key.clone()).or_insert_with(start).clone();
         let has_ended = |news: &Result<Exported>| news.as_ref().map_or(true, |it| it.is_finished);
-        let mut news = errand.news.subscribe();
+        let mut news = entry.news.subscribe();
         drop(timeout(wait, news.wait_for(has_ended)).await);
-        errand.asked.notify_one();
+        entry.asked.notify_one();
         let news = news.borrow().clone();
         if has_ended(&news) {
-            self.exports.forget(&key, &errand);
+            self.exports.forget(&key, &entry);
         }
         news
     }
@@ -203,8 +203,8 @@ impl Gateway {
 }
 
 impl Running {
-    fn forget(&self, key: &(StageId, PathBuf), errand: &Arc<Errand>) {
-        self.0.lock().retain(|other, its| other != key || !Arc::ptr_eq(its, errand));
+    fn forget(&self, key: &(StageId, PathBuf), entry: &Arc<RunningExport>) {
+        self.0.lock().retain(|other, its| other != key || !Arc::ptr_eq(its, entry));
     }
 }
 

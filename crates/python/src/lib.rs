@@ -70,9 +70,9 @@ struct Export {
 impl Client {
     /// Calls no node yet. `is_resumed` says that the cluster has answered an earlier client.
     #[new]
-    fn new(urls: Vec<String>, token: &str, patience: f64, is_resumed: bool) -> PyResult<Self> {
+    fn new(urls: Vec<String>, token: &str, retry_timeout: f64, is_resumed: bool) -> PyResult<Self> {
         let client = halocline_client::Client::new(urls, token).map_err(exception)?;
-        let client = client.with_patience(duration(patience)).without_proxy();
+        let client = client.with_retry_timeout(duration(retry_timeout)).without_proxy();
         let client = if is_resumed { client.resumed() } else { client };
         Ok(Self { client: ManuallyDrop::new(client), pid: process::id() })
     }

@@ -20,7 +20,7 @@ pub async fn repaired(client: &Client<'_>) {
 }
 
 /// Waits until nothing is left to move: new nodes have their share, draining ones have nothing, and
-/// no stand-in remains.
+/// no substitute remains.
 pub async fn settled(client: &Client<'_>) {
     let attempt = async || {
         let status = client.ask(async |engine| engine.catalog().status().await).await?;

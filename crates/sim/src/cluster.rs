@@ -29,7 +29,7 @@ use crate::{files::Files, node::Process};
 const TICKS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
 
 /// How long a client waits for one answer.
-const PATIENCE: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long anything may take that must happen in the end.
 const EVENTUALLY: Duration = Duration::from_secs(600);
@@ -221,7 +221,7 @@ impl Cluster {
         });
         let mut task = task.ok_or_else(silent)?;
         self.tick.set(TICKS[0]);
-        let answer = self.within(PATIENCE, &mut task).await;
+        let answer = self.within(CALL_TIMEOUT, &mut task).await;
         // A request that its client has given up may be dropped, or may still take effect.
         if self.rng.borrow_mut().bool() {
             task.abort();

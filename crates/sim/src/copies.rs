@@ -12,7 +12,7 @@ use crate::Client;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 
-/// For each shard's folder on one disk, whether it has a page, and its number of bricks.
+/// For each shard's folder on one disk, whether it has a manifest, and its number of bricks.
 type Folders = BTreeMap<String, (bool, usize)>;
 
 /// Checks that every version is whole on three disks, less those that faults have harmed since the
@@ -35,7 +35,7 @@ pub async fn watch_copies(client: &Client<'_>) {
                 let locate = async move |engine: halocline_engine::Engine| {
                     engine.catalog().locate(cells, None).await
                 };
-                let found = client.insist("a version's keepers", locate).await;
+                let found = client.insist("a version's replicas", locate).await;
                 let is_gone = found.is_err_and(|cause| cause.kind == ErrorKind::Gone);
                 assert!(is_gone, "{cells:?} was down to {fewest} copies, with {harmed:?} harmed");
             }
@@ -46,8 +46,8 @@ pub async fn watch_copies(client: &Client<'_>) {
 fn folders(files: Vec<(String, u64)>) -> Folders {
     let mut folders = Folders::new();
     for (folder, name) in files.iter().filter_map(|(path, _)| path.rsplit_once('/')) {
-        let (has_page, bricks) = folders.entry(folder.to_owned()).or_default();
-        *has_page |= name.starts_with("page-");
+        let (has_manifest, bricks) = folders.entry(folder.to_owned()).or_default();
+        *has_manifest |= name.starts_with("page-");
         *bricks += usize::from(name.split('-').count() == 3);
     }
     folders
@@ -57,10 +57,12 @@ fn fewest_copies(Version { layout, schema, cells, .. }: &Version, disks: &[Folde
     let copies = |(index, bricks): (u32, Vec<_>)| {
         let folder = format!("shards/{}.{}.{index}", cells.job, cells.index);
         let found = disks.iter().filter_map(|disk| disk.get(&folder));
-        // A page of one brick is implied by that brick's name.
-        let needs_page = bricks.len() > 1;
+        // A manifest of one brick is implied by that brick's name.
+        let needs_manifest = bricks.len() > 1;
         found
-            .filter(|&&(has_page, count)| (has_page || !needs_page) && count >= bricks.len())
+            .filter(|&&(has_manifest, count)| {
+                (has_manifest || !needs_manifest) && count >= bricks.len()
+            })
             .count()
     };
     layout.deal(&schema.region).into_iter().map(copies).min().expect("a version has shards")

@@ -25,8 +25,8 @@ struct Asked {
     end: Option<JobState>,
     cancelled: bool,
     was_refused: bool,
-    /// For each part of an upload, the keepers that had it when it was acknowledged, or all its
-    /// keepers if it was refused.
+    /// For each part of an upload, the replicas that had it when it was acknowledged, or all its
+    /// replicas if it was refused.
     holders: Vec<Vec<usize>>,
 }
 
@@ -51,7 +51,7 @@ pub struct Ledger {
     pub disk_was_full: bool,
     /// The node that miscalculates, if one does.
     pub flawed: Option<usize>,
-    /// Whether work that was kept for reuse has rotted, perhaps on all its keepers.
+    /// Whether work that was kept for reuse has rotted, perhaps on all its replicas.
     pub kept_work_has_rotted: bool,
     /// The nodes that may have lost files since repair last finished.
     pub harmed: BTreeSet<usize>,
@@ -250,7 +250,7 @@ impl Ledger {
             JobState::Failed { error, .. } => {
                 let op = &job.submission.program.stages[0].op;
                 let excused = match error.kind {
-                    // Until its upload is committed, a part may be on just one keeper.
+                    // Until its upload is committed, a part may be on just one replica.
                     ErrorKind::Unavailable => self.may_have_lost_a_part(job),
                     ErrorKind::Invalid => self.asked(request).expected.is_none(),
                     ErrorKind::Conflict => {

@@ -26,7 +26,7 @@ pub struct Nemesis<'a> {
     /// Whether the users have finished.
     pub done: &'a Cell<bool>,
     /// A node that miscalculates throughout. It is one of the two faults, and rules out blackouts,
-    /// in which it could be the only keeper left to vote.
+    /// in which it could be the only replica left to vote.
     pub flawed: Option<usize>,
 }
 

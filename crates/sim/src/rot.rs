@@ -12,13 +12,13 @@ use tracing::info;
 use crate::Client;
 
 /// How long to wait for a moment at which no job is running.
-const PATIENCE: Duration = Duration::from_secs(3);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Flips bits in kept stages and totals. A running job's files are about to be a version's, so it
 /// does nothing unless all jobs end soon.
 pub async fn rot_kept_work(client: &Client<'_>, rng: &mut Rng) {
     let (cluster, ledger) = (client.cluster, &client.ledger);
-    if cluster.within(PATIENCE, cluster.until(|| ledger.borrow().is_idle())).await.is_none() {
+    if cluster.within(IDLE_TIMEOUT, cluster.until(|| ledger.borrow().is_idle())).await.is_none() {
         return;
     }
     let stages = ledger.borrow().versions().map(|version| version.cells).collect::<BTreeSet<_>>();

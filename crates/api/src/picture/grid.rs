@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use halocline_core::{Cut, Layout, Region, Result, Schema, ensure};
 
-/// The most tiles that one picture has the keepers decode: 2 GiB of float32.
+/// The most tiles that one picture has the replicas decode: 2 GiB of float32.
 pub const MOST_TILES: u64 = 8192;
 
 /// What a user asks to see.

@@ -31,8 +31,8 @@ const JOB_COUNTS: [(Counter, &str); 6] = [
     (Counter::BytesRead, "Bytes that jobs read from this node's disk"),
     (Counter::BytesWritten, "Bytes that jobs wrote to this node's disk"),
     (Counter::BytesSent, "Bytes that jobs moved between this node and others, at its asking"),
-    (Counter::Hedges, "Requests for a carry or halo that this node put to a second keeper"),
-    (Counter::Substitutes, "Shards copied in a keeper's place, in jobs that this node ended"),
+    (Counter::Hedges, "Requests for a carry or halo that this node put to a second replica"),
+    (Counter::Substitutes, "Shards that substitutes copied, in jobs that this node ended"),
     (Counter::Disagreements, "Times that nodes computed different values, in jobs that it ended"),
 ];
 
@@ -91,7 +91,11 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
         ("nodes_alive", "Those heard from lately", sum(|node| node.alive.into())),
         ("nodes_suspect", "Those caught miscalculating", sum(|it| it.suspicion.is_some().into())),
         ("losses_tolerable", "More nodes that it can lose and read every array", losses.into()),
-        ("groups_unavailable", "Groups with no whole, live keeper", backlog.groups_unavailable),
+        (
+            "groups_unavailable",
+            "Replica sets with no complete, live replica",
+            backlog.groups_unavailable,
+        ),
         ("repair_bytes", "Copies that are missing, unchecked or silent", backlog.repair_bytes),
         ("move_bytes", "What is still to move between nodes", backlog.move_bytes),
         ("arrays", "Names that have a current version", status.arrays),

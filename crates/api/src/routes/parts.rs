@@ -1,6 +1,6 @@
 //! How to read a large box: in parts that each decode their own tiles, from nodes that keep them.
 //!
-//! Any node serves any box, but a keeper of all its cells decodes them once and asks nobody else.
+//! Any node serves any box, but a replica of all its cells decodes them once and asks nobody else.
 
 use axum::{Json, extract::State};
 use halocline_catalog::Version;
@@ -24,7 +24,7 @@ const USUAL_BYTES: u64 = 8 << 20;
 /// Past about this many, parts grow instead.
 const MANY_PARTS: u64 = 1 << 13;
 
-/// Cuts a box of up to 1 TiB into parts, each to be read from one of its keepers.
+/// Cuts a box of up to 1 TiB into parts, each to be read from one of its replicas.
 #[utoipa::path(get, path = "/v1/arrays/{name}/parts", params(("name" = String, Path), Read),
     responses((status = OK, body = Vec<Part>)))]
 pub async fn parts(
@@ -44,10 +44,10 @@ pub async fn parts(
         let Version { schema, layout, .. } = &version;
         let part = |(id, cells): (u64, Region)| {
             let first = layout.bricks(&cells).next().expect("a part has cells");
-            let keepers = placement.keepers(layout.shard_of(first)).into_iter().take(copies);
+            let replicas = placement.keepers(layout.shard_of(first)).into_iter().take(copies);
             let shown = Region::from_iter(schema.squeeze(&cells.minus(&schema.region.start()).0));
-            let keepers = keepers.map(|peer| node_url(&peer.addr)).collect();
-            Part { id, ranges: (&shown).into(), keepers }
+            let replicas = replicas.map(|peer| node_url(&peer.addr)).collect();
+            Part { id, ranges: (&shown).into(), keepers: replicas }
         };
         let most = (bytes / STREAMS).clamp(LEAST_BYTES, USUAL_BYTES).max(bytes / MANY_PARTS);
         let most_cells = most.min(limits::READ_BYTES) / schema.dtype.size() as u64;

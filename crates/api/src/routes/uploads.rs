@@ -155,19 +155,19 @@ pub async fn put_part(
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
-pub struct Patience {
+pub struct FinishQuery {
     /// Answer after this many seconds, at most 60, even if the job has not ended.
     wait: Option<f64>,
 }
 
 /// Commits an upload whose parts are all stored, and answers once it has ended.
-#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path), Patience),
+#[utoipa::path(post, path = "/v1/uploads/{id}/finish", params(("id" = u64, Path), FinishQuery),
     request_body = FinishUpload, responses((status = OK, body = Job)))]
 pub async fn finish_upload(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Path(id): Path<u64>,
-    Query(Patience { wait }): Query<Patience>,
+    Query(FinishQuery { wait }): Query<FinishQuery>,
     Payload(finish, room): Payload<FinishUpload, LARGE_JSON>,
 ) -> Reply<Json<Job>> {
     api.catalog().check_user(JobId(id), &user).await?;

@@ -1,8 +1,8 @@
 //! Having another node repeat the arithmetic that one node does for a request.
 //!
 //! Parsing a number, casting a constant, and finding a spacing or a nearest label all happen before
-//! there is a job, and every keeper then relies on the result. So a witness does the same [`Task`],
-//! and the engine compares the hashes of the two results.
+//! there is a job, and every replica then relies on the result. So a witness does the same
+//! [`Task`], and the engine compares the hashes of the two results.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,8 +22,8 @@ use crate::Api;
 /// Another release may plan the same steps differently and still be right, so it is no witness.
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// How long a witness may take before another is asked too, and how much longer for each KiB.
-const PATIENCE: Duration = Duration::from_millis(50);
-const PATIENCE_PER_KIB: Duration = Duration::from_micros(100);
+const TIMEOUT: Duration = Duration::from_millis(50);
+const TIMEOUT_PER_KIB: Duration = Duration::from_micros(100);
 /// The tasks that a node does for others at once. They cannot wait for its memory budget, which may
 /// be held by requests that are themselves waiting for a witness.
 const TASKS_AT_ONCE: usize = 16;
@@ -61,8 +61,8 @@ impl Task {
         };
         let question = postcard::to_extend(&self, postcard::to_stdvec(RELEASE)?)?;
         drop(self);
-        let patience = PATIENCE + PATIENCE_PER_KIB * (question.len() >> 10) as u32;
-        api.engine.witnesses().confirm(what, question.into(), patience, own).await
+        let timeout = TIMEOUT + TIMEOUT_PER_KIB * (question.len() >> 10) as u32;
+        api.engine.witnesses().confirm(what, question.into(), timeout, own).await
     }
 
     async fn repeat(self, api: &Api) -> Result<Digest> {

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Nodes report their free space with their heartbeats, so it is this late.
-const LAG: Duration = Duration::from_secs(1);
+const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// Others may be filling the disks, so a wait also ends once space has not grown for this long.
 const STEADY: Duration = Duration::from_secs(4);
 const LONGEST: Duration = Duration::from_secs(300);
@@ -31,7 +31,7 @@ impl Space {
     /// Waits until there is this much again.
     pub async fn regained(&self, client: &Client) -> Result<()> {
         let (start, mut grew, mut most) = (Instant::now(), Instant::now(), 0);
-        sleep(LAG).await;
+        sleep(REPORT_DELAY).await;
         loop {
             let Self(free) = Self::now(client).await?;
             if free > most + SLACK_BYTES {
@@ -41,7 +41,7 @@ impl Space {
             {
                 return Ok(());
             }
-            sleep(LAG / 4).await;
+            sleep(REPORT_DELAY / 4).await;
         }
     }
 }

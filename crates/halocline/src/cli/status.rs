@@ -108,9 +108,9 @@ fn summary(status: &Status) -> String {
     };
     let repair = match status.groups_filling {
         0 => String::new(),
-        groups => format!(
+        sets => format!(
             " Repair is under way in {}, with {} to check or copy.",
-            counted(groups, "group"),
+            counted(sets, "replica set"),
             size(status.repair_bytes)
         ),
     };

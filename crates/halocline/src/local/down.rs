@@ -26,12 +26,12 @@ pub(super) fn stop(mut nodes: Vec<Process>) -> Result<usize> {
     let running = nodes.len();
     // With all stopping, there is nobody to hand work to, and a second signal skips that.
     let at_once = [Signal::TERM, Signal::INT, Signal::CONT];
-    for (signals, patience) in [(&at_once[..], 5), (&[Signal::KILL], 60)] {
+    for (signals, timeout) in [(&at_once[..], 5), (&[Signal::KILL], 60)] {
         for node in &nodes {
             let sent = signals.iter().try_for_each(|&signal| node.signal(signal));
             sent.with_context(|| format!("cannot stop the node in {}", node.dir.display()))?;
         }
-        let deadline = Instant::now() + Duration::from_secs(patience);
+        let deadline = Instant::now() + Duration::from_secs(timeout);
         while !nodes.is_empty() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
             nodes.retain(|node| node.pid().is_some());

@@ -15,7 +15,7 @@ use super::{Cluster, Node, process::Process};
 use crate::client::{Client, Probe, probe};
 
 /// How long the cluster may go without one more node becoming ready.
-const PATIENCE: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -98,9 +98,9 @@ async fn pause(
         bail!("node {index} stopped as it started: {}", describe(index));
     }
     ensure!(
-        since.elapsed() < PATIENCE,
+        since.elapsed() < START_TIMEOUT,
         "the cluster does not take jobs after {} s; node {awaited} last said: {}",
-        PATIENCE.as_secs(),
+        START_TIMEOUT.as_secs(),
         describe(awaited)
     );
     // Each poll looks at every process, and may fetch the status of all.

@@ -70,7 +70,7 @@ pub(crate) const REMOVED: &str = "removed";
 const THREAD_MEMORY_BYTES: u64 = 256 << 20;
 
 /// How long a node that is told to stop may take to hand over its work and finish its requests.
-const PARTING_TIME: Duration = Duration::from_secs(3);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs a node until the process is told to stop. A second signal stops it at once.
 pub fn run(options: &Options) -> Result<()> {
@@ -90,8 +90,8 @@ pub fn run(options: &Options) -> Result<()> {
         }
         let Some(catalog) = catalog.get() else { return Ok(()) };
         tracing::info!("stopping");
-        let parting = timeout(PARTING_TIME, join(catalog.prepare_to_stop(), serving));
-        let clean = matches!(interrupt.or(parting).await, Ok(Ok(_)));
+        let shutdown = timeout(SHUTDOWN_TIMEOUT, join(catalog.prepare_to_stop(), serving));
+        let clean = matches!(interrupt.or(shutdown).await, Ok(Ok(_)));
         tracing::info!(clean, "stopped");
         Ok(())
     });

@@ -188,7 +188,7 @@ async fn versions_go_on_sharing_their_tiles_through_a_drain_and_a_repair() {
         sizes.into_values().sum::<u64>()
     };
     let is_settled = async |lab: &Lab| lab.status().await.settled;
-    eventually("stand-ins have gone", async || is_settled(&lab).await).await;
+    eventually("substitutes have gone", async || is_settled(&lab).await).await;
     let before = used(&lab);
     lab.client.drain(&lab.cluster.nodes[0].url).await.unwrap();
     eventually("it is drained", async || is_settled(&lab).await && lab.files(0).is_empty()).await;
@@ -220,7 +220,7 @@ async fn appends_that_race_all_land() {
 }
 
 #[tokio::test]
-async fn an_append_outlives_two_keepers_and_copies_only_their_share() {
+async fn an_append_outlives_two_replicas_and_copies_only_their_share() {
     for signal in [Signal::KILL, Signal::STOP] {
         let lab = Lab::start(&format!("--nodes 7 {SMALL_BRICKS}")).await;
         let before = lab.put("sea", days(&sea(1), 0..125)).await;
@@ -239,7 +239,7 @@ async fn an_append_outlives_two_keepers_and_copies_only_their_share() {
         lab.check_copies(&after).await;
         lab.check(&after).await;
         lab.check(&before).await;
-        // The stand-ins now have what the next night needs.
+        // The substitutes now have what the next night needs.
         let next = lab.append(&after, &days(&sea(3), 0..1)).await;
         assert!(next.count("copy_bytes_sent") < after.count("copy_bytes_sent") / 2);
         lab.check(&next).await;

@@ -13,11 +13,11 @@ use crate::{
     lab::{Lab, eventually},
 };
 
-fn keepers(lab: &Lab, part: &Part) -> Vec<usize> {
+fn replicas(lab: &Lab, part: &Part) -> Vec<usize> {
     part.keepers.iter().map(|url| lab.node_at(url)).collect()
 }
 
-/// A cluster of nine, about to lose every keeper of some bricks but keep a majority of voters.
+/// A cluster of nine, about to lose every replica of some bricks but keep a majority of voters.
 struct Doomed {
     lab: Lab,
     sea: Stored,
@@ -31,9 +31,9 @@ impl Doomed {
         let lab = Lab::start(&format!("--nodes 9 {SMALL_BRICKS}")).await;
         let (sea, parts) = lab.try_put("sea", sea(1)).await.unwrap();
         let voters = lab.nodes_where(|node| node.voter).await;
-        let mut groups = parts.iter().map(|part| keepers(&lab, part));
-        let victims = groups.find(|group| group.iter().any(|node| !voters.contains(node))).unwrap();
-        let is_lost = |part: &&Part| keepers(&lab, part).iter().all(|node| victims.contains(node));
+        let mut sets = parts.iter().map(|part| replicas(&lab, part));
+        let victims = sets.find(|set| set.iter().any(|node| !voters.contains(node))).unwrap();
+        let is_lost = |part: &&Part| replicas(&lab, part).iter().all(|node| victims.contains(node));
         let lost = parts.iter().filter(is_lost).map(|part| Region::from(&part.ranges)).collect();
         let bricks = parts.iter().map(|part| Region::from(&part.ranges)).collect();
         Self { lab, sea, bricks, victims, lost }
@@ -185,7 +185,7 @@ async fn a_reduction_names_its_unfinished_chunks() {
 }
 
 #[tokio::test]
-async fn lost_cells_are_errors_even_once_empty_disks_have_replaced_their_keepers() {
+async fn lost_cells_are_errors_even_once_empty_disks_have_replaced_their_replicas() {
     let mut doomed = Doomed::start().await;
     let lab = &doomed.lab;
     let survivor = (0..lab.size()).find(|node| !doomed.victims.contains(node)).unwrap();
@@ -215,7 +215,7 @@ async fn without_a_majority_of_voters_the_cluster_stops_and_then_goes_on() {
     let leader = lab.leader().await;
     lab.kill(&lab.nodes_where(|node| node.voter && !node.leader).await[..3]).await;
     let (client, request) =
-        (lab.via(leader).with_patience(Duration::ZERO), sea.request(&cumsum(), "heat"));
+        (lab.via(leader).with_retry_timeout(Duration::ZERO), sea.request(&cumsum(), "heat"));
     let (opened, submitted) = tokio::join!(client.array("sea", None), client.run(&request));
     assert_eq!(opened.unwrap_err().kind, ErrorKind::Unavailable);
     assert_eq!(submitted.unwrap_err().kind, ErrorKind::Unavailable);

@@ -110,7 +110,7 @@ async fn carries_and_halos_cross_between_nodes_and_bricks_do_not() {
     assert!(soft.count("halo_bytes_sent") > 0 && soft.count("carry_bytes_sent") == 0);
     for output in [heat, soft] {
         assert_eq!((output.count("bricks_total"), output.count("disagreements")), (32, 0));
-        // On a busy machine a keeper may seem stalled, and then its bricks do travel.
+        // On a busy machine a replica may seem stalled, and then its bricks do travel.
         assert!(output.count("copy_bytes_sent") == 0 || output.count("stand_ins") > 0);
     }
 }

@@ -137,7 +137,7 @@ async fn the_leader_is_drained_and_removed_and_then_any_two_can_still_be_lost() 
     lab.client.drain(url).await.unwrap();
     assert!(lab.client.drain(other).await.unwrap_err().message.contains("add a node"));
     let (fresh, parts) = lab.try_put("fresh", sea.cells.clone()).await.unwrap();
-    assert!(parts.iter().all(|part| !part.keepers.iter().any(|keeper| keeper == url)));
+    assert!(parts.iter().all(|part| !part.keepers.iter().any(|replica| replica == url)));
     lab.reach(leader, Phase::Drained).await;
     eventually("the node is empty", async || lab.files(leader).is_empty()).await;
     eventually("it is removed", async || lab.client.remove_node(url).await.is_ok()).await;
@@ -222,17 +222,17 @@ async fn a_move_outlives_its_target_its_sources_and_the_leader() {
         lab.settle().await;
         lab.reach(target, Phase::Drained).await;
         eventually("the node is empty", async || lab.files(target).is_empty()).await;
-        let (leader, witness) = (lab.leader().await, lab.via(0));
+        let (leader, observer) = (lab.leader().await, lab.via(0));
 
         // The target runs only in brief turns, and so is caught with its copy half made.
         lab.stall(target).await;
-        witness.undo_drain(lab.url(target)).await.unwrap();
+        observer.undo_drain(lab.url(target)).await.unwrap();
         eventually("a move is under way", async || {
             lab.resume(target);
             sleep(Duration::from_millis(10)).await;
             lab.stall(target).await;
             !lab.bricks(target, &large).is_empty()
-                && witness.status().await.unwrap().groups_moving > 0
+                && observer.status().await.unwrap().groups_moving > 0
         })
         .await;
         let copied = lab.bricks(target, &large).pop_first().unwrap();

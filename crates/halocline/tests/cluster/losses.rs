@@ -43,7 +43,7 @@ async fn every_pair_can_be_erased_right_after_a_commit() {
 }
 
 #[tokio::test]
-async fn repair_replaces_lost_keepers_and_voters_by_itself() {
+async fn repair_replaces_lost_replicas_and_voters_by_itself() {
     let (lab, sea) = start("--dead-after 5s").await;
     let voters = lab.nodes_where(|node| node.voter).await;
     lab.erase(&voters[..2]).await;
@@ -70,7 +70,7 @@ async fn a_cluster_grows_and_then_loses_two_of_its_first_nodes() {
 }
 
 #[tokio::test]
-async fn stand_ins_take_the_copies_of_stalled_keepers() {
+async fn substitutes_take_the_copies_of_stalled_replicas() {
     let (lab, sea) = start("").await;
     let stalled = [lab.leader().await, lab.nodes_where(|node| !node.leader).await[0]];
     let mut outputs = Vec::new();
@@ -140,10 +140,10 @@ async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2], black
 }
 
 #[tokio::test]
-async fn keepers_return_from_old_copies_of_their_disks() {
+async fn replicas_return_from_old_copies_of_their_disks() {
     let (lab, sea) = start("").await;
-    let keepers = lab.nodes_where(|node| !node.voter).await;
-    old_disks_catch_up(lab, sea, [keepers[0], keepers[1]], false).await;
+    let replicas = lab.nodes_where(|node| !node.voter).await;
+    old_disks_catch_up(lab, sea, [replicas[0], replicas[1]], false).await;
 }
 
 #[tokio::test]

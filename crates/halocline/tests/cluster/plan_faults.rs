@@ -114,7 +114,7 @@ async fn many_stages_outlive_a_restart_of_every_node() {
 }
 
 #[tokio::test]
-async fn fused_and_reducing_jobs_pass_two_keepers_that_have_just_stalled() {
+async fn fused_and_reducing_jobs_pass_two_replicas_that_have_just_stalled() {
     let lab = start().await;
     let scene = scene(&lab).await;
     let totals = json!([{"op": "mean", "dims": ["time", "lat"]}]);
@@ -132,15 +132,15 @@ async fn fused_and_reducing_jobs_pass_two_keepers_that_have_just_stalled() {
 }
 
 #[tokio::test]
-async fn relayed_carries_outlive_two_keepers_that_are_erased_in_mid_job() {
+async fn local_carries_outlive_two_replicas_that_are_erased_in_mid_job() {
     let lab = Lab::start("--nodes 7 --threads 1 --brick-bytes 16KiB").await;
     let (sea, others) = daily([1900, 32, 56], [8, 2, 4]);
     let scene = Scene::new(&lab, "sea", sea, others).await;
     let (fill, sum) =
         (json!({"op": "ffill", "dim": "time"}), json!({"op": "cumsum", "dim": "time"}));
     let healthy = scene.check(&json!([sum])).await.unwrap();
-    let is_relayed = healthy.count("carry_bytes_sent") == 0 || healthy.count("hedges") > 0;
-    assert!(is_relayed, "the array is too narrow for a relay");
+    let has_local_carries = healthy.count("carry_bytes_sent") == 0 || healthy.count("hedges") > 0;
+    assert!(has_local_carries, "the array is too narrow for local carries");
 
     let (steps, idle) = (json!([fill, sum, fill, sum, fill, sum, fill, sum]), lab.stored_bytes());
     let request = scene.source.request(&steps, "out");

@@ -174,7 +174,7 @@ async fn after_an_append_a_forward_plan_computes_only_the_tail() {
 }
 
 #[tokio::test]
-async fn a_keeper_of_whole_columns_sends_nothing_along_time() {
+async fn a_replica_of_whole_columns_sends_nothing_along_time() {
     let lab = Lab::start("--nodes 5 --threads 1 --brick-bytes 16KiB").await;
     let (sea, others) = daily([1900, 32, 40], [8, 2, 4]);
     let scene = Scene::new(&lab, "sea", sea, others).await;
@@ -216,7 +216,7 @@ async fn derivatives_of_a_smoothing_share_its_halo() {
     for steps in plans {
         read.push(scene.check(&steps).await.unwrap().count("bytes_read"));
     }
-    // A rim for each derivative would add half as much again.
+    // A boundary for each derivative would add half as much again.
     assert!(read[1] * 10 < read[0] * 12, "{read:?}");
 }
 

@@ -71,7 +71,7 @@ impl<'a> Scene<'a> {
         let cells = client.read_all(info).await.map_err(|cause| format!("{cause:?}"))?;
         match expected.difference(&cells) {
             None if job.stats.counts["disagreements"] == 0 => Ok(job),
-            difference => Err(difference.unwrap_or("the keepers disagreed".into())),
+            difference => Err(difference.unwrap_or("the replicas disagreed".into())),
         }
     }
 
@@ -149,7 +149,7 @@ async fn random_plans(lab: &Lab, seeds: Range<u64>, cells: u64) {
             for (steps, cause) in &plan.wrong {
                 scene.check_wrong(steps, cause).await?;
             }
-            // An output may have an origin or dropped dimensions, and shares its source's keepers.
+            // An output may have an origin or dropped dimensions, and shares its source's replicas.
             if output.cells.count() > 20 && rng.bool() {
                 let Stored { info, cells, .. } = mem::replace(&mut scene.source, output);
                 scene.others.insert(info.name, cells);

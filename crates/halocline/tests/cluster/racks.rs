@@ -27,19 +27,19 @@ async fn a_cluster_in_three_racks_works_on_without_one() {
     lab.spread_out().await;
 
     lab.kill(&[0]).await;
-    let stood_in = lab.compute(&old, &cumsum(), "stood-in").await;
-    assert!(stood_in.count("stand_ins") > 0);
+    let substituted = lab.compute(&old, &cumsum(), "stood-in").await;
+    assert!(substituted.count("stand_ins") > 0);
     assert_eq!(lab.status().await.racks.unwrap().most_copies, 1);
 
     lab.kill(&[3, 6]).await;
-    let total = lab.compute(&stood_in, &cumsum(), "total").await;
+    let total = lab.compute(&substituted, &cumsum(), "total").await;
     let new = lab.put("new", sea(2)).await;
     let said = lab.command("status").await.unwrap();
     assert!(said.contains("Some data has 2 copies in one rack"), "{said}");
 
     lab.up("").await;
     lab.spread_out().await;
-    for stored in [old, stood_in, total, new] {
+    for stored in [old, substituted, total, new] {
         lab.check_copies(&stored).await;
     }
 }

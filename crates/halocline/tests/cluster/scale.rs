@@ -49,7 +49,7 @@ async fn files_syncs_and_messages_do_not_grow_with_chunks() {
         let many = lab.compute(&fine, &steps, "many").await;
         assert_eq!([few.count("chunks_total"), many.count("chunks_total")], [64, 1 << 20]);
         for cost in ["files_created", "fsyncs", "messages"] {
-            // The margin is for hedges and stand-ins. There are 16,384 times as many chunks.
+            // The margin is for hedges and substitutes. There are 16,384 times as many chunks.
             let (few, many) = (few.count(cost), many.count(cost));
             assert!(few > 0 && many <= 8 * few, "{cost} grew from {few} to {many}");
         }
@@ -89,7 +89,7 @@ async fn catalog_writes_readers_and_connections_do_not_grow_with_chunks() {
     let lab = Lab::start("--nodes 5 --brick-bytes 32KiB").await;
     for chunks in [[64, 16, 16], [1; 3]] {
         let sea = generate(&lab, [256, 64, 64], chunks).await;
-        // A rim is read by three keepers on each of four sides. A hedge goes to another copy.
+        // A boundary is read by three replicas on each of four sides. A hedge goes to another copy.
         for (steps, readers) in [(cumsum(), 2..=12), (smooth(1), 6..=12)] {
             let costs = least_costs(&lab, &sea, &steps).await;
             assert_eq!(costs["catalog_writes"], 2);

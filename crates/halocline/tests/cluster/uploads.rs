@@ -14,7 +14,7 @@ async fn start() -> Lab {
     Lab::start(&format!("--nodes 7 {SMALL_BRICKS}")).await
 }
 
-/// Uploads an array, and strikes two of its keepers once this many of its 32 parts are in.
+/// Uploads an array, and strikes two of its replicas once this many of its 32 parts are in.
 async fn upload_through(lab: &Lab, after_parts: u32, fault: impl Fn(usize)) -> Stored {
     let upload = lab.start_upload("sea", &sea(1)).await.unwrap();
     let victims: Vec<_> =
@@ -33,7 +33,7 @@ async fn upload_through(lab: &Lab, after_parts: u32, fault: impl Fn(usize)) -> S
 }
 
 #[tokio::test]
-async fn an_upload_outlives_two_keepers_at_its_start_or_its_end() {
+async fn an_upload_outlives_two_replicas_at_its_start_or_its_end() {
     for (after_parts, signal) in [(1, Signal::KILL), (32, Signal::KILL), (1, Signal::STOP)] {
         let lab = start().await;
         let stored = upload_through(&lab, after_parts, |node| lab.signal(node, signal)).await;
@@ -43,7 +43,7 @@ async fn an_upload_outlives_two_keepers_at_its_start_or_its_end() {
 }
 
 #[tokio::test]
-async fn parts_that_two_keepers_lose_before_the_commit_are_copied_again() {
+async fn parts_that_two_replicas_lose_before_the_commit_are_copied_again() {
     let lab = start().await;
     let lose_parts = |node| {
         let files = lab.files(node);

@@ -99,7 +99,7 @@ async fn work_is_reused_through_another_node_and_after_a_full_restart() {
     let sea = lab.put("sea", sea(1)).await;
     for (steps, name) in [(cumsum(), "heat"), (smooth(2), "soft")] {
         let first = lab.compute(&sea, &steps, name).await;
-        let (chunks, home) = (2048, lab.node_at(first.job.coordinator.as_ref().unwrap()));
+        let (chunks, coordinator) = (2048, lab.node_at(first.job.coordinator.as_ref().unwrap()));
         assert_eq!(work(&first), [chunks, 0]);
         let again = async |lab: &Lab, node: usize, reuse| {
             let (node, mut request) = (node % lab.size(), sea.request(&steps, name));
@@ -109,14 +109,14 @@ async fn work_is_reused_through_another_node_and_after_a_full_restart() {
             lab.check(&output).await;
             work(&output)
         };
-        assert_eq!(again(&lab, home + 1, true).await, [0, chunks]);
-        assert_eq!(again(&lab, home + 2, false).await, [chunks, 0]);
+        assert_eq!(again(&lab, coordinator + 1, true).await, [0, chunks]);
+        assert_eq!(again(&lab, coordinator + 2, false).await, [chunks, 0]);
 
         lab.kill(&[0, 1, 2, 3, 4, 5]).await;
         lab.up("").await;
         lab.settle().await;
         lab.check(&first).await;
-        assert_eq!(again(&lab, home + 3, true).await, [0, chunks]);
+        assert_eq!(again(&lab, coordinator + 3, true).await, [0, chunks]);
     }
 }
 

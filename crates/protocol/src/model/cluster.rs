@@ -27,15 +27,15 @@ pub struct Status {
     pub data_losses_tolerable: u32,
     /// How many more it can lose before the catalog stops answering.
     pub catalog_losses_tolerable: u32,
-    /// Groups of keepers that are being checked or repaired.
+    /// Replica sets that are being checked or repaired.
     pub groups_filling: u64,
-    /// Groups with no live keeper that is known to have everything.
+    /// Replica sets with no live replica that is known to have everything.
     pub groups_unavailable: u64,
-    /// Groups in which a member's place is being moved to another node.
+    /// Replica sets in which a member's place is being moved to another node.
     pub groups_moving: u64,
     /// The size of the copies that are missing, unchecked, or on silent nodes.
     pub repair_bytes: u64,
-    /// About how much is still to move to new nodes, off draining ones, and back from stand-ins.
+    /// About how much is still to move to new nodes, off draining ones, and back from substitutes.
     pub move_bytes: u64,
     /// Whether every copy is on a live node, and nothing is left to repair or to move.
     pub settled: bool,

@@ -228,7 +228,7 @@ pub struct Part {
     pub id: u64,
     /// Its cells.
     pub ranges: Ranges,
-    /// The URLs of the nodes that keep it. Any node will do, but these save a hop.
+    /// The URLs of its replicas. Any node will do, but these save a hop.
     pub keepers: Vec<String>,
 }
 

@@ -117,10 +117,10 @@ fn a_commit_survives_a_blackout_that_erases_any_two_nodes() {
 }
 
 #[test]
-fn other_nodes_generate_what_unreachable_keepers_cannot() {
+fn other_nodes_generate_what_unreachable_replicas_cannot() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, _| {
-        // All but three voters go, after the job's keepers have been chosen.
+        // All but three voters go, after the job's replicas have been chosen.
         let (voters, machines) = (voters(&cluster).await, cluster.machines.clone());
         let doomed = Vec::from_iter((0..7).filter(|node| !voters[..3].contains(node)));
         let victims = doomed.clone();

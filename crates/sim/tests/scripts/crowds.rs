@@ -17,7 +17,7 @@ const READERS: usize = 5000;
 #[derive(Default)]
 struct Counts {
     catalog_calls: usize,
-    /// For each keeper, the replies of tiles that it has made and not yet sent, and their peak.
+    /// For each replica, the replies of tiles that it has made and not yet sent, and their peak.
     unsent: BTreeMap<NodeId, (usize, usize)>,
     sent: BTreeMap<NodeId, usize>,
 }

@@ -64,8 +64,8 @@ fn a_rotten_copy_fails_no_job_while_the_good_ones_wait_for_power() {
         let machines = cluster.machines.clone();
         on_reached(&cluster, move |coordinator, step| {
             if step == "job.submitted" {
-                let keepers = machines.iter().filter(|machine| !stored(machine).is_empty());
-                let rotten = keepers.max_by_key(|it| it.addr() == coordinator.addr()).unwrap();
+                let replicas = machines.iter().filter(|machine| !stored(machine).is_empty());
+                let rotten = replicas.max_by_key(|it| it.addr() == coordinator.addr()).unwrap();
                 for (path, _) in stored(rotten) {
                     rotten.drive().flip_bit(&path, 0).unwrap();
                 }

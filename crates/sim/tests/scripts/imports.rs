@@ -52,7 +52,7 @@ fn each_cell_is_read_once_and_no_spool_is_left() {
 }
 
 #[test]
-fn an_import_outlives_a_reader_a_keeper_or_its_coordinator() {
+fn an_import_outlives_a_reader_a_replica_or_its_coordinator() {
     let steps = [
         ("job.submitted", 0),
         ("import.lot_read", 0),

@@ -63,7 +63,7 @@ fn a_wrong_brick_is_never_committed() {
     };
     let cluster =
         Cluster::with_handler(Setup::new(0), move |engine| Arc::new(Tap(engine, tap.clone())));
-    // With so few bricks, each carry goes straight to one keeper.
+    // With so few bricks, each carry goes straight to one replica.
     play(&cluster, async |client, source| {
         let fired = Arc::new(AtomicBool::new(false));
         on_reached(&cluster, move |_, step| {

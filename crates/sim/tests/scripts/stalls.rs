@@ -70,11 +70,11 @@ fn jobs_commit_within_three_seconds_of_a_leaders_stall() {
 }
 
 #[test]
-fn keepers_that_were_asked_for_bricks_too_soon_find_no_damage() {
+fn replicas_that_were_asked_for_bricks_too_soon_find_no_damage() {
     for seed in 2..5 {
         let cluster = Cluster::new(Setup::new(seed));
         play(&cluster, async |client, source| {
-            // Two keepers miss parts of the uploads, and then ask each other for them.
+            // Two replicas miss parts of the uploads, and then ask each other for them.
             let pair = [seed as usize % 7, (seed as usize + 2) % 7];
             let back = cluster.now() + (4 + 2 * seed as u32) * SECOND;
             let absence = async {
