@@ -2,6 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures here belong to the commits that they name. The current ones are in [docs/performance.md](../docs/performance.md).
+Older entries also use older [words](../ARCHITECTURE.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
+*page* for manifest, *order* for assignment, and *rim* for boundary.
 
 The tag `first-version` is **d5ac753**, the first commit that was run through the whole job. Later speed is measured
 against it. The losing sides of the trade-offs are in a7839ef, the rival codecs in 7eab3bd, and the naive carries in 66ef5c0.
@@ -10,6 +12,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 |---|---|
 | [Protecting an output](protection.md) | Three keepers each compute it |
 | [A node that miscalculates](miscalculation.md) | A witness repeats what one node computes, and an epoch voids kept work |
+| [A witness for the plan](plan-witness.md) | Another node plans the same request before the job is recorded |
 | [The shape of the engine](engine-shape.md) | Five parts over one shared node, with imports one way |
 | [The shape of the worker](worker-shape.md) | A pass with no I/O, one maker for each kind of stage, and one plan for each brick |
 | [A fourth copy](fourth-copy.md) | No |
