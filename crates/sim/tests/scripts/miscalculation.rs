@@ -141,6 +141,8 @@ fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
         cluster.sleep(SECOND / 10).await;
         let cancelled = client.cancel(&job).await;
         assert_eq!((cancelled.state, cancelled.scrutiny.epoch), (JobState::Cancelled, 0));
+        // The coordinator must see the cancellation before the reports, or it would still draw the balance.
+        cluster.sleep(SECOND).await;
         is_holding.store(false, Relaxed);
         cluster.sleep(SECOND).await;
         let (_, job) = derive(client, &source, &last_days()).await;
