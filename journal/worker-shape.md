@@ -64,6 +64,14 @@ lineage finishes that brick during the wait, its slabs are not used. An identica
   cache key, its lineage key and the hash of its contents. All 1,794 names were the same.
 - The new worker then opened the old one's cluster and ran the 13 plans again. It reused every brick, and computed no total.
 
+Speed was compared only roughly: in development builds, on a busy machine, with a 128 MiB array on five local nodes.
+The table gives the median CPU milliseconds of five runs, taken in turn. Runs of one build differed by 10% or more.
+
+| | cumsum | ffill | cummax | smooth | ffill, smooth, cumsum |
+|---|---|---|---|---|---|
+| Before | 950 | 1,100 | 1,050 | 1,400 | 2,010 |
+| After | 910 | 1,040 | 1,080 | 1,380 | 1,960 |
+
 The worker grew from 4,400 lines to 5,700, with another 1,100 in the pass crate. About 380 of them are unit tests. The
 rest of the growth is imports, constructors and fuller comments.
 
