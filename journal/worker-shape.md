@@ -65,12 +65,18 @@ lineage finishes that brick during the wait, its slabs are not used. An identica
 - The new worker then opened the old one's cluster and ran the 13 plans again. It reused every brick, and computed no total.
 
 Speed was compared only roughly: in development builds, on a busy machine, with a 128 MiB array on five local nodes.
-The table gives the median CPU milliseconds of five runs, taken in turn. Runs of one build differed by 10% or more.
+Each pair of rows gives the median CPU milliseconds of seven runs, taken in turn. One build's runs were up to 60% apart.
 
 | | cumsum | ffill | cummax | smooth | ffill, smooth, cumsum |
 |---|---|---|---|---|---|
-| Before | 950 | 1,100 | 1,050 | 1,400 | 2,010 |
-| After | 910 | 1,040 | 1,080 | 1,380 | 1,960 |
+| The old worker, just before this change | 1,150 | 1,270 | 1,110 | 1,440 | 2,180 |
+| The new worker | 1,170 | 1,110 | 1,280 | 1,510 | 2,050 |
+| 1aea7a8 | 1,100 | 1,390 | 1,220 | 1,150 | 1,620 |
+| The new worker | 980 | 1,190 | 1,120 | 1,290 | 2,000 |
+
+The first pair shows no difference beyond the noise. Against 1aea7a8, jobs with a stencil cost 12% and 23% more, which
+the first pair does not explain. The cross-check of halos was added in between and is the likely cause, but that was
+not measured.
 
 The worker grew from 4,400 lines to 5,700, with another 1,100 in the pass crate. About 380 of them are unit tests. The
 rest of the growth is imports, constructors and fuller comments.
