@@ -7,8 +7,8 @@
 //! | Module | What it owns |
 //! |---|---|
 //! | [`runs`], [`run`] | The stages under way on this node, and their tasks |
-//! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
 //! | [`makers`] | How each kind of stage makes one brick, and whether it links, redoes or computes it |
+//! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
 //! | [`exchange`] | Carries, halos, tables and reductions: all that a brick needs of other bricks |
 //! | [`balance`] | The check that every carry was made from the right totals |
 //! | [`inputs`] | One brick's inputs, and the keys and fingerprints that follow from them |
