@@ -12,32 +12,33 @@ use crate::{
 /// stored under an earlier one is not reused, while that of all other operations is.
 const INTERPOLATION: u32 = 2;
 
-/// Operations on one grid. Every node's cells are in that grid's coordinates, so a brick of any node
-/// is made where that brick of the grid is kept.
+/// Operations on one grid. Every operator's cells are in that grid's coordinates, so each brick of
+/// an operator is computed on the nodes that store that brick of the grid.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Formula {
     /// The index of the job's source from which the stage takes its layout and its replicas.
     pub grid: usize,
     /// Each comes after its inputs, and feeds the last, which is stored.
-    pub nodes: Vec<Node>,
+    #[serde(rename = "nodes")]
+    pub operators: Vec<Operator>,
 }
 
 /// One operation, over one region.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Node {
+pub struct Operator {
     /// What it does.
     pub action: Action,
-    /// The places of its inputs among the formula's nodes.
+    /// The places of its inputs among the formula's operators.
     pub inputs: Vec<usize>,
     /// The type of its cells.
     pub dtype: DType,
     /// The input's cells that exist: a scan starts at this edge, and a stencil meets a boundary there.
     pub domain: Region,
-    /// The cells that are wanted of it. They hold all that later nodes [read](Node::reads).
+    /// The cells that are wanted of it. They hold all that later operators [read](Operator::reads).
     pub wanted: Region,
 }
 
-/// A node's operation.
+/// What an operator does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     /// Stored cells that lie on the grid: its own source's, or an earlier stage's.
@@ -64,51 +65,52 @@ pub enum Stored {
 }
 
 impl Formula {
-    /// The node whose cells are stored.
-    pub fn root(&self) -> &Node {
-        self.nodes.last().expect("a formula has a node")
+    /// The operator whose cells are stored.
+    pub fn root(&self) -> &Operator {
+        self.operators.last().expect("a formula has an operator")
     }
 
-    /// A node's first input.
-    pub fn input_of(&self, node: usize) -> &Node {
-        &self.nodes[self.nodes[node].inputs[0]]
+    /// An operator's first input.
+    pub fn input_of(&self, operator: usize) -> &Operator {
+        &self.operators[self.operators[operator].inputs[0]]
     }
 
-    /// The nodes that one pass over a brick of these goes through, in order. A reduction's input is
-    /// made in other passes.
+    /// The operators that one pass over a brick of these goes through, in order. A reduction's
+    /// input is made in other passes.
     pub fn in_pass(&self, goals: &[usize]) -> BTreeSet<usize> {
-        let mut nodes: BTreeSet<_> = goals.iter().copied().collect();
-        for (index, node) in self.nodes.iter().enumerate().rev() {
-            if nodes.contains(&index) && !matches!(node.action, Action::Reduce(_)) {
-                nodes.extend(&node.inputs);
+        let mut operators: BTreeSet<_> = goals.iter().copied().collect();
+        for (index, operator) in self.operators.iter().enumerate().rev() {
+            if operators.contains(&index) && !matches!(operator.action, Action::Reduce(_)) {
+                operators.extend(&operator.inputs);
             }
         }
-        nodes
+        operators
     }
 
-    /// For each node, the longest chain of exchanges below it.
+    /// For each operator, the longest chain of exchanges below it.
     pub fn depths(&self) -> Vec<usize> {
-        self.nodes.iter().fold(Vec::new(), |mut depths, node| {
-            let above = |&input: &usize| depths[input] + usize::from(self.nodes[input].exchanges());
-            depths.push(node.inputs.iter().map(above).max().unwrap_or(0));
+        self.operators.iter().fold(Vec::new(), |mut depths, operator| {
+            let above =
+                |&input: &usize| depths[input] + usize::from(self.operators[input].exchanges());
+            depths.push(operator.inputs.iter().map(above).max().unwrap_or(0));
             depths
         })
     }
 
     /// The arrays that it reads on its own grid.
     pub fn reads(&self) -> BTreeSet<Stored> {
-        let stored = |node: &Node| match node.action {
+        let stored = |operator: &Operator| match operator.action {
             Action::Read(stored) => Some(stored),
             _ => None,
         };
-        self.nodes.iter().filter_map(stored).collect()
+        self.operators.iter().filter_map(stored).collect()
     }
 
     /// The stored arrays that it gathers from, each with a box that it takes.
     pub fn tables(&self) -> impl Iterator<Item = (Stored, Region)> {
-        self.nodes.iter().filter_map(|node| match &node.action {
+        self.operators.iter().filter_map(|operator| match &operator.action {
             Action::Gather(gather @ Gather { table: Table::Stored(stored), .. }) => {
-                Some((*stored, gather.project(&node.wanted)))
+                Some((*stored, gather.project(&operator.wanted)))
             }
             _ => None,
         })
@@ -116,11 +118,13 @@ impl Formula {
 
     /// The smallest box of the grid that holds all of its work.
     pub fn extent(&self) -> Region {
-        self.nodes.iter().fold(self.root().wanted.clone(), |all, node| all.hull(&node.wanted))
+        self.operators
+            .iter()
+            .fold(self.root().wanted.clone(), |all, operator| all.hull(&operator.wanted))
     }
 }
 
-impl Node {
+impl Operator {
     /// The smallest box of its inputs that its wanted cells depend on.
     pub fn reads(&self) -> Region {
         let along = |axis, cells: Range<u64>| self.wanted.with(axis, cells);

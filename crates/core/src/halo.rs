@@ -66,7 +66,7 @@ impl Stencil {
 
     /// The bands along the edges of `cells` that windows elsewhere in `reads` can reach.
     /// The share of `cells` in one part of another brick's window always lies within one band.
-    pub fn rim(&self, reads: &Region, cells: &Region) -> Vec<Region> {
+    pub fn boundary(&self, reads: &Region, cells: &Region) -> Vec<Region> {
         let mut bands = Vec::new();
         for &Reach { axis, before, after, periodic } in &self.reaches {
             let (range, whole, len) = (&cells.0[axis], &reads.0[axis], cells.len(axis));

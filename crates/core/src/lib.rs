@@ -37,7 +37,7 @@ pub use canvas::Canvas;
 pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result};
-pub use formula::{Action, Formula, Node, Stored};
+pub use formula::{Action, Formula, Operator, Stored};
 pub use gather::{Gather, Index, Table};
 pub use halo::Window;
 pub use ids::{BrickId, Digest, JobId, NodeId, Peer, ShardId, StageId};

@@ -11,7 +11,7 @@ pub struct Map {
     pub function: Function,
     /// The type of its arguments, but for the bool that comes first in [`Function::Where`].
     pub input: DType,
-    /// Its arguments. Each that is not a constant is the node's next input.
+    /// Its arguments. Each that is not a constant is the operator's next input.
     pub constants: Vec<Option<Scalar>>,
 }
 

@@ -138,8 +138,8 @@ impl Stencil {
         }
     }
 
-    /// The hash of a window, of what stands for its cells, and of what an [outline](crate::Node::outline)
-    /// leaves out.
+    /// The hash of a window, of what stands for its cells, and of what an
+    /// [outline](crate::Operator::outline) leaves out.
     pub fn hash_with(&self, window: &Window, marks: &impl Serialize) -> Digest {
         let StencilKind::Interpolate { coordinate, .. } = &self.kind else {
             return Digest::of_value(&(&window.parts, marks));

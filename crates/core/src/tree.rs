@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BrickId, Layout, Node, Region};
+use crate::{Action, BrickId, Layout, Operator, Region};
 
 /// An aligned run of `2^level` leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,9 +43,14 @@ pub struct Column<'a> {
 }
 
 impl<'a> Column<'a> {
-    /// The column through a brick, within `reads`, if the node is a scan or a reduction.
-    pub fn of(layout: &'a Layout, node: &Node, reads: &Region, through: BrickId) -> Option<Self> {
-        let (axis, reverse) = match &node.action {
+    /// The column through a brick, within `reads`, if the operator is a scan or a reduction.
+    pub fn of(
+        layout: &'a Layout,
+        operator: &Operator,
+        reads: &Region,
+        through: BrickId,
+    ) -> Option<Self> {
+        let (axis, reverse) = match &operator.action {
             Action::Scan(scan) => (scan.axis, scan.reverse),
             Action::Reduce(reduce) => (reduce.axis, false),
             _ => return None,

@@ -1,4 +1,4 @@
-//! Windows hold the cells that a stencil reads, and rims hold all that other bricks ask for.
+//! Windows hold the cells that a stencil reads, and boundaries hold all that other bricks ask for.
 
 use std::ops::Range;
 
@@ -89,10 +89,11 @@ proptest! {
             let mut parts: Vec<_> = stencil.window(&domain, &cells).parts.into_iter().map(|it| it.0).collect();
             parts.dedup();
             for (_, other) in sources.iter().filter(|(at, _)| *at != brick) {
-                let rim = stencil.rim(&reads, other);
-                prop_assert!(rim.iter().all(|band| band.cells() > 0 && other.contains(band)));
+                let boundary = stencil.boundary(&reads, other);
+                prop_assert!(boundary.iter().all(|band| band.cells() > 0 && other.contains(band)));
                 for piece in parts.iter().filter_map(|part| part.intersect(other)) {
-                    prop_assert!(rim.iter().any(|band| band.contains(&piece)), "{piece:?} of {rim:?}");
+                    let is_covered = boundary.iter().any(|band| band.contains(&piece));
+ prop_assert!(is_covered, "{piece:?} of {boundary:?}");
                 }
             }
         }
@@ -108,10 +109,10 @@ fn line(cells: Range<u64>) -> Region {
 }
 
 #[test]
-fn a_trailing_window_has_a_rim_at_the_far_end_only() {
+fn a_trailing_window_has_a_boundary_at_the_far_end_only() {
     let week = looking_back(StencilKind::Rolling { fold: Fold::Mean, min_periods: 7 }, 6);
-    assert_eq!(week.rim(&line(0..300), &line(100..200)), [line(194..200)]);
-    assert_eq!(week.rim(&line(0..300), &line(200..300)), []);
+    assert_eq!(week.boundary(&line(0..300), &line(100..200)), [line(194..200)]);
+    assert_eq!(week.boundary(&line(0..300), &line(200..300)), []);
 }
 
 #[test]

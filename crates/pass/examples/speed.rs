@@ -6,7 +6,7 @@
 use std::{hint::black_box, sync::Arc, time::Instant};
 
 use halocline_core::{
-    Action, DType, Digest, Field, Formula, Layout, Missing, Node, Reach, Region, Result, Scan,
+    Action, DType, Digest, Field, Formula, Layout, Missing, Operator, Reach, Region, Result, Scan,
     ScanKind, Schema, Stencil, StencilKind, Stored, Tiling,
 };
 use halocline_kernels::{Generator, tile};
@@ -75,7 +75,7 @@ fn encode<'a>(region: &Region, cells: &[u8], into: &'a mut Buffer) -> &'a [u8] {
 /// The seconds that one pass takes, including the choice of its schedule.
 fn time(layout: &Arc<Layout>, brick: &Brick, action: &Action) -> Result<f64> {
     let cells = &brick.tiling.region;
-    let operator = |action, inputs| Node {
+    let operator = |action, inputs| Operator {
         action,
         inputs,
         dtype: DTYPE,
@@ -83,7 +83,7 @@ fn time(layout: &Arc<Layout>, brick: &Brick, action: &Action) -> Result<f64> {
         wanted: cells.clone(),
     };
     let read = operator(Action::Read(Stored::Source(0)), Vec::new());
-    let formula = Formula { grid: 0, nodes: vec![read, operator(action.clone(), vec![0])] };
+    let formula = Formula { grid: 0, operators: vec![read, operator(action.clone(), vec![0])] };
     let input = match action {
         Action::Scan(_) => Input::Scan(ScanStart::default()),
         _ => Input::Halos(Vec::new()),

@@ -102,7 +102,7 @@ impl Builder {
     /// What is needed of an operator whose part of the brick is `cells`. Every operator that reads
     /// it must have been added.
     pub fn demand(&self, operator: usize, cells: &Region) -> Demand {
-        let (this, time) = (&self.formula.nodes[operator], self.layout.time_axis);
+        let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
         let cells = whole_slabs(&self.layout.tiling(cells), time, self.times[&operator].clone());
         let window_times = match &this.action {
             Action::Stencil(stencil) => {
@@ -117,7 +117,7 @@ impl Builder {
     pub fn add(&mut self, operator: usize, cells: &Region, input: Input) {
         let is_in_order = self.makers.keys().all(|&added| operator < added);
         assert!(is_in_order, "operators are added from the last to the first");
-        let (this, time) = (&self.formula.nodes[operator], self.layout.time_axis);
+        let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
         let mut reads = self.demand(operator, cells).window_times;
         let mut extent =
             Extent { tiling: self.layout.tiling(cells), skipped: 0, is_totalled: false };

@@ -1,7 +1,7 @@
 //! How each kind of operator makes one tile.
 
 use bytes::Bytes;
-use halocline_core::{Function, Map, Node, Region, Result, copy_cells, error};
+use halocline_core::{Function, Map, Operator, Region, Result, copy_cells, error};
 
 use crate::{FinishedScan, Table, Tile, TileSource, scan::Lanes, stencil::Windows};
 
@@ -21,7 +21,7 @@ impl TileMaker {
     /// total if this was its last tile.
     pub fn make(
         &mut self,
-        operator: &Node,
+        operator: &Operator,
         position: &[u64],
         inputs: &[&Tile],
         output: Option<&mut Tile>,
@@ -50,7 +50,7 @@ impl TileMaker {
     }
 }
 
-fn apply(map: &Map, operator: &Node, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
+fn apply(map: &Map, operator: &Operator, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
     let cells: Vec<&[u8]> = inputs.iter().map(|input| &input.cells[..]).collect();
     halocline_kernels::map(map, &cells, &mut output.cells).map_err(|place| {
         let (cell, dtype) = (operator.index_of(&output.region.point(place as u64)), operator.dtype);

@@ -114,7 +114,7 @@ impl Pass {
     fn deliver(&mut self, step: &Step, deliver: &mut impl FnMut(&[u64], &mut Tile)) {
         let made_by = step.inputs[0];
         assert_eq!(self.schedule.steps[made_by].uses, 1, "a delivered tile has no other reader");
-        let dtype = self.formula.nodes[step.operator].dtype;
+        let dtype = self.formula.operators[step.operator].dtype;
         let tile = self.tiles.get_mut(&made_by).expect("a tile is made before it is delivered");
         let mut cropped = tile.crop(&self.bounds, dtype, &mut self.spare);
         deliver(&step.position, cropped.as_mut().unwrap_or(tile));
@@ -123,14 +123,14 @@ impl Pass {
 
     fn make(&mut self, step: &Step) -> Result<()> {
         let Self { formula, makers, extents, schedule, tiles, spare, .. } = self;
-        let operator = &formula.nodes[step.operator];
+        let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
         let bounds = match operator.action {
             Action::Stencil(_) => &operator.domain,
             _ => &region,
         };
         let dtype_of =
-            |made_by: usize| -> DType { formula.nodes[schedule.steps[made_by].operator].dtype };
+            |made_by: usize| -> DType { formula.operators[schedule.steps[made_by].operator].dtype };
         let crop = |&made_by: &usize| tiles[&made_by].crop(bounds, dtype_of(made_by), spare);
         let cropped: Vec<_> = step.inputs.iter().map(crop).collect();
         let inputs = step.inputs.iter().zip(&cropped);
@@ -146,7 +146,7 @@ impl Pass {
 
         if let Some(mut output) = output {
             // Kernels write NaNs in one form. Cells that are stored without meeting one may have others.
-            let is_root = step.operator + 1 == formula.nodes.len();
+            let is_root = step.operator + 1 == formula.operators.len();
             if is_root && matches!(operator.action, Action::Read(_) | Action::Gather(_)) {
                 halocline_kernels::canonicalise(operator.dtype, &mut output.cells);
             }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, mem};
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, Formula, Layout, Node, Region, Result, Scan, ScanKind, Tiling, error,
+    Action, Formula, Layout, Operator, Region, Result, Scan, ScanKind, Tiling, error,
 };
 use halocline_kernels::{Lane, Scanner};
 
@@ -49,7 +49,7 @@ pub struct FinishedScan {
 
 /// The kernel of a formula's operator, which must be a scan.
 pub fn scanner(formula: &Formula, layout: &Layout, operator: usize) -> Scanner {
-    let Action::Scan(scan) = formula.nodes[operator].action else {
+    let Action::Scan(scan) = formula.operators[operator].action else {
         panic!("operator {operator} is not a scan")
     };
     Scanner::new(scan, formula.input_of(operator).dtype, layout.cuts[scan.axis].chunk)
@@ -104,7 +104,7 @@ impl Lanes {
     /// Scans the next tile of some lane. Returns the total if this ends the last lane.
     pub fn feed(
         &mut self,
-        operator: &Node,
+        operator: &Operator,
         position: &[u64],
         inputs: &[&Tile],
         output: Option<&mut Tile>,

@@ -76,7 +76,7 @@ impl Work<'_> {
     }
 
     fn actions(&self) -> impl Iterator<Item = &Action> {
-        self.extents.keys().rev().map(|&operator| &self.formula.nodes[operator].action)
+        self.extents.keys().rev().map(|&operator| &self.formula.operators[operator].action)
     }
 
     /// The orders to try. Each lists the axes that vary fastest, as one of the operators would have
@@ -156,7 +156,7 @@ impl Work<'_> {
         // For each step so far, the readers that are still to come and the size of its tile.
         let mut tiles: Vec<(u32, u64)> = Vec::with_capacity(steps.len());
         for step in steps {
-            let operator = &self.formula.nodes[step.operator];
+            let operator = &self.formula.operators[step.operator];
             let Extent { tiling, skipped, .. } = &self.extents[&step.operator];
             let tile = tiling.tile(&step.position);
             let bytes = u64::from(step.uses > 0) * tile.cells() * operator.dtype.size() as u64;
@@ -210,7 +210,7 @@ impl Puller<'_> {
         if let Some(step) = *self.slot(operator, position) {
             return step;
         }
-        if let Action::Scan(scan) = self.work.formula.nodes[operator].action {
+        if let Action::Scan(scan) = self.work.formula.operators[operator].action {
             let (positions, skipped) =
                 (self.made[&operator].0.clone(), self.work.extents[&operator].skipped);
             let place = place_in_lane(scan, &positions, position);
@@ -230,7 +230,7 @@ impl Puller<'_> {
     }
 
     fn make(&mut self, operator: usize, position: &[u64]) -> usize {
-        let (this, extents) = (&self.work.formula.nodes[operator], self.work.extents);
+        let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
             Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
             Action::Map(_) | Action::Scan(_) => {

@@ -1,6 +1,6 @@
 //! A stencil's way through a brick: each tile is computed from the tiles and halos around it.
 
-use halocline_core::{DType, Node, Region, Result, Stencil, StencilKind};
+use halocline_core::{DType, Operator, Region, Result, Stencil, StencilKind};
 use halocline_kernels::Scratch;
 
 use crate::{Buffer, Tile};
@@ -34,7 +34,7 @@ impl Windows {
         Self { stencil, input, waiting: halos, decoded: Vec::new(), scratch: Scratch::default() }
     }
 
-    pub fn make(&mut self, operator: &Node, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
+    pub fn make(&mut self, operator: &Operator, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
         let Self { stencil, input, waiting, decoded, scratch } = self;
         let window = stencil.window(&operator.domain, &output.region);
         let is_needed = |halo: &mut Halo| window.parts.iter().any(|(it, _)| it.meets(&halo.region));

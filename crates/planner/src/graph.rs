@@ -4,50 +4,52 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, DType, Digest, Function, Gather, Index, Map, Node, Region, Result, Scalar, Stored,
+    Action, DType, Digest, Function, Gather, Index, Map, Operator, Region, Result, Scalar, Stored,
     Table, ensure, error, limits,
 };
 
 use crate::types::Weak;
 
-/// Times that a plan may ask for as much as a program can hold, in nodes that are equal or unused.
+/// Times that a plan may ask for as much as a program can hold, in operators that are equal or
+/// unused.
 const REPEATS: u64 = 4;
 
-/// A node's place in the graph. It comes after its inputs.
+/// An operator's place in the graph. It comes after its inputs.
 pub type Id = usize;
 
 /// The source whose grid some cells lie on. Those that come with the plan lie on none.
 pub type Grid = Option<usize>;
 
-/// Nodes, no two of them equal. Until stages are numbered, [`Stored::Stage`] holds an [`Id`], and
-/// all of a node's cells are wanted.
+/// Operators, no two of them equal. Until stages are numbered, [`Stored::Stage`] holds an [`Id`],
+/// and all of an operator's cells are wanted.
 #[derive(Default)]
 pub struct Graph {
-    pub nodes: Vec<Node>,
+    pub operators: Vec<Operator>,
     pub grids: Vec<Grid>,
-    /// The step that first asked for each node.
+    /// The step that first asked for each operator.
     pub steps: Vec<usize>,
     /// Functions of cells that end a step which is not elementwise, such as `diff`.
     pub endings: BTreeSet<Id>,
     /// The step that is being lowered.
     pub step: usize,
     known: BTreeMap<Digest, Id>,
-    /// The size of every node that was asked for, new or not, which bounds the work of planning.
+    /// The size of every operator that was asked for, new or not, which bounds the work of
+    /// planning.
     bytes: u64,
 }
 
 impl Graph {
-    /// Whether a node is a function of cells that is made anew wherever it is needed.
+    /// Whether an operator is a function of cells that is made anew wherever it is needed.
     pub fn is_elementwise(&self, id: Id) -> bool {
-        matches!(self.nodes[id].action, Action::Map(_)) && !self.endings.contains(&id)
+        matches!(self.operators[id].action, Action::Map(_)) && !self.endings.contains(&id)
     }
 }
 
-/// Refuses a program of more nodes or bytes than the limits.
-pub fn check_size(nodes: usize, bytes: u64) -> Result<()> {
+/// Refuses a program of more operators or bytes than the limits.
+pub fn check_size(operators: usize, bytes: u64) -> Result<()> {
     let most = limits::NODES;
     ensure!(
-        nodes <= most,
+        operators <= most,
         Invalid,
         "the plan is past the limit of {most} operations; store a part of it first"
     );
@@ -61,7 +63,7 @@ pub fn check_size(nodes: usize, bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// A box of one grid, and the means to add nodes that fill it.
+/// A box of one grid, and the means to add operators that fill it.
 pub struct Frame<'a> {
     pub graph: &'a mut Graph,
     pub grid: Grid,
@@ -69,28 +71,33 @@ pub struct Frame<'a> {
 }
 
 impl Frame<'_> {
-    pub fn dtype(&self, node: Id) -> DType {
-        self.graph.nodes[node].dtype
+    pub fn dtype(&self, operator: Id) -> DType {
+        self.graph.operators[operator].dtype
     }
 
-    /// Adds a node, or finds its equal.
+    /// Adds an operator, or finds its equal.
     pub fn add(&mut self, action: Action, inputs: &[Id], dtype: DType) -> Result<Id> {
         let mut wanted = self.region.clone();
         if let Action::Reduce(reduce) = &action {
             let last = reduce.groups.iter().flat_map(|groups| groups.iter()).max().unwrap_or(&0);
             wanted.0[reduce.axis].end = wanted.0[reduce.axis].start + u64::from(*last) + 1;
         }
-        let node =
-            Node { action, inputs: inputs.to_vec(), dtype, domain: self.region.clone(), wanted };
-        let (graph, bytes) = (&mut *self.graph, postcard::to_stdvec(&(self.grid, &node))?);
-        let id = *graph.known.entry(Digest::of(&bytes)).or_insert(graph.nodes.len());
-        if id == graph.nodes.len() {
-            graph.nodes.push(node);
+        let operator = Operator {
+            action,
+            inputs: inputs.to_vec(),
+            dtype,
+            domain: self.region.clone(),
+            wanted,
+        };
+        let (graph, bytes) = (&mut *self.graph, postcard::to_stdvec(&(self.grid, &operator))?);
+        let id = *graph.known.entry(Digest::of(&bytes)).or_insert(graph.operators.len());
+        if id == graph.operators.len() {
+            graph.operators.push(operator);
             graph.grids.push(self.grid);
             graph.steps.push(graph.step);
         }
         graph.bytes += bytes.len() as u64;
-        check_size(graph.nodes.len(), graph.bytes / REPEATS).map(|()| id)
+        check_size(graph.operators.len(), graph.bytes / REPEATS).map(|()| id)
     }
 
     /// The same number in every cell.
@@ -113,9 +120,9 @@ impl Frame<'_> {
         self.add(Action::Gather(Gather { table, indices }), &[], dtype)
     }
 
-    /// A node's value, if it is known to be the same in every cell.
-    pub fn scalar(&self, node: Id) -> Option<Scalar> {
-        match &self.graph.nodes[node].action {
+    /// An operator's value, if it is known to be the same in every cell.
+    pub fn scalar(&self, operator: Id) -> Option<Scalar> {
+        match &self.graph.operators[operator].action {
             Action::Gather(Gather { table: Table::Constant(region, cell), .. }) => {
                 (region.cells() == 1).then(|| std::array::from_fn(|i| *cell.get(i).unwrap_or(&0)))
             }
@@ -123,13 +130,13 @@ impl Frame<'_> {
         }
     }
 
-    /// A function of nodes that already have the type that it takes.
+    /// A function of operators that already have the type that it takes.
     pub fn map(&mut self, function: Function, arguments: &[Id]) -> Result<Id> {
         let input = self.dtype(*arguments.last().expect("a function has an argument"));
-        let constants = arguments.iter().map(|&node| self.scalar(node)).collect();
+        let constants = arguments.iter().map(|&operator| self.scalar(operator)).collect();
         let map = Map { function, input, constants };
         let inputs: Vec<_> =
-            arguments.iter().copied().filter(|&node| self.scalar(node).is_none()).collect();
+            arguments.iter().copied().filter(|&operator| self.scalar(operator).is_none()).collect();
         let (dtype, mut cell) = (map.output(), Scalar::default());
         if !inputs.is_empty() {
             return self.add(Action::Map(map), &inputs, dtype);
@@ -139,25 +146,29 @@ impl Frame<'_> {
         self.constant(cell, dtype)
     }
 
-    pub fn cast(&mut self, node: Id, dtype: DType) -> Result<Id> {
-        if self.dtype(node) == dtype { Ok(node) } else { self.map(Function::Cast(dtype), &[node]) }
+    pub fn cast(&mut self, operator: Id, dtype: DType) -> Result<Id> {
+        if self.dtype(operator) == dtype {
+            Ok(operator)
+        } else {
+            self.map(Function::Cast(dtype), &[operator])
+        }
     }
 
-    /// A node of any grid, spread over this box. `indices` has one for each axis of that grid.
+    /// An operator of any grid, spread over this box. `indices` has one for each axis of that grid.
     /// Functions of cells are made anew above their spread inputs, so that they are never stored.
-    pub fn spread(&mut self, node: Id, indices: &[Index]) -> Result<Id> {
-        if self.graph.grids[node] == self.grid && self.is_in_place(indices) {
-            return Ok(node);
+    pub fn spread(&mut self, operator: Id, indices: &[Index]) -> Result<Id> {
+        if self.graph.grids[operator] == self.grid && self.is_in_place(indices) {
+            return Ok(operator);
         }
-        let (mut below, mut next) = (BTreeSet::new(), vec![node]);
+        let (mut below, mut next) = (BTreeSet::new(), vec![operator]);
         while let Some(id) = next.pop() {
             if below.insert(id) && self.graph.is_elementwise(id) {
-                next.extend(&self.graph.nodes[id].inputs);
+                next.extend(&self.graph.operators[id].inputs);
             }
         }
         let (step, mut spread) = (self.graph.step, BTreeMap::new());
         for id in below {
-            let Node { action, inputs, dtype, .. } = self.graph.nodes[id].clone();
+            let Operator { action, inputs, dtype, .. } = self.graph.operators[id].clone();
             self.graph.step = self.graph.steps[id];
             let moved = match action {
                 Action::Map(_) if self.graph.is_elementwise(id) => {
@@ -174,20 +185,24 @@ impl Frame<'_> {
             spread.insert(id, moved?);
         }
         self.graph.step = step;
-        Ok(spread[&node])
+        Ok(spread[&operator])
     }
 
     fn gather(&mut self, table: Table, indices: Vec<Index>, dtype: DType) -> Result<Id> {
-        let node = match table {
-            Table::Stored(Stored::Stage(node)) => Some(node),
-            Table::Stored(stored) => {
-                self.graph.nodes.iter().position(|node| node.action == Action::Read(stored))
-            }
+        let operator = match table {
+            Table::Stored(Stored::Stage(operator)) => Some(operator),
+            Table::Stored(stored) => self
+                .graph
+                .operators
+                .iter()
+                .position(|operator| operator.action == Action::Read(stored)),
             Table::Constant(..) => None,
         };
-        match node {
-            Some(node) if self.graph.grids[node] == self.grid && self.is_in_place(&indices) => {
-                Ok(node)
+        match operator {
+            Some(operator)
+                if self.graph.grids[operator] == self.grid && self.is_in_place(&indices) =>
+            {
+                Ok(operator)
             }
             _ => self.add(Action::Gather(Gather { table, indices }), &[], dtype),
         }

@@ -44,9 +44,9 @@ pub fn value(graph: &mut Graph, values: &Values, spent: &mut usize) -> Result<Va
     let indices = (0..dims.len()).map(|axis| Index::Along { axis, offset: 0 }).collect();
     let gather = Gather { table: Table::Constant(region.clone(), bytes), indices };
     let mut frame = Frame { graph, grid: None, region };
-    let node = frame.add(Action::Gather(gather), &[], *dtype)?;
+    let operator = frame.add(Action::Gather(gather), &[], *dtype)?;
     let labels = Described::given(labels, &schema)?;
-    Ok(Value { node, grid: None, schema, uncut: frame.region, labels })
+    Ok(Value { operator, grid: None, schema, uncut: frame.region, labels })
 }
 
 /// The little-endian bytes of some cells.

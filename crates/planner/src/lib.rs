@@ -3,9 +3,9 @@
 //! The cost depends on the steps and on the coordinates that they use, never on the number of cells.
 //!
 //! 1. `lower` checks each step, and adds its operations to one `graph`, which holds equal ones once.
-//!    A step's result is a `value`: a node, with its dimensions and `labels`.
-//! 2. `stages` finds the cells that are wanted of each node, chooses the nodes to store, and writes
-//!    a [`Formula`] for each of those.
+//!    A step's result is a `value`: an operator, with its dimensions and `labels`.
+//! 2. `stages` finds the cells that are wanted of each operator, chooses the operators to store,
+//!    and writes a [`Formula`] for each of those.
 
 mod graph;
 mod groups;
@@ -49,7 +49,8 @@ pub struct Calculation {
     pub output: Schema,
     /// The output's labels, unless it can share those of the [grid's](Self::grid) source.
     pub labels: Option<Labels>,
-    /// For each formula, the step that asked for each node, and then for each layer of its stacks.
+    /// For each formula, the step that asked for each operator, and then for each layer of its
+    /// stacks.
     steps: Vec<Vec<usize>>,
 }
 

@@ -3,7 +3,7 @@
 use halocline_core::{DType, Operand, Step, Values};
 use serde_json::Value;
 
-use crate::{inline, lower::Operator, types::Weak};
+use crate::{inline, lower::BinaryOp, types::Weak};
 
 /// The most bytes of an operand's text, and of a whole plan's. The middle of a longer one is left out.
 const OPERAND_BYTES: usize = 160;
@@ -16,12 +16,12 @@ pub fn describe(source: &str, version: u64, steps: &[Step]) -> String {
     for step in steps {
         let earlier = |step: usize| texts.get(step).map_or("?", String::as_str);
         let named = |step| shorten(earlier(step), OPERAND_BYTES);
-        let text = match (step, Operator::of(step)) {
+        let text = match (step, BinaryOp::of(step)) {
             (Step::Open { source, version: Some(version) }, _) => format!("{source}@{version}"),
             (Step::Open { source, .. }, _) => source.clone(),
             (Step::Recall { step }, _) => earlier(*step).to_owned(),
             (Step::Values(values), _) => array(values),
-            (_, Some((Operator { sign, .. }, with))) => {
+            (_, Some((BinaryOp { sign, .. }, with))) => {
                 let by = with.by.as_ref().map(|by| format!(".groupby({by:?})")).unwrap_or_default();
                 let other = match &with.other {
                     Operand::Literal(number) => Weak::from(number).to_string(),

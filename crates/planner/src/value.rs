@@ -12,8 +12,8 @@ use crate::{
 /// An array that a plan has got as far as.
 #[derive(Clone)]
 pub struct Value {
-    /// The node that has its cells, and perhaps more.
-    pub node: Id,
+    /// The operator that has its cells, and perhaps more.
+    pub operator: Id,
     pub grid: Grid,
     pub schema: Schema,
     /// Its region before any selection of this plan.
@@ -28,8 +28,8 @@ impl Value {
     }
 
     /// The same array, with other cells.
-    pub fn with(mut self, graph: &Graph, node: Id) -> Self {
-        (self.node, self.schema.dtype) = (node, graph.nodes[node].dtype);
+    pub fn with(mut self, graph: &Graph, operator: Id) -> Self {
+        (self.operator, self.schema.dtype) = (operator, graph.operators[operator].dtype);
         self
     }
 
@@ -38,7 +38,7 @@ impl Value {
         self.schema.squeeze(&self.schema.dims)
     }
 
-    /// The source whose keepers can work on it.
+    /// The source whose replicas can work on it.
     pub fn stored(&self, purpose: &str) -> Result<usize> {
         self.grid.ok_or_else(|| {
             let dims = self.dims().join(", ");

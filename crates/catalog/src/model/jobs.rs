@@ -140,15 +140,15 @@ impl Submission {
             return Digest::of_value(&self.output).number() as u64;
         };
         let formulas = self.program.stages[..=stage as usize].iter().filter_map(Stage::formula);
-        let nodes = formulas.flat_map(|formula| {
+        let operators = formulas.flat_map(|formula| {
             let across = |it: &Region| it.with(sources[formula.grid].layout.time_axis, 0..0);
             formula
-                .nodes
+                .operators
                 .iter()
                 .map(move |it| (it.outline(), across(&it.domain), across(&it.wanted)))
         });
         let names: Vec<_> = sources.iter().map(|source| &source.name).collect();
-        Digest::of_value(&(names, nodes.collect::<Vec<_>>())).number() as u64
+        Digest::of_value(&(names, operators.collect::<Vec<_>>())).number() as u64
     }
 }
 

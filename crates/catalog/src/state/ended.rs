@@ -28,7 +28,7 @@ impl State {
         // A resubmitted job is planned again, from its description.
         for stage in &mut self.job_mut(id).submission.program.stages {
             if let Op::Formula(formula) = &mut stage.op {
-                formula.nodes = Vec::new();
+                formula.operators = Vec::new();
             }
         }
         let (bytes, ended) = (encode(&self.jobs[&id]).len(), &mut self.ended);

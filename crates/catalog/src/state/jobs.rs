@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{
-    Action, Digest, Error, JobId, Node, NodeId, Op, Result, Stage, check_name, ensure, is_unnamed,
+    Action, Digest, Error, JobId, NodeId, Op, Operator, Result, Stage, check_name, ensure,
+    is_unnamed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,8 +82,8 @@ impl Submission {
         self.program.stages.last().and_then(Stage::formula).is_some_and(|formula| {
             let [read, made] =
                 [&formula.extent(), &formula.root().wanted].map(|it| self.layout.positions(it));
-            let totals = |node: &Node| matches!(node.action, Action::Scan(_) | Action::Reduce(_));
-            formula.nodes.iter().any(totals) && read != made
+            let totals = |it: &Operator| matches!(it.action, Action::Scan(_) | Action::Reduce(_));
+            formula.operators.iter().any(totals) && read != made
         })
     }
 

@@ -1,7 +1,7 @@
 //! Small jobs and their outcomes.
 
 use halocline_core::{
-    Action, DType, Digest, Formula, Layout, Node, Op, Placement, Program, Schema, Stage, Stored,
+    Action, DType, Digest, Formula, Layout, Op, Operator, Placement, Program, Schema, Stage, Stored,
 };
 
 use crate::{
@@ -46,8 +46,8 @@ pub fn derivation(request_id: &str, source: &Version, output: &str) -> Submissio
     let mut submission = creation(request_id, output);
     let Stage { dtype, output, .. } = submission.program.stages[0].clone();
     let (action, domain) = (Action::Read(Stored::Source(0)), output.clone());
-    let read = Node { action, inputs: Vec::new(), dtype, domain, wanted: output };
-    submission.program.stages = vec![Formula { grid: 0, nodes: vec![read] }.into(); 2];
+    let read = Operator { action, inputs: Vec::new(), dtype, domain, wanted: output };
+    submission.program.stages = vec![Formula { grid: 0, operators: vec![read] }.into(); 2];
     submission.input = Input::Versions(vec![source.clone().into()]);
     submission.labels = source.labels.clone();
     submission

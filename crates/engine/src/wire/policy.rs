@@ -82,9 +82,9 @@ fn has_lone_passes(stage: &Stage, layout: &Layout) -> bool {
         Op::Import { .. } => return true,
         _ => return false,
     };
-    formula.nodes.iter().any(|node| match node.action {
+    formula.operators.iter().any(|operator| match operator.action {
         Action::Stencil(_) | Action::Reduce(_) => true,
-        Action::Scan(_) => layout.positions(&node.reads()) != layout.positions(&stage.output),
+        Action::Scan(_) => layout.positions(&operator.reads()) != layout.positions(&stage.output),
         _ => false,
     })
 }

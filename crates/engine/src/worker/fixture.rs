@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{
-    Action, DType, Formula, Layout, Missing, Node, Scan, ScanKind, Schema, Stored,
+    Action, DType, Formula, Layout, Missing, Operator, Scan, ScanKind, Schema, Stored,
 };
 
 use super::plan::{FormulaPlan, StagePlan};
@@ -22,14 +22,14 @@ pub fn cumsum(axis: usize, reverse: bool) -> Scan {
 /// The plan that reads a whole array as operator 0, and puts it through a chain of others.
 pub fn plan(schema: &Schema, brick_bytes: u64, chain: Vec<Action>) -> Arc<FormulaPlan> {
     let actions = [Action::Read(Stored::Source(0))].into_iter().chain(chain);
-    let operators = actions.enumerate().map(|(place, action)| Node {
+    let operators = actions.enumerate().map(|(place, action)| Operator {
         action,
         inputs: place.checked_sub(1).into_iter().collect(),
         dtype: schema.dtype,
         domain: schema.region.clone(),
         wanted: schema.region.clone(),
     });
-    let stage = Formula { grid: 0, nodes: operators.collect() }.into();
+    let stage = Formula { grid: 0, operators: operators.collect() }.into();
     let stage = StagePlan::new(stage, Layout::choose(schema, brick_bytes, 1), 0, 0);
     Arc::new(FormulaPlan::new(Arc::new(stage), BTreeMap::new()).unwrap())
 }

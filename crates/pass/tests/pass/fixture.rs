@@ -6,8 +6,8 @@ use std::sync::{
 };
 
 use halocline_core::{
-    Action, DType, Formula, Layout, Missing, Node, Reach, Region, Result, Scan, ScanKind, Schema,
-    Stencil, StencilKind, Stored, copy_cells,
+    Action, DType, Formula, Layout, Missing, Operator, Reach, Region, Result, Scan, ScanKind,
+    Schema, Stencil, StencilKind, Stored, copy_cells,
 };
 use halocline_kernels::Generator;
 use halocline_pass::{Buffer, Builder, FinishedScan, Goal, Input, TileSource, cut};
@@ -77,14 +77,14 @@ impl Source {
     /// As [`Source::run`], for a chain whose first operator has no input.
     pub fn run_alone(&self, brick: &Region, chain: Vec<(Action, Input)>, goal: Goal) -> Outcome {
         let (actions, inputs): (Vec<_>, Vec<_>) = chain.into_iter().unzip();
-        let operators = actions.into_iter().enumerate().map(|(place, action)| Node {
+        let operators = actions.into_iter().enumerate().map(|(place, action)| Operator {
             action,
             inputs: place.checked_sub(1).into_iter().collect(),
             dtype: DType::Float32,
             domain: self.region.clone(),
             wanted: self.region.clone(),
         });
-        let formula = Arc::new(Formula { grid: 0, nodes: operators.collect() });
+        let formula = Arc::new(Formula { grid: 0, operators: operators.collect() });
         let mut builder = Builder::new(formula, self.layout.clone(), inputs.len() - 1, brick, goal);
         for (operator, input) in inputs.into_iter().enumerate().rev() {
             builder.add(operator, brick, input);

@@ -46,7 +46,7 @@ impl Frame<'_> {
     pub fn convert(&mut self, term: Term, dtype: DType) -> Result<Id> {
         match term {
             Term::Number(number) => self.number(number, dtype),
-            Term::Cells(node) => self.cast(node, dtype),
+            Term::Cells(operator) => self.cast(operator, dtype),
         }
     }
 
@@ -54,7 +54,7 @@ impl Frame<'_> {
     pub fn truth(&mut self, term: Term) -> Result<Id> {
         match term {
             Term::Number(number) => self.number(Weak::Bool(number.float() != 0.0), DType::Bool),
-            Term::Cells(node) => self.cast(node, DType::Bool),
+            Term::Cells(operator) => self.cast(operator, DType::Bool),
         }
     }
 }
@@ -82,20 +82,20 @@ impl Lowering<'_> {
         })?;
         let mut result = arrays[host].clone();
         let mut frame = result.frame(&mut self.graph);
-        let node = frame.spread(input.node, &indices(input, &result, None)?)?;
-        let mut terms = [Term::Cells(node); N];
+        let operator = frame.spread(input.operator, &indices(input, &result, None)?)?;
+        let mut terms = [Term::Cells(operator); N];
         for (term, argument) in terms.iter_mut().zip(arguments) {
             *term = match argument {
                 Argument::Number(number) => Term::Number(*number),
                 Argument::Array(array) => {
-                    Term::Cells(frame.spread(array.node, &indices(array, &result, None)?)?)
+                    Term::Cells(frame.spread(array.operator, &indices(array, &result, None)?)?)
                 }
             };
         }
         let others = arrays.iter().enumerate().filter(|&(i, _)| i != host);
         result.labels.merge_coords(others.map(|(_, array)| &array.labels), &dims[host])?;
         result.labels.attrs = input.labels.attrs.clone();
-        Ok((result.with(&self.graph, node), terms))
+        Ok((result.with(&self.graph, operator), terms))
     }
 
     /// As [`Self::broadcast`] for one argument, which with `by` is looked up by each cell's group.
@@ -121,14 +121,14 @@ impl Lowering<'_> {
             );
         }
         let indices = indices(table, &input, Some((&groups.name, lookup)))?;
-        let node = input.frame(&mut self.graph).spread(table.node, &indices)?;
+        let operator = input.frame(&mut self.graph).spread(table.operator, &indices)?;
         let mut labels = table.labels.clone();
         labels.drop_along(&groups.name);
         input.labels.merge_coords([&labels].into_iter(), &dims)?;
         if groups.name != groups.dim {
             input.labels.insert(groups.of_cells(), input.schema.region.len(groups.axis));
         }
-        Ok((input, Term::Cells(node)))
+        Ok((input, Term::Cells(operator)))
     }
 }
 

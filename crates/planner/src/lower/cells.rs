@@ -7,7 +7,7 @@ use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
 use super::{
     Lowering,
     broadcast::Term,
-    functions::{Operator, compares},
+    functions::{BinaryOp, compares},
 };
 use crate::{
     types::{self, Weak},
@@ -15,13 +15,13 @@ use crate::{
 };
 
 impl Lowering<'_> {
-    pub(super) fn binary(&mut self, input: Value, op: Operator, with: &Binary) -> Result<Value> {
+    pub(super) fn binary(&mut self, input: Value, op: BinaryOp, with: &Binary) -> Result<Value> {
         let argument = self.argument(&with.other)?;
         let (rank, own_labels) = (input.schema.dims.len(), input.labels.clone());
         let (mut value, other) = self.meet(input, &argument, with.by.as_deref())?;
-        let own = Term::Cells(value.node);
+        let own = Term::Cells(value.operator);
         let (a, b) = if with.reflected == op.swaps { (own, other) } else { (other, own) };
-        let node = value.frame(&mut self.graph).binary(op.function, a, b)?;
+        let operator = value.frame(&mut self.graph).binary(op.function, a, b)?;
         match argument.array() {
             // An operand that is broadcast, such as a weight, does not describe the result.
             Some(array) if op.sign.is_some() => match rank.cmp(&array.schema.dims.len()) {
@@ -38,11 +38,11 @@ impl Lowering<'_> {
         if compares(op.function) {
             value.labels.drop_units();
         }
-        Ok(value.with(&self.graph, node))
+        Ok(value.with(&self.graph, operator))
     }
 
     pub(super) fn unary(&mut self, mut value: Value, function: Function) -> Result<Value> {
-        let (x, dtype) = (value.node, value.schema.dtype);
+        let (x, dtype) = (value.operator, value.schema.dtype);
         let mut frame = value.frame(&mut self.graph);
         let is_bool = dtype == DType::Bool;
         ensure!(
@@ -55,7 +55,7 @@ impl Lowering<'_> {
             Invalid,
             "invert takes bools or integers, not {dtype}"
         );
-        let node = match function {
+        let operator = match function {
             Function::Cast(dtype) => frame.cast(x, dtype)?,
             Function::Abs if is_bool || dtype.is_unsigned() => x,
             Function::IsNull if !dtype.is_float() => {
@@ -71,7 +71,7 @@ impl Lowering<'_> {
         if function == Function::IsNull {
             value.labels.drop_units();
         }
-        Ok(value.with(&self.graph, node))
+        Ok(value.with(&self.graph, operator))
     }
 
     pub(super) fn keep_where(
@@ -85,16 +85,16 @@ impl Lowering<'_> {
             let (value, [cond]) = self.broadcast(&input, [&cond])?;
             let mut frame = value.frame(&mut self.graph);
             let cond = frame.truth(cond)?;
-            let node = frame.mask(cond, value.node)?;
-            return Ok(value.with(&self.graph, node));
+            let operator = frame.mask(cond, value.operator)?;
+            return Ok(value.with(&self.graph, operator));
         };
         let (value, [cond, other]) = self.broadcast(&input, [&cond, &self.argument(other)?])?;
         let mut frame = value.frame(&mut self.graph);
-        let dtype = frame.common(Term::Cells(value.node), other);
+        let dtype = frame.common(Term::Cells(value.operator), other);
         let arguments =
-            [frame.truth(cond)?, frame.cast(value.node, dtype)?, frame.convert(other, dtype)?];
-        let node = frame.map(Function::Where, &arguments)?;
-        Ok(value.with(&self.graph, node))
+            [frame.truth(cond)?, frame.cast(value.operator, dtype)?, frame.convert(other, dtype)?];
+        let operator = frame.map(Function::Where, &arguments)?;
+        Ok(value.with(&self.graph, operator))
     }
 
     pub(super) fn fillna(
@@ -105,14 +105,14 @@ impl Lowering<'_> {
     ) -> Result<Value> {
         let (value, with) = self.meet(input, &self.argument(with)?, by)?;
         let mut frame = value.frame(&mut self.graph);
-        let dtype = frame.common(Term::Cells(value.node), with);
-        let arguments = [frame.cast(value.node, dtype)?, frame.convert(with, dtype)?];
+        let dtype = frame.common(Term::Cells(value.operator), with);
+        let arguments = [frame.cast(value.operator, dtype)?, frame.convert(with, dtype)?];
         let has_gaps = value.schema.dtype.is_float();
-        let node = match has_gaps {
+        let operator = match has_gaps {
             true => frame.map(Function::FillNa, &arguments)?,
             false => frame.despite(with, arguments[0])?,
         };
-        Ok(value.with(&self.graph, node))
+        Ok(value.with(&self.graph, operator))
     }
 
     pub(super) fn clip(
@@ -124,9 +124,9 @@ impl Lowering<'_> {
         for (function, bound) in [(Function::Maximum, min), (Function::Minimum, max)] {
             let Some(bound) = bound else { continue };
             let (input, bound) = self.meet(value, &self.argument(bound)?, None)?;
-            let own = Term::Cells(input.node);
-            let node = input.frame(&mut self.graph).binary(function, own, bound)?;
-            value = input.with(&self.graph, node);
+            let own = Term::Cells(input.operator);
+            let operator = input.frame(&mut self.graph).binary(function, own, bound)?;
+            value = input.with(&self.graph, operator);
         }
         Ok(value)
     }

@@ -1,7 +1,7 @@
 //! Functions of two cells, in the types and with the special cases that NumPy has.
 
 use halocline_core::{
-    Action, Binary, DType, Function, Node, Result, Scan, ScanKind, Step, ensure, error,
+    Action, Binary, DType, Function, Operator, Result, Scan, ScanKind, Step, ensure, error,
 };
 
 use super::broadcast::Term;
@@ -12,7 +12,7 @@ use crate::{
 
 /// A step with `other`.
 #[derive(Clone, Copy)]
-pub struct Operator {
+pub struct BinaryOp {
     pub function: Function,
     /// Whether the function takes the operands the other way round.
     pub swaps: bool,
@@ -20,7 +20,7 @@ pub struct Operator {
     pub sign: Option<&'static str>,
 }
 
-impl Operator {
+impl BinaryOp {
     pub fn of(step: &Step) -> Option<(Self, &Binary)> {
         let (function, sign, with) = match step {
             Step::Add(with) => (Function::Add, "+", with),
@@ -80,11 +80,11 @@ impl Frame<'_> {
     /// A result that does not need an operand's cells. The operand is still computed if the plan
     /// has a running total of integers, which must fail the job if it overflows.
     pub fn despite(&mut self, operand: Term, result: Id) -> Result<Id> {
-        let may_fail = |node: &Node| {
-            matches!(node.action, Action::Scan(Scan { kind: ScanKind::Sum { .. }, .. }))
-                && !node.dtype.is_float()
+        let may_fail = |operator: &Operator| {
+            matches!(operator.action, Action::Scan(Scan { kind: ScanKind::Sum { .. }, .. }))
+                && !operator.dtype.is_float()
         };
-        if !self.graph.nodes.iter().any(may_fail) {
+        if !self.graph.operators.iter().any(may_fail) {
             return Ok(result);
         }
         let either = self.truth(operand)?;

@@ -68,7 +68,7 @@ impl Lowering<'_> {
             true => (dtype, places.iter().flat_map(|&x| (x as f32).to_le_bytes()).collect()),
             false => (DType::Float64, places.iter().flat_map(|x| x.to_le_bytes()).collect()),
         };
-        let (mut frame, v) = (value.frame(&mut self.graph), value.node);
+        let (mut frame, v) = (value.frame(&mut self.graph), value.operator);
         let x = frame.line(axis, places, work)?;
         let arguments = [frame.map(Function::IsNull, &[v])?, frame.number(Weak::MISSING, work)?, x];
         let known = frame.map(Function::Where, &arguments)?;
@@ -80,9 +80,9 @@ impl Lowering<'_> {
         let (x0, x1) = (nearest(known, None, false)?, nearest(known, None, true)?);
         let widest = widest.to_bits();
         let line = frame.map(Function::Interpolate { widest }, &[v0, v1, x0, x1, x])?;
-        let node = frame.cast(line, dtype)?;
-        self.graph.endings.insert(node);
-        Ok(value.with(&self.graph, node))
+        let operator = frame.cast(line, dtype)?;
+        self.graph.endings.insert(operator);
+        Ok(value.with(&self.graph, operator))
     }
 }
 

@@ -1,4 +1,4 @@
-//! From steps to nodes.
+//! From steps to operators.
 
 mod broadcast;
 mod cells;
@@ -16,7 +16,7 @@ use halocline_core::{
 };
 
 use self::broadcast::Argument;
-pub use self::functions::Operator;
+pub use self::functions::BinaryOp;
 use crate::{
     Source,
     graph::{Frame, Graph},
@@ -31,9 +31,9 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
     let read = |(place, source): (usize, &Source)| {
         let (schema, grid) = (source.schema.clone(), Some(place));
         let mut frame = Frame { graph: &mut graph, grid, region: schema.region.clone() };
-        let node = frame.add(Action::Read(Stored::Source(place)), &[], schema.dtype)?;
+        let operator = frame.add(Action::Read(Stored::Source(place)), &[], schema.dtype)?;
         let labels = Described::stored(source, &schema)?;
-        Ok(Value { node, grid, schema, uncut: frame.region, labels })
+        Ok(Value { operator, grid, schema, uncut: frame.region, labels })
     };
     let opened: Vec<_> = sources.iter().enumerate().map(read).collect::<Result<_>>()?;
     let mut current = opened[0].clone();
@@ -58,8 +58,8 @@ struct Lowering<'a> {
 
 impl Lowering<'_> {
     fn step(&mut self, input: Value, step: &Step) -> Result<Value> {
-        if let Some((operator, with)) = Operator::of(step) {
-            return self.binary(input, operator, with);
+        if let Some((op, with)) = BinaryOp::of(step) {
+            return self.binary(input, op, with);
         }
         match step {
             Step::Open { source, version } => self.open(source, *version),
@@ -116,7 +116,7 @@ impl Lowering<'_> {
                 Ok(relabel::with_attrs(input, |own| own.extend(attrs.clone())))
             }
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
-            _ => unreachable!("any other step is an operator"),
+            _ => unreachable!("any other step is binary"),
         }
     }
 

@@ -65,9 +65,9 @@ impl Lowering<'_> {
         if !value.schema.dtype.is_float() {
             check_min_count(&frame.region, &axes, min_count)?;
         }
-        let mut node = frame.totals(value.node, fold, &axes, min_count)?;
+        let mut operator = frame.totals(value.operator, fold, &axes, min_count)?;
         if let Some(groups) = &groups {
-            node = frame.with_empty_periods(node, groups.axis, &groups.results())?;
+            operator = frame.with_empty_periods(operator, groups.axis, &groups.results())?;
             check_room(layout, &frame.region, groups)?;
             value.labels.insert(groups.of_results(), frame.region.len(groups.axis));
         }
@@ -78,7 +78,7 @@ impl Lowering<'_> {
         if fold == Fold::Count {
             value.labels.drop_units();
         }
-        Ok(value.with(&self.graph, node))
+        Ok(value.with(&self.graph, operator))
     }
 }
 
@@ -145,13 +145,13 @@ impl Frame<'_> {
             return self.cast(total, output);
         }
         let min_count = if output.is_float() { min_count } else { 0 };
-        let (mut node, mut fold) = (cells, fold);
+        let (mut operator, mut fold) = (cells, fold);
         for along in axes {
-            node = self.reduce(node, fold, along, output, min_count)?;
-            self.region = self.graph.nodes[node].wanted.clone();
+            operator = self.reduce(operator, fold, along, output, min_count)?;
+            self.region = self.graph.operators[operator].wanted.clone();
             fold = if fold == Fold::Count { Fold::Sum } else { fold };
         }
-        Ok(node)
+        Ok(operator)
     }
 
     /// Moves each group's total to its place among all the results, and grows the box to theirs.
@@ -211,7 +211,7 @@ impl Frame<'_> {
         let has_room = along.groups.is_none() && self.region.len(along.axis) > Reduce::COUNT;
         if count.is_none() && has_room {
             let mean = self.reduce(cells, Fold::Mean, along, F64, 0)?;
-            self.region = self.graph.nodes[mean].wanted.clone();
+            self.region = self.graph.operators[mean].wanted.clone();
             let mut beside = |distance| {
                 let in_place = (0..self.region.rank()).map(|axis| Index::Along { axis, offset: 0 });
                 let mut indices: Vec<_> = in_place.collect();
@@ -225,7 +225,7 @@ impl Frame<'_> {
             None => self.reduce(cells, Fold::Count, along, DType::Int64, 0)?,
             Some(count) => self.reduce(count, Fold::Sum, along, F64, 0)?,
         };
-        self.region = self.graph.nodes[sum].wanted.clone();
+        self.region = self.graph.operators[sum].wanted.clone();
         Ok((sum, count))
     }
 

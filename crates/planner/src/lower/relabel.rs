@@ -1,4 +1,4 @@
-//! Steps that change only names, coordinates or attributes, and so add no node.
+//! Steps that change only names, coordinates or attributes, and so add no operator.
 
 use std::{collections::BTreeMap, sync::Arc};
 

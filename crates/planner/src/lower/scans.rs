@@ -37,8 +37,9 @@ impl Lowering<'_> {
         reverse: bool,
     ) -> Result<Value> {
         let scan = Action::Scan(Scan { kind, axis: value.along(dim)?, reverse });
-        let node = value.frame(&mut self.graph).add(scan, &[value.node], value.schema.dtype)?;
-        Ok(value.with(&self.graph, node))
+        let operator =
+            value.frame(&mut self.graph).add(scan, &[value.operator], value.schema.dtype)?;
+        Ok(value.with(&self.graph, operator))
     }
 
     pub(super) fn fill(
@@ -59,8 +60,8 @@ impl Lowering<'_> {
         if limit.is_some() && self.is_near(&value, reach, 1) {
             return self.stencil(value, StencilKind::Fill, &[reach]);
         }
-        let node = value.frame(&mut self.graph).fill(value.node, axis, limit, reverse)?;
-        Ok(value.with(&self.graph, node))
+        let operator = value.frame(&mut self.graph).fill(value.operator, axis, limit, reverse)?;
+        Ok(value.with(&self.graph, operator))
     }
 
     /// The cells at which a running total starts afresh, if there are any.
@@ -120,8 +121,8 @@ impl Lowering<'_> {
         let missing = if input.is_float() { missing } else { Missing::Skip };
         let kind = ScanKind::Sum { missing, output, resets: resets.is_some() };
         let scan = Action::Scan(Scan { kind, axis: value.along(dim)?, reverse });
-        let inputs: Vec<_> = [value.node].into_iter().chain(resets).collect();
-        let node = value.frame(&mut self.graph).add(scan, &inputs, output)?;
-        Ok(value.with(&self.graph, node))
+        let inputs: Vec<_> = [value.operator].into_iter().chain(resets).collect();
+        let operator = value.frame(&mut self.graph).add(scan, &inputs, output)?;
+        Ok(value.with(&self.graph, operator))
     }
 }

@@ -1,4 +1,4 @@
-//! `isel` and `sel`, which narrow a value's region and add no node.
+//! `isel` and `sel`, which narrow a value's region and add no operator.
 
 use std::{collections::BTreeMap, ops::Range};
 

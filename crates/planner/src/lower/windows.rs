@@ -31,9 +31,9 @@ impl Lowering<'_> {
         }
         let stencil = Stencil { kind, reaches: reaches.to_vec() };
         let dtype = stencil.output(value.schema.dtype);
-        let node =
-            value.frame(&mut self.graph).add(Action::Stencil(stencil), &[value.node], dtype)?;
-        Ok(value.with(&self.graph, node))
+        let operator =
+            value.frame(&mut self.graph).add(Action::Stencil(stencil), &[value.operator], dtype)?;
+        Ok(value.with(&self.graph, operator))
     }
 
     /// Whether a stencil would cost less than the scans that can fill gaps of any length, given how
@@ -111,15 +111,15 @@ impl Lowering<'_> {
             None => (Weak::MISSING, types::with_missing(own)),
             Some(Argument::Number(number)) => (number, own),
             Some(Argument::Array(array)) => {
-                let cell = frame.scalar(array.node).filter(|_| array.dims().is_empty());
+                let cell = frame.scalar(array.operator).filter(|_| array.dims().is_empty());
                 let cell = cell.ok_or_else(|| error!(Invalid, "fill_value must be one number"))?;
                 (Weak::of_cell(array.schema.dtype, &cell), own)
             }
         };
         let fill = if fill.float().is_nan() { Weak::MISSING } else { fill };
-        let (node, fill) = (frame.cast(value.node, dtype)?, frame.number(fill, dtype)?);
+        let (operator, fill) = (frame.cast(value.operator, dtype)?, frame.number(fill, dtype)?);
         let fill = frame.scalar(fill).expect("a number is a scalar");
-        self.moved(value.with(&self.graph, node), axis, by, fill)
+        self.moved(value.with(&self.graph, operator), axis, by, fill)
     }
 
     fn moved(&mut self, value: Value, axis: usize, by: i64, fill: Scalar) -> Result<Value> {
@@ -151,12 +151,13 @@ impl Lowering<'_> {
         for done in 0..u64::from(n) {
             let is_lower = label == Side::Lower && done == 0;
             let by = if is_lower { -1 } else { 1 };
-            let (own, next) = (value.node, self.moved(value.clone(), axis, by, [0; 8])?.node);
+            let (own, next) =
+                (value.operator, self.moved(value.clone(), axis, by, [0; 8])?.operator);
             let (arguments, kept) =
                 if is_lower { ([next, own], 0..len - 1) } else { ([own, next], 1..len - done) };
             value.select(dim, Pick::Range(kept))?;
-            value.node = value.frame(&mut self.graph).map(function, &arguments)?;
-            self.graph.endings.insert(value.node);
+            value.operator = value.frame(&mut self.graph).map(function, &arguments)?;
+            self.graph.endings.insert(value.operator);
         }
         Ok(value)
     }

@@ -1,11 +1,11 @@
-//! What it costs to compute a node, to compute it again, and to store it.
+//! What it costs to compute an operator, to compute it again, and to store it.
 //!
-//! Costs are nanoseconds of one core, on each keeper. They choose between plans with the same bits,
-//! so they need only be roughly right.
+//! Costs are nanoseconds of one core, on each replica. They choose between plans with the same
+//! bits, so they need only be roughly right.
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Action, DType, Function, Layout, Node, Reach, StencilKind, Table};
+use halocline_core::{Action, DType, Function, Layout, Operator, Reach, StencilKind, Table};
 
 use super::{can_overflow, traffic};
 use crate::graph::{Graph, Id};
@@ -29,7 +29,7 @@ const PASS: f64 = 1.0;
 /// One weight of a stencil.
 const TAP: f64 = 0.25;
 
-/// One node's costs, over all the cells that are wanted of it.
+/// One operator's costs, over all the cells that are wanted of it.
 #[derive(Clone, Copy, Default)]
 pub struct Costs {
     /// To compute it from its inputs.
@@ -38,7 +38,8 @@ pub struct Costs {
     pub store: f64,
     /// To read it back.
     pub read: f64,
-    /// The part of its inputs that a keeper computes a second time, for the bricks' totals or rims.
+    /// The part of its inputs that a replica computes a second time, for the bricks' totals or
+    /// boundaries.
     pub repeat: f64,
     /// Whether it ends a step that is not elementwise, and so may be stored.
     pub may_store: bool,
@@ -46,36 +47,36 @@ pub struct Costs {
     pub must_store: bool,
 }
 
-/// The costs of each node, by its id.
+/// The costs of each operator, by its id.
 pub struct Model(pub Vec<Costs>);
 
 impl Model {
     pub fn new<'a>(
         graph: &Graph,
-        nodes: &BTreeMap<Id, Node>,
+        operators: &BTreeMap<Id, Operator>,
         layout: impl Fn(Id) -> &'a Layout,
         copies: u32,
     ) -> Self {
-        let mut all = vec![Costs::default(); graph.nodes.len()];
-        for (&id, node) in nodes {
-            let bytes = node.wanted.cells() as f64 * node.dtype.size() as f64;
+        let mut all = vec![Costs::default(); graph.operators.len()];
+        for (&id, operator) in operators {
+            let bytes = operator.wanted.cells() as f64 * operator.dtype.size() as f64;
             all[id] = Costs {
-                compute: node.reads().cells() as f64 * each_cell(node),
+                compute: operator.reads().cells() as f64 * each_cell(operator),
                 store: STAGE + bytes * WRITE_BYTE,
                 read: bytes * READ_BYTE,
-                repeat: traffic::summarised(node, layout(id)) / f64::from(copies),
-                may_store: node.exchanges() || graph.endings.contains(&id),
-                must_store: can_overflow(node, graph),
+                repeat: traffic::summarised(operator, layout(id)) / f64::from(copies),
+                may_store: operator.exchanges() || graph.endings.contains(&id),
+                must_store: can_overflow(operator, graph),
             };
         }
         Self(all)
     }
 }
 
-fn each_cell(node: &Node) -> f64 {
-    match &node.action {
+fn each_cell(operator: &Operator) -> f64 {
+    match &operator.action {
         Action::Gather(gather) if matches!(gather.table, Table::Constant(..)) => MAP,
-        Action::Read(_) | Action::Gather(_) => READ_BYTE * node.dtype.size() as f64,
+        Action::Read(_) | Action::Gather(_) => READ_BYTE * operator.dtype.size() as f64,
         Action::Map(map) => match (map.function, map.input) {
             (Function::Hypot, _) => HYPOT,
             (Function::Power, DType::Float32) => POWER_32,

@@ -1,23 +1,23 @@
-//! Choosing the nodes to store. An elementwise step is stored only if it is the last.
+//! Choosing the operators to store. An elementwise step is stored only if it is the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Action, Node};
+use halocline_core::{Action, Operator};
 
 use super::{cost::Model, gathered};
 use crate::graph::Id;
 
 /// Scans, stencils and reductions in one stage. Each holds a carry or a halo while a brick is made.
 const EXCHANGES: usize = 8;
-/// Times that each node's choice is weighed.
+/// Times that each operator's choice is weighed.
 const SWEEPS: usize = 2;
 
-/// The nodes that end stages, in order.
-pub fn choose(model: &Model, nodes: &BTreeMap<Id, Node>) -> Vec<Id> {
-    let mut cut = Cut { model, nodes, is_stored: vec![false; model.0.len()] };
+/// The operators that end stages, in order.
+pub fn choose(model: &Model, operators: &BTreeMap<Id, Operator>) -> Vec<Id> {
+    let mut cut = Cut { model, operators, is_stored: vec![false; model.0.len()] };
     cut.store_what_must_be();
     let is_free = |id: &Id| model.0[*id].may_store && !cut.is_stored[*id];
-    let free: Vec<Id> = nodes.keys().copied().filter(is_free).collect();
+    let free: Vec<Id> = operators.keys().copied().filter(is_free).collect();
     cut.keep_stages_short();
     let mut stages: BTreeMap<_, _> = cut.stored().map(|root| (root, cut.below(root))).collect();
     for &id in free.iter().cycle().take(SWEEPS * free.len()) {
@@ -36,13 +36,14 @@ pub fn choose(model: &Model, nodes: &BTreeMap<Id, Node>) -> Vec<Id> {
     cut.stored().collect()
 }
 
-/// In order, a node and all that it is computed from, as far down as nodes at which it `stops`.
-pub fn below(nodes: &BTreeMap<Id, Node>, top: Id, stops: impl Fn(Id) -> bool) -> Vec<Id> {
+/// In order, an operator and all that it is computed from, as far down as operators at which it
+/// `stops`.
+pub fn below(operators: &BTreeMap<Id, Operator>, top: Id, stops: impl Fn(Id) -> bool) -> Vec<Id> {
     let (mut is_found, mut found) = (vec![false; top], vec![top]);
     for place in 0.. {
         let Some(&id) = found.get(place) else { break };
         if id == top || !stops(id) {
-            let inputs = nodes[&id].inputs.iter();
+            let inputs = operators[&id].inputs.iter();
             found.extend(inputs.filter(|&&input| !std::mem::replace(&mut is_found[input], true)));
         }
     }
@@ -52,43 +53,43 @@ pub fn below(nodes: &BTreeMap<Id, Node>, top: Id, stops: impl Fn(Id) -> bool) ->
 
 struct Cut<'a> {
     model: &'a Model,
-    nodes: &'a BTreeMap<Id, Node>,
+    operators: &'a BTreeMap<Id, Operator>,
     is_stored: Vec<bool>,
 }
 
 impl Cut<'_> {
     fn stored(&self) -> impl Iterator<Item = Id> {
-        self.nodes.keys().copied().filter(|&id| self.is_stored[id])
+        self.operators.keys().copied().filter(|&id| self.is_stored[id])
     }
 
     fn below(&self, top: Id) -> Vec<Id> {
-        below(self.nodes, top, |id| self.is_stored[id])
+        below(self.operators, top, |id| self.is_stored[id])
     }
 
     /// Those that a stage would run to make `top`.
     fn exchanges(&self, top: Id) -> Vec<Id> {
-        let runs = |&id: &Id| self.nodes[&id].exchanges() && (id == top || !self.is_stored[id]);
+        let runs = |&id: &Id| self.operators[&id].exchanges() && (id == top || !self.is_stored[id]);
         self.below(top).into_iter().filter(runs).collect()
     }
 
     /// The result, what is gathered, sums that can overflow, and reductions below other exchanges.
     fn store_what_must_be(&mut self) {
         let mut is_exchanged = vec![false; self.is_stored.len()];
-        for (place, (&id, node)) in self.nodes.iter().rev().enumerate() {
-            let is_reduction = matches!(node.action, Action::Reduce(_));
+        for (place, (&id, operator)) in self.operators.iter().rev().enumerate() {
+            let is_reduction = matches!(operator.action, Action::Reduce(_));
             self.is_stored[id] |=
                 place == 0 || self.model.0[id].must_store || (is_reduction && is_exchanged[id]);
-            for &input in &node.inputs {
-                is_exchanged[input] |= node.exchanges() || is_exchanged[id];
+            for &input in &operator.inputs {
+                is_exchanged[input] |= operator.exchanges() || is_exchanged[id];
             }
-            if let Some((table, _)) = gathered(node) {
+            if let Some((table, _)) = gathered(operator) {
                 self.is_stored[table] = true;
             }
         }
     }
 
     fn keep_stages_short(&mut self) {
-        for &top in self.nodes.keys() {
+        for &top in self.operators.keys() {
             while self.exchanges(top).len() > EXCHANGES {
                 let is_free =
                     |&id: &Id| id != top && self.model.0[id].may_store && !self.is_stored[id];
@@ -99,7 +100,7 @@ impl Cut<'_> {
         }
     }
 
-    /// That of the stages which these nodes end, if they do.
+    /// That of the stages which these operators end, if they do.
     fn cost(&self, roots: &BTreeSet<Id>) -> f64 {
         roots.iter().filter(|&&id| self.is_stored[id]).map(|&root| self.stage_cost(root)).sum()
     }

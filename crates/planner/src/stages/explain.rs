@@ -27,15 +27,17 @@ impl Calculation {
 }
 
 fn explain(formula: &Formula, asked: &[usize], sources: &[Source], steps: &[Step]) -> Explained {
-    let (mut stage, mut computed) = (Explained::default(), asked[formula.nodes.len()..].to_vec());
-    for (node, &step) in formula.nodes.iter().zip(asked) {
-        let input = node.inputs.first().map_or(0, |&input| formula.nodes[input].dtype.size());
-        let sent = traffic::bytes_sent(node, input, &sources[formula.grid].layout);
+    let (mut stage, mut computed) =
+        (Explained::default(), asked[formula.operators.len()..].to_vec());
+    for (operator, &step) in formula.operators.iter().zip(asked) {
+        let input =
+            operator.inputs.first().map_or(0, |&input| formula.operators[input].dtype.size());
+        let sent = traffic::bytes_sent(operator, input, &sources[formula.grid].layout);
         stage.bytes_sent = stage.bytes_sent.saturating_add(sent as u64);
-        let (verb, stored, cells) = match &node.action {
-            Action::Read(stored) => ("read", stored, node.wanted.cells()),
+        let (verb, stored, cells) = match &operator.action {
+            Action::Read(stored) => ("read", stored, operator.wanted.cells()),
             Action::Gather(gather @ Gather { table: Table::Stored(stored), .. }) => {
-                ("fetch", stored, gather.project(&node.wanted).cells())
+                ("fetch", stored, gather.project(&operator.wanted).cells())
             }
             Action::Gather(_) => continue,
             _ => {
@@ -43,7 +45,7 @@ fn explain(formula: &Formula, asked: &[usize], sources: &[Source], steps: &[Step
                 continue;
             }
         };
-        stage.bytes_read += cells * node.dtype.size() as u64;
+        stage.bytes_read += cells * operator.dtype.size() as u64;
         let operation = match *stored {
             Stored::Source(i) => format!("{verb} {}@{}", sources[i].name, sources[i].version),
             Stored::Stage(i) => format!("{verb} stage {}", i + 1),

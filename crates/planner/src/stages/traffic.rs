@@ -1,7 +1,7 @@
-//! What a node needs of other bricks, estimated from one whole brick.
+//! What an operator needs of other bricks, estimated from one whole brick.
 
 use halocline_core::{
-    Action, Layout, Node, Reach, Region, Result, Stencil, StencilKind, Table, ensure, limits,
+    Action, Layout, Operator, Reach, Region, Result, Stencil, StencilKind, Table, ensure, limits,
 };
 
 use crate::graph::Graph;
@@ -61,11 +61,11 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
 }
 
 /// Refuses a window that is too wide for the array's bricks.
-pub fn check_halo(node: &Node, graph: &Graph, layout: &Layout) -> Result<()> {
-    let Action::Stencil(stencil) = &node.action else { return Ok(()) };
-    let size = graph.nodes[node.inputs[0]].dtype.size() as u64;
-    let bytes = halo_cells(&stencil.reaches, &node.reads(), layout).saturating_mul(size);
-    let bytes = bytes.max(unrolled_bytes(stencil, &node.reads(), layout));
+pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result<()> {
+    let Action::Stencil(stencil) = &operator.action else { return Ok(()) };
+    let size = graph.operators[operator.inputs[0]].dtype.size() as u64;
+    let bytes = halo_cells(&stencil.reaches, &operator.reads(), layout).saturating_mul(size);
+    let bytes = bytes.max(unrolled_bytes(stencil, &operator.reads(), layout));
     ensure!(
         bytes <= limits::HALO_BYTES,
         Invalid,
@@ -77,19 +77,19 @@ pub fn check_halo(node: &Node, graph: &Graph, layout: &Layout) -> Result<()> {
     Ok(())
 }
 
-/// The part of a node's input that is computed for other bricks' sake.
-pub fn summarised(node: &Node, layout: &Layout) -> f64 {
-    let reads = node.reads();
+/// The part of an operator's input that is computed for other bricks' sake.
+pub fn summarised(operator: &Operator, layout: &Layout) -> f64 {
+    let reads = operator.reads();
     let bricks = layout.positions(&reads);
     let edges = |axis| 1.0 - 1.0 / bricks.len(axis) as f64;
-    match &node.action {
+    match &operator.action {
         Action::Scan(scan) => edges(scan.axis),
         Action::Reduce(reduce) => edges(reduce.axis),
         Action::Stencil(stencil) => {
             let inside = |&Reach { axis, before, after, .. }: &Reach| {
                 let cut = &layout.cuts[axis];
-                let rim = before.next_multiple_of(cut.tile) + after.next_multiple_of(cut.tile);
-                1.0 - edges(axis) * (rim as f64 / cut.brick as f64).min(1.0)
+                let boundary = before.next_multiple_of(cut.tile) + after.next_multiple_of(cut.tile);
+                1.0 - edges(axis) * (boundary as f64 / cut.brick as f64).min(1.0)
             };
             1.0 - stencil.reaches.iter().map(inside).product::<f64>()
         }
@@ -97,16 +97,17 @@ pub fn summarised(node: &Node, layout: &Layout) -> f64 {
     }
 }
 
-/// The bytes that reach one copy of a node's bricks from others. `input` is the size of its input's cell.
-pub fn bytes_sent(node: &Node, input: usize, layout: &Layout) -> f64 {
-    let reads = node.reads();
+/// The bytes that reach one copy of an operator's bricks from others. `input` is the size of its
+/// input's cell.
+pub fn bytes_sent(operator: &Operator, input: usize, layout: &Layout) -> f64 {
+    let reads = operator.reads();
     let bricks = layout.positions(&reads);
     let faces = |axis| (reads.cells() / reads.len(axis)) as f64 * (bricks.len(axis) - 1) as f64;
-    match &node.action {
+    match &operator.action {
         // A total goes up the tree, and a carry comes down.
         Action::Scan(scan) => faces(scan.axis) * 2.0 * TOTAL_BYTES,
         Action::Reduce(reduce) => {
-            let groups = node.wanted.len(reduce.axis).min(layout.cuts[reduce.axis].brick);
+            let groups = operator.wanted.len(reduce.axis).min(layout.cuts[reduce.axis].brick);
             faces(reduce.axis) * groups as f64 * TOTAL_BYTES
         }
         Action::Stencil(stencil) => {
@@ -121,7 +122,7 @@ pub fn bytes_sent(node: &Node, input: usize, layout: &Layout) -> f64 {
         Action::Gather(gather) if matches!(gather.table, Table::Stored(_)) => {
             let one = brick(layout, &reads);
             let taken = gather.project(&one).cells().min(one.cells()) as f64;
-            taken * reads.cells() as f64 / one.cells() as f64 * node.dtype.size() as f64
+            taken * reads.cells() as f64 / one.cells() as f64 * operator.dtype.size() as f64
         }
         _ => 0.0,
     }

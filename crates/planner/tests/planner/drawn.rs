@@ -1,4 +1,4 @@
-//! Random plans, sound and spoiled, give the reference's schema and formulas that keepers can run.
+//! Random plans, sound and spoiled, give the reference's schema and formulas that replicas can run.
 
 use fastrand::Rng;
 use halocline_core::{
@@ -45,7 +45,7 @@ fn scene(rng: &mut Rng) -> (Array, Sources, Vec<Source>) {
 
 /// Checks all that the engine takes for granted.
 fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[Source]) {
-    for (stage, Formula { grid, nodes }) in formulas.iter().enumerate() {
+    for (stage, Formula { grid, operators }) in formulas.iter().enumerate() {
         let holds = |stored: &Stored| match *stored {
             Stored::Source(i) => (i, sources[i].schema.dtype, &sources[i].schema.region),
             Stored::Stage(i) => {
@@ -53,32 +53,36 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 (earlier.grid, earlier.root().dtype, &earlier.root().wanted)
             }
         };
-        assert!(nodes.iter().filter(|node| node.exchanges()).count() <= 8);
-        let mut is_exchanged = vec![false; nodes.len()];
-        for (place, node) in nodes.iter().enumerate().rev() {
-            let is_used = nodes[place..].iter().any(|user| user.inputs.contains(&place));
-            assert!(is_used || place + 1 == nodes.len());
-            assert!(node.wanted.cells() > 0 && node.domain.contains(&node.reads()));
-            assert!(sources[*grid].schema.region.contains(&node.wanted));
-            for &input in &node.inputs {
-                assert!(nodes[..place][input].wanted.contains(&node.reads()));
-                is_exchanged[input] |= node.exchanges() || is_exchanged[place];
+        assert!(operators.iter().filter(|operator| operator.exchanges()).count() <= 8);
+        let mut is_exchanged = vec![false; operators.len()];
+        for (place, operator) in operators.iter().enumerate().rev() {
+            let is_used = operators[place..].iter().any(|user| user.inputs.contains(&place));
+            assert!(is_used || place + 1 == operators.len());
+            assert!(operator.wanted.cells() > 0 && operator.domain.contains(&operator.reads()));
+            assert!(sources[*grid].schema.region.contains(&operator.wanted));
+            for &input in &operator.inputs {
+                assert!(operators[..place][input].wanted.contains(&operator.reads()));
+                is_exchanged[input] |= operator.exchanges() || is_exchanged[place];
             }
-            match &node.action {
+            match &operator.action {
                 Action::Read(stored) => {
                     let (own, dtype, cells) = holds(stored);
-                    assert!((own, dtype) == (*grid, node.dtype) && cells.contains(&node.wanted));
+                    assert!(
+                        (own, dtype) == (*grid, operator.dtype) && cells.contains(&operator.wanted)
+                    );
                 }
                 Action::Gather(gather @ Gather { table, .. }) => {
                     let cells = match table {
                         Table::Stored(stored) => holds(stored).2,
                         Table::Constant(cells, _) => cells,
                     };
-                    assert!(cells.contains(&gather.project(&node.wanted)));
+                    assert!(cells.contains(&gather.project(&operator.wanted)));
                 }
                 Action::Map(map) => {
                     let open = map.constants.iter().filter(|cell| cell.is_none()).count();
-                    assert!(open > 0 && open == node.inputs.len() && map.output() == node.dtype);
+                    assert!(
+                        open > 0 && open == operator.inputs.len() && map.output() == operator.dtype
+                    );
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
                 Action::Scan(_) | Action::Stencil(_) => {}
@@ -86,14 +90,14 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
         }
     }
     let (last, earlier) = formulas.split_last().unwrap();
-    for Formula { nodes, .. } in earlier {
-        let function = |place: usize| match &nodes[place].action {
+    for Formula { operators, .. } in earlier {
+        let function = |place: usize| match &operators[place].action {
             Action::Map(map) => Some(map.function),
             _ => None,
         };
         // These end `diff`, and `interpolate_na` with or without a conversion.
-        let root = &nodes[nodes.len() - 1];
-        let is_ending = match function(nodes.len() - 1) {
+        let root = &operators[operators.len() - 1];
+        let is_ending = match function(operators.len() - 1) {
             Some(Function::Subtract | Function::NotEqual | Function::Interpolate { .. }) => true,
             Some(Function::Cast(_)) => {
                 matches!(function(root.inputs[0]), Some(Function::Interpolate { .. }))

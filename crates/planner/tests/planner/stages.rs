@@ -56,7 +56,7 @@ fn the_usual_calculations_store_only_what_is_looked_up() {
 }
 
 #[test]
-fn a_costly_node_is_stored_only_where_that_saves_more_than_a_stage() {
+fn a_costly_operator_is_stored_only_where_that_saves_more_than_a_stage() {
     let cumsum = json!({"op": "cumsum", "dim": "time"});
     let costly = json!([smooth(16), smooth(16), cumsum, cumsum]);
     let cut = stages(&sea(), costly.clone());
@@ -88,7 +88,8 @@ fn equal_work_is_done_once_and_unused_work_never() {
         (json!({"op": "open", "source": "sst"}), json!({"op": "cummax", "dim": "lat"}));
     let twice = json!([peak, sst, smooth(1), sst, peak, {"op": "add", "other": {"step": 0}}]);
     let formulas = planned(&sea(), &twice).unwrap().formulas;
-    let inputs = Vec::from_iter(formulas.iter().flat_map(|it| &it.nodes).map(|it| &it.inputs[..]));
+    let inputs =
+        Vec::from_iter(formulas.iter().flat_map(|it| &it.operators).map(|it| &it.inputs[..]));
     assert_eq!(inputs, [&[][..], &[0], &[1, 1]]);
 }
 
@@ -100,7 +101,9 @@ fn a_small_selection_of_a_huge_array_plans_little_work() {
     let first = &planned(&huge, &chain).unwrap().formulas[0];
     assert_eq!(first.extent(), Region::from_iter([0..101, 98..103, 98..103]));
     let copy = &planned(&huge, &json!([point])).unwrap().formulas[0];
-    assert!(matches!(&copy.nodes[..], [node] if matches!(node.action, Action::Read(_))));
+    assert!(
+        matches!(&copy.operators[..], [operator] if matches!(operator.action, Action::Read(_)))
+    );
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, ErrorKind::*, JobId, Node, NodeId, Placement, Region, Scan, ScanKind,
+    Action, ErrorKind::*, JobId, NodeId, Operator, Placement, Region, Scan, ScanKind,
 };
 
 use super::{FIRST_NODE, State, kind};
@@ -44,7 +44,7 @@ fn large_records_push_out_only_each_other_and_their_requests_stay_answered() {
     assert_eq!([1, 2].map(|id| kind(submit(id))), [Some(Gone), None]);
     assert_eq!((state.jobs().count(), kind(state.job(source.cells.job))), (8, None));
     let mut formulas = jobs[8].submission.program.stages.iter().flat_map(|stage| stage.formula());
-    assert!(formulas.all(|formula| formula.nodes.is_empty()));
+    assert!(formulas.all(|formula| formula.operators.is_empty()));
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn work_that_tomorrow_needs_is_kept_for_two_days() {
     let action = Action::Scan(Scan { kind: ScanKind::Max, axis: 0, reverse: false });
     let last_day = Region::from_iter(std::iter::once(99..100));
     let mut formula = latest.program.stages[0].formula().unwrap().clone();
-    formula.nodes.push(Node {
+    formula.operators.push(Operator {
         action,
         inputs: vec![0],
         wanted: last_day,

@@ -107,7 +107,7 @@ impl Resources {
 
 /// The size of the largest array that a stage goes through.
 fn largest_bytes(stage: &Stage) -> u64 {
-    let operators = stage.formula().into_iter().flat_map(|formula| &formula.nodes);
+    let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
     let sizes = operators.map(|operator| operator.wanted.cells() * operator.dtype.size() as u64);
     sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
 }

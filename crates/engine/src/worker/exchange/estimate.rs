@@ -1,6 +1,6 @@
 //! About how much memory a brick's carries, halos, tables and schedule will take.
 
-use halocline_core::{Action, BrickId, Node};
+use halocline_core::{Action, BrickId, Operator};
 
 use super::tables::Tables;
 use crate::worker::plan::FormulaPlan;
@@ -13,7 +13,7 @@ const CARRY_CELL_BYTES: u64 = 8;
 /// The bytes for a pass that makes the operators `goals`.
 pub fn input_bytes(plan: &FormulaPlan, tables: &Tables, brick: BrickId, goals: &[usize]) -> u64 {
     let bytes = |operator: usize| {
-        let Node { action, dtype, domain, .. } = plan.operator(operator);
+        let Operator { action, dtype, domain, .. } = plan.operator(operator);
         let cells = plan.cells_made(operator, brick).ok()?;
         let supplied = match action {
             Action::Read(_) | Action::Map(_) => 0,

@@ -13,7 +13,7 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use halocline_core::{
-    Action, BrickId, Counter, DType, Node, Region, Result, Stencil, copy_cells, error,
+    Action, BrickId, Counter, DType, Operator, Region, Result, Stencil, copy_cells, error,
 };
 use halocline_pass::Goal;
 
@@ -47,7 +47,8 @@ pub struct StencilOperator<'a> {
 impl<'a> StencilOperator<'a> {
     pub fn new(exchange: &'a Arc<Exchange>, operator: usize) -> Result<Self> {
         let formula = exchange.plan.formula();
-        let Some(Node { action: Action::Stencil(stencil), .. }) = formula.nodes.get(operator)
+        let Some(Operator { action: Action::Stencil(stencil), .. }) =
+            formula.operators.get(operator)
         else {
             return Err(error!(Internal, "operator {operator} is not a stencil"));
         };
@@ -171,7 +172,7 @@ impl<'a> StencilOperator<'a> {
     ) -> Result<(BoundaryPart, Vec<Region>)> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let reads = plan.operator(self.operator).reads();
-        let mut bands = self.stencil.rim(&reads, &plan.cells_read(self.operator, brick)?);
+        let mut bands = self.stencil.boundary(&reads, &plan.cells_read(self.operator, brick)?);
         let bytes = bands.iter().map(Region::cells).sum::<u64>() * self.dtype.size() as u64;
         if times == HaloTimes::All
             && bytes * KEPT_BOUNDARIES > context.local.memory.memo_bytes

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{Action, Digest, Node, Region, Result, Scan, Stencil};
+use halocline_core::{Action, Digest, Operator, Region, Result, Scan, Stencil};
 use halocline_kernels::tile;
 use halocline_store::Contents;
 
@@ -91,7 +91,7 @@ impl BrickFingerprints {
     }
 
     /// The hash of an operator's inputs at some times.
-    fn hash_inputs(&self, operator: &Node, times: &Range<u64>) -> Digest {
+    fn hash_inputs(&self, operator: &Operator, times: &Range<u64>) -> Digest {
         let inputs = operator.inputs.iter().map(|input| self.slabs[input].within(times));
         Digest::of_value(&inputs.collect::<Vec<_>>())
     }
@@ -130,7 +130,7 @@ impl BrickFingerprints {
     /// Each lane of any other scan lies in one slab, which depends on that lane's carry and seed.
     fn across_time(
         &self,
-        operator: &Node,
+        operator: &Operator,
         lanes: &Region,
         time: usize,
         carry: &Carry,
@@ -150,7 +150,7 @@ impl BrickFingerprints {
     /// A slab of a stencil depends on its input and its halos at the times that its window reaches.
     fn around(
         &self,
-        operator: &Node,
+        operator: &Operator,
         stencil: &Stencil,
         halos: &[Halo],
         slab: &Region,

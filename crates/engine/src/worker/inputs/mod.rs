@@ -11,7 +11,7 @@ mod tests;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Action, BrickId, Digest, Node, Region};
+use halocline_core::{Action, BrickId, Digest, Operator, Region};
 use halocline_kernels::tile;
 use halocline_store::Buffer;
 
@@ -131,7 +131,7 @@ impl BrickInputs {
     }
 
     fn key(&self, operator: usize, cells: &Region, supplied: &Supplied) -> Digest {
-        let Node { action, inputs, domain, .. } = self.plan.operator(operator);
+        let Operator { action, inputs, domain, .. } = self.plan.operator(operator);
         let supplied = match (action, supplied) {
             (Action::Read(_), Supplied::Stored(brick)) => brick.entry.hash,
             (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hash)) => *hash,

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use halocline_core::{
-    Action, BrickId, Column, Digest, Error, Formula, Gather, Layout, Node, Region, Result, Stored,
-    Table, ensure, error,
+    Action, BrickId, Column, Digest, Error, Formula, Gather, Layout, Operator, Region, Result,
+    Stored, Table, ensure, error,
 };
 use serde::Serialize;
 
@@ -15,7 +15,7 @@ use crate::{local::DEPTHS, wire::Kept};
 pub struct FormulaPlan {
     stage: Arc<StagePlan>,
     formula: Arc<Formula>,
-    /// Each operator's [outline](Node::outline) and [depth](Formula::depths).
+    /// Each operator's [outline](Operator::outline) and [depth](Formula::depths).
     outlines: Vec<Digest>,
     depths: Vec<usize>,
     /// The stored arrays that it gathers from.
@@ -27,7 +27,7 @@ impl FormulaPlan {
         let formula = Arc::new(stage.stage().formula().expect("the stage has a formula").clone());
         let depths = formula.depths();
         ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
-        let outlines = formula.nodes.iter().map(Node::outline).collect();
+        let outlines = formula.operators.iter().map(Operator::outline).collect();
         Ok(Self { stage, formula, outlines, depths, tables })
     }
 
@@ -47,13 +47,13 @@ impl FormulaPlan {
         self.layout().time_axis
     }
 
-    pub fn operator(&self, operator: usize) -> &Node {
-        &self.formula.nodes[operator]
+    pub fn operator(&self, operator: usize) -> &Operator {
+        &self.formula.operators[operator]
     }
 
     /// The operator whose cells are stored.
     pub fn root(&self) -> usize {
-        self.formula.nodes.len() - 1
+        self.formula.operators.len() - 1
     }
 
     /// The longest chain of exchanges that an operator's input waits for.
@@ -69,8 +69,10 @@ impl FormulaPlan {
     /// The cells of a brick that an operator makes. A scan goes through all that it reads.
     pub fn cells_made(&self, operator: usize, brick: BrickId) -> Result<Region> {
         match self.operator(operator) {
-            Node { action: Action::Scan(_), .. } => self.cells_read(operator, brick),
-            Node { wanted, .. } => self.layout().clip(brick, wanted).ok_or_else(|| unused(brick)),
+            Operator { action: Action::Scan(_), .. } => self.cells_read(operator, brick),
+            Operator { wanted, .. } => {
+                self.layout().clip(brick, wanted).ok_or_else(|| unused(brick))
+            }
         }
     }
 
@@ -81,7 +83,7 @@ impl FormulaPlan {
 
     /// The column of a scan's or a reduction's bricks that passes through one of them.
     pub fn column(&self, operator: usize, through: BrickId) -> Result<Column<'_>> {
-        let this = self.formula.nodes.get(operator);
+        let this = self.formula.operators.get(operator);
         let column = this.and_then(|this| Column::of(self.layout(), this, &this.reads(), through));
         column.ok_or_else(|| error!(Internal, "operator {operator} has no tree"))
     }

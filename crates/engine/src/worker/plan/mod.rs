@@ -44,7 +44,7 @@ impl StagePlan {
     /// so that the totals which are made first are the ones that are needed first.
     pub fn bricks_by_shard(&self, is_wanted: impl Fn(u32) -> bool) -> BTreeMap<u32, Vec<BrickId>> {
         let mut shards = self.layout.deal_to(&self.stage.output, is_wanted);
-        let operators = self.stage.formula().into_iter().flat_map(|formula| &formula.nodes);
+        let operators = self.stage.formula().into_iter().flat_map(|formula| &formula.operators);
         let last_scan = operators.rev().find_map(|operator| match operator.action {
             Action::Scan(scan) => Some(scan),
             _ => None,
