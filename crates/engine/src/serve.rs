@@ -6,7 +6,9 @@ use halocline_core::{NodeId, Result, ensure};
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
-    Engine, Probe, timeouts,
+    Engine, Probe,
+    crosscheck::forward_question,
+    timeouts,
     wire::{BATCH_BYTES, Call, Message},
 };
 
@@ -42,6 +44,9 @@ impl Engine {
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
+            Message::ForwardQuestion(call) => {
+                reply(call, |call| forward_question(&self.local.peers, call)).await
+            }
             Message::GetDigest(call) => reply(call, |call| self.witnesses.answer(call)).await,
             Message::GetTiles(call) => {
                 // Kept until the reply has left, or a crowd of readers would fill the outboxes.

@@ -80,8 +80,6 @@ pub const CHART_WATCH: Duration = seconds(5);
 
 /// How often a node that is waiting for witnesses looks whether the catalog has missed them.
 pub const WITNESS_POLL: Duration = millis(100);
-/// For this long, witnesses that fail to answer are called again, unless the catalog misses them.
-pub const WITNESS_RETRIES: Duration = seconds(4);
 /// A chore is sent once, since a second would be done twice. After this long it goes to another node.
 pub const CHORE: Duration = seconds(600);
 /// The pause before a chore that has failed is given to another node.
@@ -103,7 +101,6 @@ const _: () = {
     assert!(is_shorter(REPORT_HOLD, worker_silence(0)));
     // A stage outlasts a failed call and a retry of its task.
     assert!(is_shorter(CALL_SILENCE.saturating_add(TASK_RETRY), STAGE_STUCK));
-    assert!(is_shorter(WITNESS_RETRIES, STAGE_STUCK));
     // Workers keep their runs while a coordinator gives up and its successor starts.
     assert!(is_shorter(STAGE_STUCK.saturating_add(REJOIN), RUN_LEASE));
 };

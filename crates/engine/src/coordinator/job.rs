@@ -23,7 +23,7 @@ use super::{
 use crate::{
     local::{LocalNode, insist, user_number},
     timeouts,
-    wire::{Policy, RunId},
+    wire::{Coverage, Policy, RunId},
 };
 
 /// A job whose fence has reached this is not passed on to another coordinator again.
@@ -277,10 +277,14 @@ impl JobDriver {
 /// What the catalog must be told of a stage, if its replicas disagreed.
 fn dispute_of(run: RunId, policy: &Policy, outcome: &StageOutcome) -> Option<Dispute> {
     let outvoted = outcome.outvoted.clone();
+    let what = "replicas made different bricks".into();
     match &outcome.result {
         Err(Halt::Tied(what)) => Some(policy.tie(run, outvoted, what.clone())),
         _ if outvoted.is_empty() => None,
-        _ => Some(policy.dispute(run, outvoted, "replicas made different bricks".into())),
+        _ if outcome.has_dissent_over_totals && policy.coverage != Coverage::Thorough => {
+            Some(policy.tie(run, outvoted, what))
+        }
+        _ => Some(policy.dispute(run, outvoted, what)),
     }
 }
 

@@ -37,6 +37,8 @@ pub struct StageOutcome {
     pub result: Result<BTreeMap<u32, Finished>, Halt>,
     /// The nodes whose copy of some shard lost a vote.
     pub outvoted: BTreeSet<NodeId>,
+    /// See [`Tally::has_dissent_over_totals`].
+    pub has_dissent_over_totals: bool,
 }
 
 /// The parts of a job's driver that a stage uses.
@@ -119,7 +121,8 @@ impl<'a> StageDriver<'a> {
         let Polling { driver, tally, .. } = polling;
         driver.participants.note_end_of_stage(&tally);
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
-        StageOutcome { result, outvoted: tally.outvoted() }
+        let has_dissent_over_totals = tally.has_dissent_over_totals();
+        StageOutcome { result, outvoted: tally.outvoted(), has_dissent_over_totals }
     }
 }
 

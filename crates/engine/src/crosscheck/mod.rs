@@ -9,6 +9,7 @@
 //! checked until a few of that kind have proved right, and after that a random sample. A node that
 //! is always wrong therefore gives out nothing, and one that is sometimes wrong is caught in time.
 
+mod reach;
 pub mod vote;
 
 use std::{
@@ -22,10 +23,12 @@ use std::{
 
 use futures::future::try_join;
 use halocline_catalog::{Catalog, Dispute, Sanction};
-use halocline_core::{Counter, Digest, ErrorKind, NodeId, Peer, Result, ensure, error};
+use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::{Account, Host};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+pub use reach::forward_question;
+use reach::{Panel, Vote};
+use tokio::time::sleep;
 use vote::{Ballot, Decision};
 
 use crate::{
@@ -127,7 +130,7 @@ impl CrossCheck {
     pub async fn check<T>(
         &self,
         role: Role,
-        mut claim: Claim,
+        claim: Claim,
         own: impl Future<Output = Result<T>>,
         hash: impl Fn(&T) -> Digest,
     ) -> Result<T> {
@@ -135,19 +138,32 @@ impl CrossCheck {
             return own.await;
         }
         self.admit()?;
-        claim.witnesses.retain(|peer| peer != self.catalog.me());
-        claim.witnesses.sort_by_key(|peer| self.policy.suspects.contains_key(&peer.id));
-        let (value, opinion) = if self.always_checks(claim.cost) {
-            try_join(own, self.hear_witness(&mut claim)).await?
+        let mut panel = self.panel(&claim);
+        let (value, first_vote) = if self.always_checks(claim.cost) {
+            try_join(own, panel.next_vote()).await?
         } else {
             // The draw comes last, because passes queue long before the first of them is proven.
             let value = own.await?;
             if !self.is_drawn(&claim) {
                 return self.admit().map(|()| value);
             }
-            (value, self.hear_witness(&mut claim).await?)
+            (value, panel.next_vote().await?)
         };
-        self.hold_vote(claim, hash(&value), opinion).await.map(|()| value)
+        self.hold_vote(&claim, panel, hash(&value), first_vote).await.map(|()| value)
+    }
+
+    fn panel(&self, claim: &Claim) -> Panel<'_> {
+        let mut witnesses = claim.witnesses.clone();
+        witnesses.retain(|peer| peer != self.catalog.me());
+        witnesses.sort_by_key(|peer| self.policy.suspects.contains_key(&peer.id));
+        Panel {
+            catalog: &self.catalog,
+            peers: &self.peers,
+            account: &self.account,
+            question: GetOpinion { run: self.run, subject: claim.subject.clone() },
+            witnesses,
+            max_wait: claim.max_wait,
+        }
     }
 
     fn is_drawn(&self, claim: &Claim) -> bool {
@@ -156,22 +172,23 @@ impl CrossCheck {
             && (proven < PROVEN_AFTER || self.host.random().is_multiple_of(SAMPLE_ONE_IN))
     }
 
-    /// Succeeds if this node's hash wins. `opinion` is the first witness's.
+    /// Succeeds if this node's hash wins. `vote` is the first witness's.
     async fn hold_vote(
         &self,
-        mut claim: Claim,
+        claim: &Claim,
+        mut panel: Panel<'_>,
         own: Digest,
-        mut opinion: Option<(NodeId, Digest)>,
+        mut vote: Option<Vote>,
     ) -> Result<()> {
         let (me, mut ballot) = (self.catalog.me(), Ballot::default());
         ballot.cast(me.id, own);
         let decision = loop {
-            let Some((witness, hash)) = opinion else {
+            let Some(Vote { witness, hash }) = vote else {
                 break ballot.decide(&self.policy.suspects, false);
             };
             ballot.cast(witness, hash);
             match ballot.decide(&self.policy.suspects, true) {
-                Decision::Pending => opinion = self.hear_witness(&mut claim).await?,
+                Decision::Pending => vote = panel.next_vote().await?,
                 decision => break decision,
             }
         };
@@ -196,42 +213,6 @@ impl CrossCheck {
             self.report(dispute).await;
         }
         if has_won { Ok(()) } else { self.admit() }
-    }
-
-    /// The next witness's hash, which takes that witness off the list.
-    ///
-    /// None means that each has failed to compute it, or is missed by the catalog. This node's own
-    /// failure to reach them is not enough, since it may be the one that is cut off.
-    async fn hear_witness(&self, claim: &mut Claim) -> Result<Option<(NodeId, Digest)>> {
-        let call = GetOpinion { run: self.run, subject: claim.subject.clone() };
-        let started = Instant::now();
-        loop {
-            let witnesses = claim.witnesses.clone();
-            let all_missed = async {
-                while witnesses.iter().any(|peer| self.catalog.hears(peer.id)) {
-                    sleep(timeouts::WITNESS_POLL).await;
-                }
-            };
-            let reply = tokio::select! {
-                biased;
-                () = all_missed => return Ok(None),
-                reply = self.peers.any(witnesses.clone(), &call, claim.max_wait, &self.account) => reply,
-            };
-            let opinion = match reply {
-                Ok(opinion) => opinion,
-                Err(cause) if started.elapsed() > timeouts::WITNESS_RETRIES => return Err(cause),
-                Err(_) => {
-                    sleep(timeouts::WITNESS_POLL).await;
-                    continue;
-                }
-            };
-            self.account.merge(&opinion.counts);
-            claim.witnesses.retain(|peer| peer.id != opinion.witness);
-            if let Some(hash) = opinion.hash {
-                self.account.add(Counter::CrossChecks, 1);
-                return Ok(Some((opinion.witness, hash)));
-            }
-        }
     }
 
     /// Tells the catalog, which names the outvoted nodes and may start the job again.

@@ -37,6 +37,10 @@ impl<T: Copy + Eq> Ballot<T> {
         self.0.contains_key(&node)
     }
 
+    pub fn vote_of(&self, node: NodeId) -> Option<T> {
+        self.0.get(&node).copied()
+    }
+
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.0.keys().copied()
     }

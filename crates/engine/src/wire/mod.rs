@@ -99,6 +99,9 @@ calls! {
     /// Has a witness compute what the caller is about to give out.
     Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
 
+    /// Has a node put a question to witnesses that the caller cannot reach. None if it cannot either.
+    Bulk ForwardQuestion { question: GetOpinion, witnesses: Vec<Peer>, max_wait: Duration } -> Option<Opinion>;
+
     /// Has a witness work out what the caller has for a request, and give its own ID and the hash.
     Control GetDigest { question: Bytes } -> (NodeId, Digest);
 

@@ -27,6 +27,9 @@ impl Outline {
     }
 }
 
+/// A job whose fence has reached this has had two coordinators before the present one.
+const THIRD_COORDINATOR: u64 = 3;
+
 impl Tally {
     /// The nodes whose copy of some shard lost a vote.
     pub fn outvoted(&self) -> BTreeSet<NodeId> {
@@ -35,6 +38,17 @@ impl Tally {
             Decision::Pending | Decision::Tied => None,
         });
         losers.flatten().collect()
+    }
+
+    /// Whether a node that is not a suspect lost a vote with another balance than the winners'.
+    /// It then found other totals, or was given them, and only checking every total can tell which.
+    pub fn has_dissent_over_totals(&self) -> bool {
+        self.shards.values().any(|shard| {
+            let Decision::Agreed(agreed) = shard.decision else { return false };
+            let sound = shard.ballot.voters().filter(|node| !self.suspects.contains_key(node));
+            let mut votes = sound.filter_map(|node| shard.ballot.vote_of(node));
+            votes.any(|vote| vote.balance != agreed.balance)
+        })
     }
 
     /// Fails if some shard's replicas differ, with no majority.
@@ -47,10 +61,15 @@ impl Tally {
     }
 
     /// Notes which of the nodes that are down the catalog has missed too. Their votes are given up.
+    ///
+    /// The catalog goes on hearing a node that has a single link left. So a coordinator that two
+    /// others have passed the job to takes its own view for the truth.
     pub(super) fn note_missed(&mut self, members: &[Member]) {
+        let (fence, _) = self.ticket;
         for (id, node) in &mut self.nodes {
             let is_heard = |member: &Member| member.peer.id == *id && member.alive;
-            node.is_missed = node.is_down && !members.iter().any(is_heard);
+            node.is_missed =
+                node.is_down && (fence >= THIRD_COORDINATOR || !members.iter().any(is_heard));
         }
         self.open.clone().into_iter().for_each(|index| self.count_votes(index));
     }
