@@ -27,11 +27,11 @@ impl Placement {
 
     /// The nodes that store a shard, in a cluster that keeps this many copies.
     pub fn replica_set(&self, shard: u32, copies: u32) -> ReplicaSet {
-        ReplicaSet::new(self.keepers(shard), copies)
+        ReplicaSet::new(self.replicas(shard), copies)
     }
 
     /// A shard's replicas.
-    pub fn keepers(&self, shard: u32) -> Vec<Peer> {
+    pub fn replicas(&self, shard: u32) -> Vec<Peer> {
         let places = self.shards.get(&shard).into_iter().flatten();
         places.map(|&place| self.nodes[place as usize].clone()).collect()
     }

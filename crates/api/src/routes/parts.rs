@@ -44,7 +44,7 @@ pub async fn parts(
         let Version { schema, layout, .. } = &version;
         let part = |(id, cells): (u64, Region)| {
             let first = layout.bricks(&cells).next().expect("a part has cells");
-            let replicas = placement.keepers(layout.shard_of(first)).into_iter().take(copies);
+            let replicas = placement.replicas(layout.shard_of(first)).into_iter().take(copies);
             let shown = Region::from_iter(schema.squeeze(&cells.minus(&schema.region.start()).0));
             let replicas = replicas.map(|peer| node_url(&peer.addr)).collect();
             Part { id, ranges: (&shown).into(), keepers: replicas }

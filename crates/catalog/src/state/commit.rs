@@ -177,7 +177,7 @@ impl State {
             return self.sets[&set].target.unwrap_or(set);
         }
         let meant =
-            job.input.placement().into_iter().flat_map(|placement| placement.keepers(index));
+            job.input.placement().into_iter().flat_map(|placement| placement.replicas(index));
         let meant = meant.map(|peer| peer.id).filter(|&id| self.incarnation(id).is_some());
         let meant: BTreeSet<_> = meant.collect();
         self.target_on(if meant.len() == holders.len() { &meant } else { holders })

@@ -19,7 +19,7 @@ async fn a_commit_is_seen_at_once_from_every_node() {
     assert_eq!(node.list("").await.unwrap(), node.versions("sst", 0).await.unwrap());
     assert_eq!(node.jobs(5).await.unwrap(), [node.job(version.cells.job).await.unwrap()]);
     assert!(
-        node.locate(version.cells, None).await.unwrap().placement.keepers(0).contains(node.me())
+        node.locate(version.cells, None).await.unwrap().placement.replicas(0).contains(node.me())
     );
     assert_eq!(
         node.holdings(<_>::default()).await.unwrap().groups[0].shards[0].0,

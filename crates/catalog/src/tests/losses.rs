@@ -89,7 +89,7 @@ async fn a_long_silent_replica_is_replaced_and_registers_again_on_return() {
     sleep(rig.config.dead_after - seconds(5)).await;
     assert_eq!(rig.node(0).members().len(), 6);
     until("retirement", async || (rig.node(0).members().len() == 5).then_some(())).await;
-    let replicas = rig.node(0).locate(version.cells, None).await.unwrap().placement.keepers(0);
+    let replicas = rig.node(0).locate(version.cells, None).await.unwrap().placement.replicas(0);
     assert_eq!((replicas.len(), &replicas[3]), (4, rig.node(2).me()));
 
     rig.net.heal();

@@ -130,7 +130,7 @@ impl Arrays {
         for array in arrays {
             let located = &self.0[array].located;
             for (&shard, &manifest) in &located.pages {
-                for replica in located.placement.keepers(shard) {
+                for replica in located.placement.replicas(shard) {
                     by_node.entry(replica.id).or_default().insert((*array, shard), manifest);
                 }
             }
@@ -153,8 +153,8 @@ fn replicas_of(placements: &[&Placement], shard: u32) -> Vec<Peer> {
     let borrowed = || {
         let source = placements.last()?;
         let turn = (shard as usize).checked_rem(source.shards().count())?;
-        Some(source.keepers(source.shards().nth(turn)?))
+        Some(source.replicas(source.shards().nth(turn)?))
     };
-    let mut choices = placements.iter().map(|placement| placement.keepers(shard));
+    let mut choices = placements.iter().map(|placement| placement.replicas(shard));
     choices.find(|replicas| !replicas.is_empty()).or_else(borrowed).unwrap_or_default()
 }

@@ -95,11 +95,11 @@ impl Dealer {
             group
         };
         for shard in kept.shards() {
-            load(kept.keepers(shard), sizes.remove(&shard).unwrap_or_default());
+            load(kept.replicas(shard), sizes.remove(&shard).unwrap_or_default());
         }
         let again = tried.shards().filter_map(|shard| {
             let size = sizes.remove(&shard)?;
-            Some((shard, size, load(tried.keepers(shard), size)))
+            Some((shard, size, load(tried.replicas(shard), size)))
         });
         let mut groups = BTreeMap::new();
         for (shard, size, mut group) in again.collect::<Vec<_>>() {
@@ -117,7 +117,7 @@ impl Dealer {
 
         let peers = |group: Vec<usize>| group.into_iter().map(|node| nodes[node].clone()).collect();
         let new = groups.into_iter().chain(dealt).map(|(shard, group)| (shard, peers(group)));
-        kept.shards().map(|shard| (shard, kept.keepers(shard))).chain(new).collect()
+        kept.shards().map(|shard| (shard, kept.replicas(shard))).chain(new).collect()
     }
 }
 

@@ -57,7 +57,7 @@ impl Ingest {
                 .clip(brick, whole)
                 .expect("the brick is the array's")
                 .minus(&whole.start()),
-            replicas: placement.keepers(layout.shard_of(brick)),
+            replicas: placement.replicas(layout.shard_of(brick)),
         };
         Ok(layout.bricks(whole).map(part).collect())
     }
@@ -125,7 +125,7 @@ impl Ingest {
         let job = self.local.catalog.job(job).await?;
         let (layout, schema) = (&job.submission.layout, &job.submission.program.output);
         let shard = StageId { job: job.id, index: 0 }.shard(layout.shard_of(part));
-        let replicas = placement(&job)?.keepers(shard.index);
+        let replicas = placement(&job)?.replicas(shard.index);
         let end = layout.positions(sent(&job)).0[layout.time_axis].end;
         let region = Some(part).filter(|&part| layout.position(part)[layout.time_axis] < end);
         let region = region.and_then(|part| layout.clip(part, sent(&job)));

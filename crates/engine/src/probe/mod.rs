@@ -86,7 +86,7 @@ impl Probe {
         let located = self.catalog.locate(version.cells, None).await?;
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for &index in located.pages.keys() {
-            for node in located.placement.keepers(index) {
+            for node in located.placement.replicas(index) {
                 holders.entry(node).or_default().push(version.cells.shard(index));
             }
         }

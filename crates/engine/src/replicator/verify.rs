@@ -37,7 +37,7 @@ impl Replicator {
                 shard: version.cells.shard(index),
                 manifest: located.pages.get(&index).copied().unwrap_or_default(),
             };
-            let replicas = located.placement.keepers(index);
+            let replicas = located.placement.replicas(index);
             async move { (bricks.len() as u64, self.check_copies(call, replicas, bricks.len()).await) }
         };
         let mut shards = stream::iter(version.layout.deal(&version.schema.region))
@@ -85,7 +85,7 @@ impl Replicator {
             else {
                 return answers;
             };
-            replicas = located.placement.keepers(shard.index);
+            replicas = located.placement.replicas(shard.index);
             if short.iter().all(|replica| replicas.contains(replica)) {
                 return answers;
             }

@@ -31,7 +31,7 @@ impl State {
     }
 
     fn replicas(&self, version: &Version) -> Vec<u64> {
-        let replicas = self.locate(version.cells, None).unwrap().placement.keepers(0);
+        let replicas = self.locate(version.cells, None).unwrap().placement.replicas(0);
         replicas.iter().map(|peer| peer.id.0).collect()
     }
 

@@ -54,7 +54,7 @@ impl State {
     fn most_shards(&self, version: &Version) -> usize {
         let placement = self.locate(version.cells, None).unwrap().placement;
         let mut counts = BTreeMap::<_, usize>::new();
-        for replica in placement.shards().flat_map(|shard| placement.keepers(shard)) {
+        for replica in placement.shards().flat_map(|shard| placement.replicas(shard)) {
             *counts.entry(replica.id).or_default() += 1;
         }
         counts.into_values().max().unwrap()

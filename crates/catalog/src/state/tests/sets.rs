@@ -124,7 +124,7 @@ fn a_replica_that_returns_is_a_source_after_all_three_were_lost() {
     state.start_node(2, 20);
     let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
     assert!(state.held(4)[0].others.contains(&returned));
-    assert!(state.locate(version.cells, None).unwrap().placement.keepers(0).contains(&returned));
+    assert!(state.locate(version.cells, None).unwrap().placement.replicas(0).contains(&returned));
     assert_eq!(state.standings(2), [Former]);
 }
 
