@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history.checker.report import Report, check
 from history.faults.cluster import FaultError, running
-from history.faults.nemesis import KINDS, MOVES, SLOW_KINDS, Nemesis
+from history.faults.nemesis import KINDS, MOVES, SILENT_KINDS, SLOW_KINDS, Nemesis
 from history.log import load
 from history.recorder.run import Load, record
 from history.recorder.wire import Wire
@@ -46,7 +46,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--nodes", type=int, default=7)
         command.add_argument("--brick-bytes", default=bricks, help=f"(default {bricks})")
         command.add_argument(
-            "--kinds", nargs="+", choices=KINDS + MOVES + SLOW_KINDS, default=kinds
+            "--kinds", nargs="+", choices=KINDS + MOVES + SLOW_KINDS + SILENT_KINDS, default=kinds
         )
     for command, options in [(recorder, Load), (faults, Load), (sweeper, Sweep)]:
         for field in fields(options):
@@ -71,11 +71,14 @@ def main() -> int:
         return 0
     args.dir.mkdir(parents=True)
     path = args.dir / "history.jsonl"
-    with running(args.binary, args.dir / "cluster", args.nodes, args.brick_bytes) as cluster:
+    folder = args.dir / "cluster"
+    with running(args.binary, folder, args.nodes, args.brick_bytes, args.kinds) as cluster:
         timing = Load(seconds=work.seconds, seed=work.seed, patience=work.patience)
         nemesis = Nemesis(cluster, args.kinds, timing) if args.kinds else None
         if isinstance(work, Sweep):
-            return _show(sweep(cluster.wire(), args.dir, work, nemesis, cluster.files))
+            miscalculates = "miscalculate" in args.kinds
+            report = sweep(cluster.wire(), args.dir, work, nemesis, cluster.files, miscalculates)
+            return _show(report)
         record(cluster.wire(), path, work, [nemesis] if nemesis else [], cluster.files)
     return _show(check(load(path)))
 

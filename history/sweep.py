@@ -14,9 +14,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from time import monotonic, sleep
 
-from history.checker.ledger import Violation
+from history.checker import suspects
+from history.checker.ledger import Ledger, Violation
 from history.checker.report import Report, check
-from history.log import Log, load
+from history.log import Call, Log, load
 from history.recorder.memory import Memory
 from history.recorder.session import Shared
 from history.recorder.surveyor import Surveyor, odd_schema
@@ -38,15 +39,19 @@ def sweep(
     work: Sweep,
     nemesis: Callable[[Shared], None] | None = None,
     files: Path | None = None,
+    miscalculates: bool = False,
 ) -> Report:
     """Leaves in `folder` the history of each survey that broke a rule."""
+    # A survey has its own clock, so all that it can know is that some node may be miscalculating.
+    fault = Call("fault", {"kind": "miscalculate", "url": ""}, 0, math.inf, status=200)
+    known = [fault] if miscalculates else []
     stop, start = folder / "stop", monotonic()
     with (
         ProcessPoolExecutor(work.surveyors, multiprocessing.get_context("spawn")) as pool,
         closing(Log(folder / "faults.jsonl")) as log,
     ):
         futures = [
-            pool.submit(_surveys, wire, stop, work, n, nemesis is None, files)
+            pool.submit(_surveys, wire, stop, work, n, nemesis is None, files, known)
             for n in range(work.surveyors)
         ]
         try:
@@ -56,15 +61,22 @@ def sweep(
         finally:
             stop.touch()
         reports = [report for future in futures for report in future.result()]
-    faults = (call for call in load(folder / "faults.jsonl") if call.op == "fault")
-    counts = Counter(f"faults: {call.args['kind']}" for call in faults)
+    ledger = Ledger(load(folder / "faults.jsonl"))
+    counts = Counter(f"faults: {call.args['kind']}" for call in ledger.faults)
     counts["surveys"] = len(reports)
     counts = sum((report.counts for report in reports), counts)
-    return Report(counts, [violation for report in reports for violation in report.violations])
+    violations = [violation for report in reports for violation in report.violations]
+    return Report(counts, [*violations, *suspects.check(ledger)])
 
 
 def _surveys(
-    wire: Wire, stop: Path, work: Sweep, surveyor: int, quiet: bool, files: Path | None
+    wire: Wire,
+    stop: Path,
+    work: Sweep,
+    surveyor: int,
+    quiet: bool,
+    files: Path | None,
+    faults: list[Call],
 ) -> list[Report]:
     reports = []
     for turn in itertools.count():
@@ -78,7 +90,7 @@ def _surveys(
             client.survey(odd_schema(client.rng, work.cells), stores)
             shared.deadline = shared.now() + work.patience
             client.read_back()
-            report = check(load(path), is_recording=False)
+            report = check([*load(path), *faults], is_recording=False)
             # Only now, since a purge would excuse a version that could not be read.
             shared.deadline = shared.now() + work.patience
             client.purge()

@@ -64,6 +64,10 @@ def _calls(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
             yield f"faults: {call.args['kind']}"
             if "meanwhile" in call.args:
                 yield f"faults: {call.args['meanwhile']}, during a change of membership"
+            if "also" in call.args:
+                yield f"faults: {call.args['also']}, while a node miscalculated"
+            yield from ["faults: miscalculate, and named"] if call.args.get("named") else []
+            yield from ["files rotted"] * call.args.get("files", 0)
             continue
         yield f"calls: {call.op}"
         if call.op == "file":
@@ -81,7 +85,8 @@ def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
     for number, job in ledger.jobs.items():
         cause = f" ({job['error']['kind']})" if job["state"] == "failed" and job["error"] else ""
         yield f"jobs: {job['state']}{cause}"
-        yield from (f"jobs: with {s}" for s in ("hedges", "stand_ins") if job["stats"].get(s))
+        events = ("hedges", "stand_ins", "disagreements")
+        yield from (f"jobs: with {event}" for event in events if job["stats"].get(event))
         if len({seen["coordinator"] for _, seen in ledger.sightings[number]} - {None}) > 1:
             yield "jobs: seen to change coordinator"
         starter = ledger.starters.get(number)

@@ -23,8 +23,6 @@ def check(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
             yield Violation("request-twice", f"no request's reply names job {number}: {job}")
             continue
         yield from _as_asked(ledger, starter, job)
-        if job["stats"].get("disagreements"):
-            yield Violation("disagreed", f"sound machines computed different bricks: {job}")
         if was_thwarted(job) and ledger.in_peace(starter):
             yield Violation("failed-in-peace", f"no node was failing: {job}")
         if job["state"] == "failed":
@@ -62,7 +60,7 @@ def _unique(ledger: Ledger) -> Iterator[Violation]:
 
 def _through_restarts(ledger: Ledger) -> Iterator[Violation]:
     """A rolling upgrade fails no job that the nodes compute. An upload's parts are not safe yet."""
-    spans = [c for c in ledger.calls if c.op == "fault" and c.args["kind"] == "restart"]
+    spans = [fault for fault in ledger.faults if fault.args["kind"] == "restart"]
     for number, starter in ledger.starters.items():
         seen, job = ledger.ending(number)
         if starter.op != "upload" and (job["error"] or {}).get("kind") == "unavailable":
@@ -143,6 +141,8 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
     if request is None or not request.args.get("reuse", True):
         return 0
     sent, ended = ledger.first_sent(request), ledger.ending(job["id"])[0].end
+    if ledger.miscalculations(sent, ended):
+        return 0  # Once a node has been outvoted, no earlier work is reused.
     purged = any(
         r.purge and r.end >= sent and r.start <= ended for r in ledger.removals[job["output"]]
     )

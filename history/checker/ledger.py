@@ -73,6 +73,7 @@ class Ledger:
         self.commits = {
             key_of(job["result"]): self._commit(job) for job in self.jobs.values() if job["result"]
         }
+        self.faults = [call for call in self.calls if call.op == "fault"]
         self.removals: dict[str, list[Removal]] = defaultdict(list)
         for attempts in self.attempts.values():
             if done := next((call for call in attempts if call.op == "delete" and call.ok), None):
@@ -89,6 +90,11 @@ class Ledger:
     def in_peace(self, call: Call) -> bool:
         """Whether a request was first sent when the faults were over."""
         return all(attempt.quiet for attempt in self.attempts[call.args["request_id"]])
+
+    def miscalculations(self, start: float, end: float) -> list[Call]:
+        """The `miscalculate` faults that overlap a span. Each lasts until its node is cleared."""
+        overlapping = (fault for fault in self.faults if fault.start <= end and start <= fault.end)
+        return [fault for fault in overlapping if fault.args["kind"] == "miscalculate"]
 
     def ending(self, job: int) -> tuple[Call, Json]:
         """The first sighting of a job's outcome, or the last one if it never ended."""

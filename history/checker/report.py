@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from history.checker import access, coverage, edits, jobs, names, owners, values, versions
+from history.checker import access, coverage, edits, jobs, names, owners, suspects, values, versions
 from history.checker.ledger import Ledger, Violation
 from history.checker.oracle import Oracle
 from history.log import Call
@@ -40,6 +40,7 @@ def check(calls: list[Call], is_recording: bool = True) -> Report:
         *names.check(ledger),
         *versions.check(ledger, must_verify=is_recording),
         *jobs.check(ledger, oracle),
+        *suspects.check(ledger),
         *edits.check(ledger, oracle),
         *owners.check(stewards, counts),
         *access.check(stewards, counts),

@@ -4,8 +4,9 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,6 +14,11 @@ from history.log import Json
 from history.recorder.wire import Wire
 
 _SETTINGS = ["--dead-after", "6s", "--threads", "1"]
+SCRUB_SECONDS = 20
+_ROUND_UP = """
+#include <fenv.h>
+__attribute__((constructor)) static void round_up(void) { fesetround(FE_UPWARD); }
+"""
 
 
 class FaultError(Exception):
@@ -51,6 +57,21 @@ class Cluster:
         self.kill(nodes)
         for node in nodes:
             _run("rm", "-r", self.data(node))
+
+    def rot(self, node: int, seed: int) -> int:
+        """Damages some of a node's stored files, and says how many."""
+        self.pause([node])
+        count = _run(sys.executable, "-m", "history.faults.rot", self.data(node), str(seed))
+        self.resume([node])
+        return int(count)
+
+    def spoil(self, node: int) -> None:
+        """Restarts a node so that all its threads round upwards. Every other node must be up."""
+        source, library = self.folder / "round_up.c", self.folder / "round_up.so"
+        source.write_text(_ROUND_UP)
+        _run("cc", "-shared", "-fPIC", "-o", library, source, "-lm")
+        self.kill([node])
+        _run("env", f"LD_PRELOAD={library}", self._binary, "up", "--dir", self.folder)
 
     def recycle(self, node: int, seconds: float) -> None:
         """Waits for a removed node to exit, and empties its folder so that it may join again."""
@@ -91,13 +112,17 @@ class Cluster:
 
 
 @contextmanager
-def running(binary: str, folder: Path, nodes: int, bricks: str = "1KiB") -> Iterator[Cluster]:
-    """With `bricks` of `auto`, the cluster chooses their size."""
+def running(
+    binary: str, folder: Path, nodes: int, bricks: str = "1KiB", kinds: Sequence[str] = ()
+) -> Iterator[Cluster]:
+    """With `bricks` of `auto`, the cluster chooses their size. `kinds` are the faults to come."""
     cluster = Cluster(binary, folder.resolve())
     cluster.files.mkdir()
     locations = cluster.files / "locations.toml"
     locations.write_text(f'[[location]]\nurl = "file://{cluster.files}"\nwrite = true\n')
     settings = _SETTINGS if bricks == "auto" else [*_SETTINGS, "--brick-bytes", bricks]
+    if "rot" in kinds:
+        settings = [*settings, "--scrub-interval", f"{SCRUB_SECONDS}s"]
     try:
         cluster.command("up", "--nodes", str(nodes), "--locations", str(locations), *settings)
         yield cluster
@@ -105,11 +130,12 @@ def running(binary: str, folder: Path, nodes: int, bricks: str = "1KiB") -> Iter
         cluster.command("down")
 
 
-def _run(*argv: str | Path) -> None:
+def _run(*argv: str | Path) -> str:
     """Also used for folders: `shutil` would wait for the interpreter's lock at every file."""
     done = subprocess.run(argv, capture_output=True, text=True, check=False)
     if done.returncode:
         raise FaultError(f"{' '.join(map(str, argv))} failed: {done.stderr.strip()}")
+    return done.stdout
 
 
 def _ps(pid: int, column: str) -> str:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
-from history.faults.cluster import Cluster, FaultError, wait_until
+from history.faults.cluster import SCRUB_SECONDS, Cluster, FaultError, wait_until
 from history.log import Call, Json, is_whole
 from history.recorder.run import Load
 from history.recorder.session import Session, Shared
@@ -17,10 +17,13 @@ MOVES = ("add", "drain", "undrain", "remove-dead")
 """Changes of membership. All but the last are no fault, so one or two nodes fail meanwhile."""
 SLOW_KINDS = ("erase-in-repair", "restart", "black-out")
 """A second disk lost in the repair of one; a rolling upgrade; and one beyond the fault model."""
+SILENT_KINDS = ("rot", "miscalculate")
+"""Faults in which a node goes on answering, with damaged files or with wrong arithmetic."""
 
 _TARGETS = ("leader", "coordinator", "any")
 _OUTAGES = (0.0, 1.0, 4.0, 9.0)  # The longest outlasts --dead-after.
 _BLACK_OUT_SECONDS = 45  # Long enough for jobs to give up.
+_NAMING_SECONDS = 30  # How long a node miscalculates if no job catches it.
 
 
 class Nemesis:
@@ -45,6 +48,10 @@ class Nemesis:
             args = {"kind": kind, "target": target, "nodes": nodes}
             if kind in MOVES:
                 args |= self._move(session, kind, nodes[0])
+            elif kind == "rot":
+                args |= self._rot(session, nodes)
+            elif kind == "miscalculate":
+                args |= self._miscalculate(session, nodes)
             else:
                 self._strike(session, kind, nodes)
             shared.log.add(Call("fault", args, start, shared.now(), status=200))
@@ -90,6 +97,51 @@ class Nemesis:
         self._cluster.stop(node)
         self._cluster.command("up")
         self._await_status(session, self._repaired)
+
+    def _rot(self, session: Session, nodes: list[int]) -> Json:
+        """Rot counts as a loss until the scrub has found it, so this waits for a whole scrub."""
+        files = sum(self._cluster.rot(node, self._rng.getrandbits(32)) for node in nodes)
+        rotted = session.shared.now()
+        time.sleep(SCRUB_SECONDS)
+
+        def scrubbed(status: Json) -> bool:
+            age = status["oldest_check_seconds"]
+            # The margin is for the heartbeats that tell the leader of the age and the damage.
+            return age is not None and age + 3 < session.shared.now() - rotted
+
+        self._await_status(session, scrubbed)
+        return {"files": files}
+
+    def _miscalculate(self, session: Session, nodes: list[int]) -> Json:
+        """The first node rounds wrongly until it is mended. Any second one fails meanwhile."""
+        cluster, url = self._cluster, self._urls[nodes[0]]
+        found: Json = {"url": url}
+
+        def member(status: Json) -> Json:
+            return next((m for m in status["nodes"] if m["alive"] and m["url"] == url), {})
+
+        def is_named(status: Json) -> bool:
+            return bool(member(status).get("suspicion"))
+
+        def is_clear() -> bool:
+            node = member(self._await_status(session, lambda status: bool(member(status))))
+            if node["suspicion"]:
+                session.attempt("undrain", {"node": node["id"]})
+            return not node["suspicion"]
+
+        cluster.spoil(nodes[0])
+        if nodes[1:]:
+            found["also"] = self._rng.choice(["kill", "pause", "erase"])
+            self._strike(session, found["also"], nodes[1:])
+        limit = session.shared.now() + _NAMING_SECONDS
+        status = self._await_status(session, lambda s: is_named(s) or session.shared.now() > limit)
+        found["named"] = is_named(status)
+        time.sleep(self._rng.choice(_OUTAGES))
+        cluster.kill(nodes[:1])
+        cluster.command("up")
+        self._await_status(session, self._repaired)
+        wait_until(is_clear, self._load.patience, f"node {nodes[0]} to be cleared")
+        return found
 
     def _move(self, session: Session, kind: str, node: int) -> Json:
         """Changes the membership, and says what failed meanwhile."""

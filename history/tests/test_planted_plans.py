@@ -84,3 +84,24 @@ def test_a_store_whose_last_chunk_is_missing(calls: list[Call], kind: str) -> No
     cells[-2:] = 0
     serve(calls, *key, cells)
     assert broken(calls) == {"wrong-cells"}
+
+
+def miscalculation(url: str, start: float, end: float) -> Call:
+    return Call("fault", {"kind": "miscalculate", "url": url}, start, end, status=200)
+
+
+def test_a_disagreement_is_excused_only_while_a_node_miscalculates(calls: list[Call]) -> None:
+    for job in sightings(calls, LESS, "committed"):
+        job["stats"]["disagreements"] = 1
+    submit = last(calls, "submit", output=LESS)
+    assert broken([*calls, miscalculation("", submit.start, submit.end)]) == set()
+    assert broken([*calls, miscalculation("", 0, 0)]) == {"disagreed"}
+
+
+def test_a_sound_node_that_is_named(calls: list[Call]) -> None:
+    status = last(calls, "status")
+    named, other = status.reply["nodes"][:2]
+    named["suspicion"] = {"job": None, "set_aside": True}
+    assert broken(calls) == {"wrongly-suspected"}
+    for url, rules in [(named["url"], set()), (other["url"], {"wrongly-suspected"})]:
+        assert broken([*calls, miscalculation(url, status.start, status.end)]) == rules
