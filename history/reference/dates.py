@@ -11,6 +11,7 @@ PARTS = ("year", "quarter", "season", "month", "dayofyear", "day", "hour")
 _HOURS = {"6h": 6, "D": 24, "7D": 168}
 _MONTHS = {"MS": 1, "ME": 1, "3MS": 3, "QS-DEC": 3, "QE": 3, "YS": 12, "YS-JUL": 12, "YE": 12}
 PERIODS = (*_HOURS, *_MONTHS)
+_NO_FRACTION = ".000000000"
 
 
 def _dates(times: NDArray[Any]) -> NDArray[Any]:
@@ -19,11 +20,13 @@ def _dates(times: NDArray[Any]) -> NDArray[Any]:
 
 def written(day: float) -> str:
     """A date as `sel` takes it. The digits to the nanosecond make it an instant."""
-    return str(np.datetime64(EPOCH) + np.timedelta64(round(day * 86_400), "s").astype("m8[ns]"))
+    # NumPy's nanoseconds end in 2262, and a sweep's dates do not, so this counts in seconds.
+    return f"{np.datetime64(EPOCH) + np.timedelta64(round(day * 86_400), 's')}{_NO_FRACTION}"
 
 
 def days(date: str) -> float:
-    return float((np.datetime64(date) - np.datetime64(EPOCH)) / np.timedelta64(1, "D"))
+    instant = np.datetime64(date.removesuffix(_NO_FRACTION))
+    return float((instant - np.datetime64(EPOCH)) / np.timedelta64(1, "D"))
 
 
 def same(a: NDArray[Any], b: NDArray[Any]) -> bool:
