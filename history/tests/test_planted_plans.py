@@ -34,7 +34,7 @@ def test_a_table_that_is_looked_up_one_group_late(calls: list[Call]) -> None:
     assert broken(calls) == {"wrong-cells"}
 
 
-def test_keepers_that_disagree(calls: list[Call]) -> None:
+def test_replicas_that_disagree(calls: list[Call]) -> None:
     for job in sightings(calls, LESS, "committed"):
         job["stats"]["disagreements"] = 1
     assert broken(calls) == {"disagreed"}
@@ -45,7 +45,7 @@ def test_only_a_fault_explains_a_job_that_gives_up(calls: list[Call], in_peace: 
     submit = copy.deepcopy(last(calls, "submit", output=LESS))
     submit.quiet, submit.args["request_id"] = in_peace, "p-another"
     submit.reply |= {"id": 10**6, "state": "failed", "result": None, "unfinished": [[[0, 1]] * 3]}
-    submit.reply["error"] = {"kind": "unavailable", "message": "no keeper answered"}
+    submit.reply["error"] = {"kind": "unavailable", "message": "no replica answered"}
     assert broken([*calls, submit]) == ({"failed-in-peace"} if in_peace else set())
 
 

@@ -19,7 +19,7 @@ pub struct Racks<N = NodeId> {
 
 impl<N: Copy + Ord> Racks<N> {
     /// The tightest limit that these nodes allow for the `copies` replicas of a replica set.
-    pub fn for_keepers<'a>(
+    pub fn for_replicas<'a>(
         nodes: impl IntoIterator<Item = (N, Option<&'a str>)>,
         copies: usize,
     ) -> Self {
@@ -112,14 +112,14 @@ mod tests {
             ("aabbccddee", 1, 1),
         ];
         for (racks, replicas, voters) in cases {
-            assert_eq!(Racks::for_keepers(nodes(racks), 3).limit, replicas, "{racks}");
+            assert_eq!(Racks::for_replicas(nodes(racks), 3).limit, replicas, "{racks}");
             assert_eq!(Racks::for_voters(nodes(racks), 5).limit, voters, "{racks}");
         }
     }
 
     #[test]
     fn thinning_keeps_the_first_of_each_rack() {
-        let (racks, mut set) = (Racks::for_keepers(nodes("aabbcc.."), 3), vec![1, 6, 0, 7, 2]);
+        let (racks, mut set) = (Racks::for_replicas(nodes("aabbcc.."), 3), vec![1, 6, 0, 7, 2]);
         assert_eq!((racks.thin(&mut set), set), (vec![0], vec![1, 6, 7, 2]));
     }
 }

@@ -15,7 +15,7 @@ impl State {
     /// The racks of the nodes that take data.
     pub(super) fn racks(&self) -> Racks {
         let staying = self.staying().map(|id| (id, self.rack(id)));
-        Racks::for_keepers(staying, self.copies as usize)
+        Racks::for_replicas(staying, self.copies as usize)
     }
 
     /// The target sets that will have more members in one rack than they need, once their moves are

@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_slow_node_s_places_stay_in_its_rack() {
-        let racks = Racks::for_keepers((0..12).map(|at| (at, Some(["a", "b", "c"][at % 3]))), 3);
+        let racks = Racks::for_replicas((0..12).map(|at| (at, Some(["a", "b", "c"][at % 3]))), 3);
         let cells: BTreeMap<_, _> = (0..48).map(|shard| (shard, 9)).collect();
         let (mut groups, mut paces) = (deal(cells.clone(), vec![0; 12], &racks, 3, 5), [100; 12]);
         paces[4] = 50;

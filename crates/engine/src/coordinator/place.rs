@@ -266,7 +266,7 @@ mod tests {
             let mut names: Vec<_> = names.flat_map(|(name, &size)| vec![name; size]).collect();
             let mut draws = (0..).map(|at: u32| halocline_core::Digest::of_value(&at));
             names.sort_by_cached_key(|_| draws.next());
-            let racks = Racks::for_keepers(names.iter().map(|&it| Some(it)).enumerate(), 3);
+            let racks = Racks::for_replicas(names.iter().map(|&it| Some(it)).enumerate(), 3);
             let cells = (0..4 * names.len() as u32).map(|shard| (shard, 1000)).collect();
             let mut places = vec![0; names.len()];
             for group in deal(cells, vec![0; names.len()], &racks, 3, 17).into_values() {

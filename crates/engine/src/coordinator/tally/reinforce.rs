@@ -86,7 +86,7 @@ impl Tally {
         let candidates =
             replicas.chain(outsiders.map(|member| &member.peer).filter(|_| is_for_anyone));
         let racks = members.iter().map(|member| (member.peer.id, member.rack.as_deref()));
-        let racks = Racks::for_keepers(racks, self.copies);
+        let racks = Racks::for_replicas(racks, self.copies);
         let ranked = candidates.filter(|peer| !self.is_down(peer.id)).filter_map(|peer| {
             let has_failed = match shard.attempts.get(&peer.id) {
                 None => false,
