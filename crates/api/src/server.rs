@@ -44,7 +44,7 @@ pub async fn serve(
         let arrival = async { (slots.clone().acquire_owned().await, clients.accept().await) };
         let (slot, (stream, client)) = select! {
             biased;
-            () = catalog.parting() => break,
+            () = catalog.stopping() => break,
             arrival = arrival => arrival,
         };
         let mut stream = TimeoutWriter::new(stream);
@@ -63,7 +63,7 @@ pub async fn serve(
                 select! {
                     biased;
                     ended = connection.as_mut() => ended,
-                    () = catalog.parting() => {
+                    () = catalog.stopping() => {
                         connection.as_mut().graceful_shutdown();
                         connection.await
                     }
@@ -76,7 +76,7 @@ pub async fn serve(
                     let mut sink = io::sink();
                     select! {
                         _ = timeout(LINGER, io::copy(&mut stream, &mut sink)) => {}
-                        () = catalog.parting() => {}
+                        () = catalog.stopping() => {}
                     }
                 }
                 Err(cause) => tracing::debug!(%client, %cause, "a client's connection ended"),

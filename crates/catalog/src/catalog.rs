@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, DesiredState, Duties, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
+    Config, DesiredState, Directives, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
     Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict,
     Version,
     node::LocalNode,
@@ -70,8 +70,8 @@ impl Catalog {
     }
 
     /// What the leader last told this node. None until it has registered since starting.
-    pub fn duties(&self) -> watch::Receiver<Option<Duties>> {
-        self.0.node.duties.subscribe()
+    pub fn directives(&self) -> watch::Receiver<Option<Directives>> {
+        self.0.node.directives.subscribe()
     }
 
     /// Whether the newest leader that this node has heard of is the node itself.
@@ -109,13 +109,14 @@ impl Catalog {
         self.view().fresh_members().await
     }
 
-    /// Where new cells may go, and where the last try at a [`recipe`](crate::recipe) put them.
+    /// Where new cells may go, and where the last try at a [`placement_key`](crate::placement_key)
+    /// put them.
     ///
     /// A new leader cannot yet tell which nodes are down, so this waits a while for it to find out.
-    pub async fn sites(&self, recipe: Option<Digest>) -> Result<Sites> {
+    pub async fn sites(&self, placement_key: Option<Digest>) -> Result<Sites> {
         let (members, started) = (&self.view().members, Instant::now());
         let SiteFacts { roster, paces, last_try, .. } = loop {
-            let facts = self.read(read::Sites { since: members.stamp(), recipe }).await?;
+            let facts = self.read(read::Sites { since: members.stamp(), placement_key }).await?;
             if !facts.is_unsure || started.elapsed() > timeouts::REQUEST {
                 break facts;
             }
@@ -167,8 +168,8 @@ impl Catalog {
 
     /// Like [`locate`](Self::locate), but the answer may be two seconds old. Cells never change, so
     /// at worst an old answer sends a reader to a node that no longer has them.
-    pub async fn locate_lately(&self, cells: StageId, shards: &[u32]) -> Result<Located> {
-        self.view().locate_lately(read::LocateRecent { cells, shards: shards.into() }).await
+    pub async fn locate_recent(&self, cells: StageId, shards: &[u32]) -> Result<Located> {
+        self.view().locate_recent(read::LocateRecent { cells, shards: shards.into() }).await
     }
 
     /// The current versions of the names that sort after this one, in order of name.
@@ -314,10 +315,10 @@ impl Catalog {
     }
 
     async fn incarnation(&self) -> Result<u64> {
-        let mut duties = self.duties();
-        let registered = timeout(timeouts::REQUEST, duties.wait_for(Option::is_some)).await;
+        let mut directives = self.directives();
+        let registered = timeout(timeouts::REQUEST, directives.wait_for(Option::is_some)).await;
         let incarnation =
-            registered.ok().and_then(|duties| Some(duties.ok()?.as_ref()?.incarnation));
+            registered.ok().and_then(|directives| Some(directives.ok()?.as_ref()?.incarnation));
         incarnation.ok_or_else(|| self.0.node.link.unavailable("this node has yet to register"))
     }
 

@@ -22,7 +22,7 @@ pub enum Phase {
     Exchanging,
     /// Being copied from another node, or out of files.
     Copying,
-    /// Giving its total or its rim.
+    /// Giving its total or its boundary.
     Summarising,
     /// Being computed and written.
     Computing,

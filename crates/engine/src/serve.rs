@@ -33,7 +33,9 @@ impl Engine {
         );
         match message {
             Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
-            Message::Order(call) => reply(call, |call| self.worker.obey(call)).await,
+            Message::Assignment(call) => {
+                reply(call, |call| self.worker.take_assignment(call)).await
+            }
             Message::Forward(call) => reply(call, |call| self.fan_out.forward(call)).await,
             Message::Release(call) => {
                 self.fan_out.forward_release(&call);
@@ -87,7 +89,7 @@ where
     handler(call).map(|reply| if_it_fits(encode(&reply))).boxed()
 }
 
-/// A scan's carry has no bound but its brick's face, which is large where the axis is cut finely.
+/// A scan's carry has a value for each line of cells through its brick, so it is large where the axis is cut finely.
 fn if_it_fits(reply: Bytes) -> Result<Bytes> {
     ensure!(
         reply.len() <= MESSAGE_BYTES,

@@ -47,7 +47,7 @@ async fn check_nodes(client: &Client<'_>) -> Result<()> {
         cluster.start(node).transpose()?;
         let peer = cluster.ask(node, async move |engine| {
             ensure!(
-                engine.catalog().duties().borrow().is_some(),
+                engine.catalog().directives().borrow().is_some(),
                 Unavailable,
                 "node {node} has not joined"
             );

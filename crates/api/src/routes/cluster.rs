@@ -41,7 +41,7 @@ pub async fn openapi(Extension(json): Extension<OpenApiJson>) -> impl IntoRespon
 #[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK, body = Health)))]
 pub async fn health(State(api): State<Api>) -> Reply<Json<Health>> {
     let catalog = api.catalog();
-    ensure!(catalog.duties().borrow().is_some(), Unavailable, "this node is still joining");
+    ensure!(catalog.directives().borrow().is_some(), Unavailable, "this node is still joining");
     let ready = tokio::time::timeout(HEALTH_TIMEOUT, catalog.is_ready()).await == Ok(Ok(true));
     ensure!(ready, Unavailable, "the cluster is not ready for jobs; see `halocline status`");
     let version = env!("CARGO_PKG_VERSION").into();

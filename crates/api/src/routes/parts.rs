@@ -38,7 +38,7 @@ pub async fn parts(
     ensure!(bytes <= BOX_BYTES, Invalid, "the box has {bytes} bytes; ask for 1 TiB at a time");
     let (layout, cells) = (version.layout.clone(), region.clone());
     let shards: Vec<u32> = blocking(move || layout.shards(&cells).into_iter().collect()).await;
-    let placement = api.catalog().locate_lately(version.cells, &shards).await?.placement;
+    let placement = api.catalog().locate_recent(version.cells, &shards).await?.placement;
     let copies = api.catalog().copies() as usize;
     let listing = blocking(move || {
         let Version { schema, layout, .. } = &version;

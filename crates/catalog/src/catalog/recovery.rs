@@ -48,10 +48,10 @@ impl Catalog {
     }
 
     /// Tells the catalog of every shard on this node's disk, as its
-    /// [`Duties::owes_inventory`](crate::Duties::owes_inventory) asks.
+    /// [`Directives::owes_inventory`](crate::Directives::owes_inventory) asks.
     pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {
         let (node, incarnation) = (self.me().id, self.incarnation().await?);
-        let sets = self.holdings(Inquiry::default()).await?.groups;
+        let sets = self.holdings(Inquiry::default()).await?.sets;
         for (known, _) in sets.iter().flat_map(|set| &set.shards) {
             shards.remove(known);
         }

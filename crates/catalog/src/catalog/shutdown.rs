@@ -35,7 +35,7 @@ impl Catalog {
     pub async fn prepare_to_stop(&self) {
         let node = &self.0.node;
         node.shutdown.set(()).ok();
-        if self.duties().borrow().is_none() {
+        if self.directives().borrow().is_none() {
             return;
         }
         if let Some(voter) = node.seat.voter() {
@@ -50,14 +50,16 @@ impl Catalog {
             timeout(timeouts::SUCCESSION, succession).await.ok();
         }
         let last_heartbeat = || node.link.send_heartbeat(node.heartbeat(false), timeouts::REQUEST);
-        while last_heartbeat().await.is_ok_and(|it| it.duties.is_some_and(|it| !it.jobs.is_empty()))
+        while last_heartbeat()
+            .await
+            .is_ok_and(|it| it.directives.is_some_and(|it| !it.jobs.is_empty()))
         {
             sleep(timeouts::SHUTDOWN_POLL).await;
         }
     }
 
     /// Waits until this node has begun to [prepare to stop](Self::prepare_to_stop).
-    pub async fn parting(&self) {
+    pub async fn stopping(&self) {
         self.0.node.shutdown.wait().await;
     }
 }

@@ -42,10 +42,10 @@ impl Service {
             self.confirm(ReadPolicy::LeaseRead).await?;
         }
         let metadata = self.voter.metadata();
-        let (duties, nodes) = (metadata.state.duties(node), self.liveness.lock().count());
+        let (directives, nodes) = (metadata.state.directives(node), self.liveness.lock().count());
         let pause = if metadata.membership.get_node(&node.0).is_some() {
             timeouts::FASTEST_HEARTBEAT
-        } else if duties.as_ref().is_some_and(|duties| !duties.jobs.is_empty()) {
+        } else if directives.as_ref().is_some_and(|directives| !directives.jobs.is_empty()) {
             coordinator_interval(&metadata, nodes)
         } else if is_first {
             // A random first pause spreads out the heartbeats of nodes that joined at the same
@@ -63,7 +63,7 @@ impl Service {
         let pause = pause - Duration::from_millis(past_tick_ms);
         self.liveness.lock().allow(node, pause);
         Ok(HeartbeatReply {
-            duties,
+            directives,
             established: self.is_open(&metadata),
             roster: self.roster(&metadata.state, heartbeat.roster_stamp),
             token_stamp: metadata.state.token_stamp(),

@@ -71,7 +71,7 @@ impl Service {
 
     fn sites(&self, state: &State, read: read::Sites) -> SiteFacts {
         let is_unknown = |id| id != self.link.me.id && self.liveness.lock().is_unknown(id);
-        let last_try = read.recipe.and_then(|recipe| state.last_try(recipe));
+        let last_try = read.placement_key.and_then(|placement_key| state.last_try(placement_key));
         SiteFacts {
             is_unsure: state.active_nodes().any(|(id, _)| is_unknown(id)),
             roster: self.roster(state, read.since),

@@ -128,7 +128,7 @@ impl Submission {
     }
 
     /// The version whose replicas the output goes on, unless the output has another layout.
-    pub fn home(&self) -> Option<StageId> {
+    pub fn placed_with(&self) -> Option<StageId> {
         let formula = self.program.stages.last().and_then(Stage::formula);
         self.input.versions().nth(formula.map_or(0, |it| it.grid)).map(|(.., cells)| cells)
     }
@@ -211,7 +211,7 @@ pub struct Stats {
 pub struct Receipt {
     /// The node.
     pub node: NodeId,
-    /// Its [`Duties::incarnation`](crate::Duties::incarnation) at the time.
+    /// Its [`Directives::incarnation`](crate::Directives::incarnation) at the time.
     pub incarnation: u64,
 }
 
@@ -219,7 +219,8 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedShard {
     /// The hash of its manifest.
-    pub page: Digest,
+    #[serde(rename = "page")]
+    pub manifest: Digest,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
     /// How much of that is in files that were linked from earlier work.

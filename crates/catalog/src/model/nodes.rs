@@ -46,7 +46,7 @@ pub enum DesiredState {
 
 /// What the leader last told this node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duties {
+pub struct Directives {
     /// Raised each time that this node registers: at every start, and on return from retirement.
     pub incarnation: u64,
     /// The running jobs that it coordinates, with their fences. It may lag behind a submit.
@@ -56,7 +56,7 @@ pub struct Duties {
     /// How many versions that it kept shards of have been discarded.
     pub discards: u64,
     /// Changes when the node has a replica set to fill, or has been released from one.
-    pub groups_clock: u64,
+    pub sets_clock: u64,
     /// Whether the catalog has been recovered, and has yet to hear which shards this node has.
     pub owes_inventory: bool,
 }
@@ -76,11 +76,11 @@ pub struct Inquiry {
 pub struct Holdings {
     /// The jobs whose shards are listed, unless all are.
     pub only: Option<BTreeSet<JobId>>,
-    /// See [`Duties::discards`].
+    /// See [`Directives::discards`].
     pub discards: u64,
     /// The replica sets that the node is in. If `only` is given, just the sets that have shards of
     /// those jobs.
-    pub groups: Vec<HeldGroup>,
+    pub sets: Vec<HeldSet>,
     /// Those of the jobs asked about that may still commit. The node must keep everything that they
     /// wrote.
     pub running: BTreeSet<JobId>,
@@ -94,13 +94,13 @@ pub struct Holdings {
 
 /// A replica set, as one of its nodes sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldGroup {
+pub struct HeldSet {
     /// The set's id.
     pub id: ReplicaSetId,
     /// Raised when its members change or one restarts.
     pub epoch: u64,
     /// This node's state in it.
-    pub standing: Standing,
+    pub replica_state: ReplicaState,
     /// The number of members that are settled and alive. The lowest is the most endangered.
     pub safe_copies: u32,
     /// The other nodes that may have its shards, best first.
@@ -112,7 +112,7 @@ pub struct HeldGroup {
 
 /// The state of one replica in a replica set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum ReplicaState {
     /// It has every shard.
     Settled,
     /// It is new to the set, has restarted, or has found damage. It must check its shards, and

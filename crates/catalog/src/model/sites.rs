@@ -16,13 +16,14 @@ pub struct Sites {
     pub paces: Vec<u16>,
     /// Their racks, by their places in `nodes`.
     pub racks: Racks<usize>,
-    /// Where the last job with the same [`recipe`] put them, while its work or its version is kept.
+    /// Where the last job with the same [`placement_key`] put them, while its work or its version
+    /// is kept.
     pub last_try: Option<(Layout, Placement)>,
 }
 
 /// The key under which a job's placement is remembered. It is the same for two tries at making the
 /// same new cells. `base` is the version that an edit changes.
-pub fn recipe(program: &Program, base: Option<StageId>) -> Digest {
+pub fn placement_key(program: &Program, base: Option<StageId>) -> Digest {
     let stage = program.stages.first();
     let output = stage.map(|stage| &stage.output);
     match stage.map(|stage| &stage.op) {

@@ -47,7 +47,7 @@ pub struct LabelsRef {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Located {
     /// The hash of each shard's manifest.
-    pub pages: BTreeMap<u32, Digest>,
+    pub manifests: BTreeMap<u32, Digest>,
     /// For each shard, its settled replicas, then those that are still filling, and then former
     /// replicas that may still have it.
     pub placement: Placement,

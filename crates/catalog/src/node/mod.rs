@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Duties, NodeInfo,
+    Config, Directives, NodeInfo,
     codec::{decode, encode},
     consensus::Seat,
     leader::Leadership,
@@ -51,7 +51,7 @@ pub(crate) struct LocalNode {
     pub link: Arc<Link>,
     pub seat: Arc<Seat>,
     pub view: View,
-    pub duties: watch::Sender<Option<Duties>>,
+    pub directives: watch::Sender<Option<Directives>>,
     /// Set if the cluster refuses this node for good.
     pub refusal: SetOnce<Error>,
     /// The latest unbroken run of replies to heartbeats.
@@ -79,7 +79,7 @@ impl LocalNode {
             link: link.clone(),
             seat: seat.clone(),
             view: View::new(link.clone()),
-            duties: watch::Sender::default(),
+            directives: watch::Sender::default(),
             refusal: SetOnce::new(),
             contact: Mutex::default(),
             shutdown: SetOnce::new(),
@@ -176,16 +176,17 @@ impl LocalNode {
             let first = self.steady_since().unwrap_or_else(Instant::now);
             *self.contact.lock() = Some(Contact { first, last: Instant::now() });
             let HeartbeatReply { established, pause, .. } = reply;
-            let duties = reply.duties.clone();
+            let directives = reply.directives.clone();
             self.take_reply(reply);
-            if duties.as_ref().is_none_or(|duties| duties.incarnation != incarnation) {
+            if directives.as_ref().is_none_or(|directives| directives.incarnation != incarnation) {
                 // The pause keeps two nodes that claim one address from retiring each other in a
                 // tight loop.
                 return sleep(timeouts::FASTEST_HEARTBEAT).await;
             }
             if established {
-                self.duties
-                    .send_if_modified(|known| std::mem::replace(known, duties.clone()) != duties);
+                self.directives.send_if_modified(|known| {
+                    std::mem::replace(known, directives.clone()) != directives
+                });
             }
             limit = timeouts::heartbeat_reply(self.link.nodes());
             let pause = if established { pause } else { self.link.retry_pause() };

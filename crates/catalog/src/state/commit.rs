@@ -147,7 +147,7 @@ impl State {
         let job = self.jobs[&id].clone();
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
             let (nodes, kept) =
-                (replicas(shard), Shard { manifest: shard.page, bytes: shard.stored_bytes });
+                (replicas(shard), Shard { manifest: shard.manifest, bytes: shard.stored_bytes });
             let target = self.target_for(&job.submission, index, &nodes);
             (index, self.attach(cells.shard(index), kept, &nodes, target))
         };
@@ -171,7 +171,7 @@ impl State {
         index: u32,
         holders: &BTreeSet<NodeId>,
     ) -> ReplicaSetId {
-        let source = job.home().map(|cells| &self.versions[&cells]);
+        let source = job.placed_with().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
         if let Some(&set) = alike.and_then(|source| source.shards.get(&index)) {
             return self.sets[&set].target.unwrap_or(set);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::{JobId, NodeId, Result, ensure, error};
 
 use super::State;
-use crate::{DesiredState, Phase, Standing, config::least_voters};
+use crate::{DesiredState, Phase, ReplicaState, config::least_voters};
 
 impl State {
     /// The node with this id or address.
@@ -135,7 +135,7 @@ impl State {
             return Vec::new();
         }
         let sets = self.nodes[&id].sets.iter().map(|set| &self.sets[set]);
-        let left = sets.filter(|set| set.replicas.get(&id) == Some(&Standing::Former));
+        let left = sets.filter(|set| set.replicas.get(&id) == Some(&ReplicaState::Former));
         let readers: BTreeSet<_> = left.flat_map(|set| &set.readers).collect();
         let holds = |job: &&JobId| readers.contains(job) || self.places(job, id);
         self.running.keys().filter(holds).copied().collect()

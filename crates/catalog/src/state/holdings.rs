@@ -7,7 +7,7 @@ use halocline_core::{JobId, NodeId, StageId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{HeldGroup, Holdings, Inquiry, ReplicaSetId};
+use crate::{HeldSet, Holdings, Inquiry, ReplicaSetId};
 
 /// A node that has missed more discards than this is sent its whole list of shards.
 const DISCARDS_KEPT: usize = 256;
@@ -62,10 +62,10 @@ impl State {
             let others = set.sources().filter(|&other| other != id);
             let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();
             others.sort_by_key(|peer| silent.contains(&peer.id));
-            HeldGroup {
+            HeldSet {
                 id: at,
                 epoch: set.epoch,
-                standing: set.replicas[&id],
+                replica_state: set.replicas[&id],
                 safe_copies: set.safe_copies(silent),
                 others,
                 shards: shards(set),
@@ -81,7 +81,7 @@ impl State {
         // every job as running.
         let next_job = JobId(if self.owes_inventory(id) { 0 } else { self.last_job + 1 });
         Holdings {
-            groups: sets,
+            sets,
             running: asked().filter(|job| self.running.contains_key(job)).collect(),
             reusable: asked().filter_map(|job| Some((job, kept_stages(job)?))).collect(),
             next_job,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::State;
-use crate::{Account, DesiredState, JobState, Standing};
+use crate::{Account, DesiredState, JobState, ReplicaState};
 
 impl State {
     pub fn assert_invariants(&self) {
@@ -25,7 +25,7 @@ impl State {
             assert!(sets().all(|set| set.replicas.contains_key(&id)), "{id} lists a foreign set");
             assert_eq!(node.bytes, sets().map(|set| set.bytes).sum::<u64>(), "the bytes on {id}");
             if node.retired {
-                let is_former = sets().all(|set| set.replicas[&id] == Standing::Former);
+                let is_former = sets().all(|set| set.replicas[&id] == ReplicaState::Former);
                 assert!(is_former, "{id} is retired, but a set counts on it");
             }
         }
@@ -44,7 +44,7 @@ impl State {
             assert_eq!(set.bytes, set.shards.values().map(|it| it.bytes).sum::<u64>(), "{id:?}");
 
             // A move replaces one member by one arriving node.
-            let arriving = set.with(Standing::Arriving).count();
+            let arriving = set.with(ReplicaState::Arriving).count();
             assert_eq!(arriving, usize::from(set.leaving.is_some()), "the move of {id:?}");
             assert!(set.leaving.is_none_or(|node| set.has_member(node)), "the move of {id:?}");
 

@@ -9,7 +9,7 @@ use halocline_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, room::Reservation};
-use crate::{Disks, Duties, Input, Job, JobState, LabelsRef, Stats, Submission, User};
+use crate::{Directives, Disks, Input, Job, JobState, LabelsRef, Stats, Submission, User};
 
 const MOST_RUNNING: usize = 10_000;
 
@@ -278,7 +278,7 @@ impl State {
     }
 
     /// None for a node that must register again.
-    pub fn duties(&self, node: NodeId) -> Option<Duties> {
+    pub fn directives(&self, node: NodeId) -> Option<Directives> {
         let incarnation = self.incarnation(node)?;
         let holder = Some(Holder { node, incarnation });
         let held = self.running.iter().filter(|(_, job)| job.holder == holder);
@@ -286,13 +286,6 @@ impl State {
         let owes_inventory = self.owes_inventory(node);
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);
         let (sets_clock, discards) = (node.sets_clock, node.discards.count);
-        Some(Duties {
-            incarnation,
-            jobs,
-            holdings_clock,
-            discards,
-            groups_clock: sets_clock,
-            owes_inventory,
-        })
+        Some(Directives { incarnation, jobs, holdings_clock, discards, sets_clock, owes_inventory })
     }
 }

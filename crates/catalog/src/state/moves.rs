@@ -11,7 +11,7 @@ use halocline_core::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{ReplicaSetId, Standing};
+use crate::{ReplicaSetId, ReplicaState};
 
 /// One of the leader's decisions. It does nothing if it no longer makes sense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl State {
             Step::Move { set, epoch, from, to } => {
                 if at(set, epoch).is_some_and(|set| self.can_move(set, from, to)) {
                     self.replica_set_mut(set).leaving = Some(from);
-                    self.set_standing(set, to, Standing::Arriving);
+                    self.set_replica_state(set, to, ReplicaState::Arriving);
                 }
             }
             Step::Abandon { set, epoch } => {
@@ -92,7 +92,7 @@ impl State {
         let has_place =
             |set: &Arc<ReplicaSetRecord>| set.vacancies(self.copies) > 0 && !set.has_member(node);
         if self.sets.get(&id).is_some_and(has_place) {
-            self.set_standing(id, node, Standing::Filling);
+            self.set_replica_state(id, node, ReplicaState::Filling);
         }
     }
 
@@ -105,7 +105,7 @@ impl State {
     fn end_move(&mut self, id: ReplicaSetId) -> Option<NodeId> {
         let set = self.replica_set_mut(id);
         set.leaving = None;
-        set.with(Standing::Arriving).next()
+        set.with(ReplicaState::Arriving).next()
     }
 
     fn abandon(&mut self, id: ReplicaSetId) {
@@ -117,14 +117,14 @@ impl State {
     /// Takes a retired node out of a replica set.
     pub(super) fn leave(&mut self, id: ReplicaSetId, node: NodeId) {
         match self.sets[&id].replicas[&node] {
-            Standing::Former => {}
-            Standing::Arriving => self.abandon(id),
-            Standing::Settled | Standing::Filling => {
-                self.set_standing(id, node, Standing::Former);
+            ReplicaState::Former => {}
+            ReplicaState::Arriving => self.abandon(id),
+            ReplicaState::Settled | ReplicaState::Filling => {
+                self.set_replica_state(id, node, ReplicaState::Former);
                 // A node that was arriving has some of the shards already, so it gets the empty
                 // place.
                 if let Some(arriving) = self.end_move(id) {
-                    self.set_standing(id, arriving, Standing::Filling);
+                    self.set_replica_state(id, arriving, ReplicaState::Filling);
                 }
             }
         }
@@ -135,15 +135,15 @@ impl State {
     pub(super) fn filled(&mut self, node: NodeId, id: ReplicaSetId, epoch: u64) {
         let Some(set) = self.sets.get(&id).filter(|set| set.epoch == epoch) else { return };
         match (set.replicas.get(&node), set.leaving) {
-            (Some(Standing::Arriving), Some(leaving)) => {
+            (Some(ReplicaState::Arriving), Some(leaving)) => {
                 let readers = self.readers(set);
                 let set = self.replica_set_mut(id);
                 (set.leaving, set.readers) = (None, readers);
-                set.replicas.insert(node, Standing::Settled);
-                self.set_standing(id, leaving, Standing::Former);
+                set.replicas.insert(node, ReplicaState::Settled);
+                self.set_replica_state(id, leaving, ReplicaState::Former);
             }
-            (Some(Standing::Filling), _) => {
-                self.replica_set_mut(id).replicas.insert(node, Standing::Settled);
+            (Some(ReplicaState::Filling), _) => {
+                self.replica_set_mut(id).replicas.insert(node, ReplicaState::Settled);
             }
             _ => return,
         }
@@ -162,7 +162,7 @@ impl State {
 
     fn can_release(&self, set: &ReplicaSetRecord) -> bool {
         set.is_settled(self.copies)
-            && set.with(Standing::Former).next().is_some()
+            && set.with(ReplicaState::Former).next().is_some()
             && !set.readers.iter().any(|job| self.running.contains_key(job))
     }
 
@@ -184,7 +184,7 @@ impl State {
     fn review(&mut self, id: ReplicaSetId) {
         let Some(set) = self.sets.get(&id) else { return };
         if self.can_release(set) {
-            for former in set.with(Standing::Former).collect::<Vec<_>>() {
+            for former in set.with(ReplicaState::Former).collect::<Vec<_>>() {
                 self.release(id, former);
             }
             self.replica_set_mut(id).readers.clear();

@@ -213,7 +213,7 @@ impl State {
         };
         let sets = || found.iter().map(|&(&index, set)| (index, &self.sets[set]));
         Ok(Located {
-            pages: sets()
+            manifests: sets()
                 .map(|(index, set)| (index, set.shards[&cells.shard(index)].manifest))
                 .collect(),
             placement: sets()

@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{State, holdings::Discards};
-use crate::{DesiredState, NodeInfo, ReplicaSetId, Standing, USUAL_PACE};
+use crate::{DesiredState, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE};
 
 /// How many retired nodes that keep no data are remembered. The leader greets their addresses, in
 /// case they come back.
@@ -35,7 +35,7 @@ pub(crate) struct NodeRecord {
     #[serde(rename = "groups")]
     pub(super) sets: BTreeSet<ReplicaSetId>,
     pub(super) bytes: u64,
-    /// See [`Duties::groups_clock`](crate::Duties::groups_clock).
+    /// See [`Directives::sets_clock`](crate::Directives::sets_clock).
     #[serde(rename = "groups_clock")]
     pub(super) sets_clock: u64,
     pub(super) discards: Discards,
@@ -93,10 +93,12 @@ impl State {
         (node.incarnation, node.retired) = (self.roster_stamp, false);
         for set in node.sets.clone() {
             match self.sets[&set].replicas[&peer.id] {
-                Standing::Former => {}
-                Standing::Arriving => self.set_standing(set, peer.id, Standing::Arriving),
-                Standing::Settled | Standing::Filling => {
-                    self.set_standing(set, peer.id, Standing::Filling);
+                ReplicaState::Former => {}
+                ReplicaState::Arriving => {
+                    self.set_replica_state(set, peer.id, ReplicaState::Arriving)
+                }
+                ReplicaState::Settled | ReplicaState::Filling => {
+                    self.set_replica_state(set, peer.id, ReplicaState::Filling);
                 }
             }
         }

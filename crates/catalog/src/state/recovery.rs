@@ -10,7 +10,7 @@ use halocline_core::{Digest, JobId, NodeId, ShardId, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Name};
-use crate::{Salvage, Standing, timeouts};
+use crate::{ReplicaState, Salvage, timeouts};
 
 /// Each generation takes its job ids, version numbers and stamps from a range of this size.
 const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
@@ -109,8 +109,8 @@ impl State {
         self.last_set_id += SKIPPED_SET_IDS;
         for id in Vec::from_iter(self.sets.keys().copied()) {
             self.replica_set_mut(id).epoch += floor;
-            for node in Vec::from_iter(self.sets[&id].with(Standing::Settled)) {
-                self.set_standing(id, node, Standing::Filling);
+            for node in Vec::from_iter(self.sets[&id].with(ReplicaState::Settled)) {
+                self.set_replica_state(id, node, ReplicaState::Filling);
             }
         }
         for id in Vec::from_iter(self.active_nodes().map(|(id, _)| id)) {
@@ -149,7 +149,7 @@ impl State {
             if let Some(&set) = set
                 && !self.sets[&set].replicas.contains_key(&node)
             {
-                self.set_standing(set, node, Standing::Former);
+                self.set_replica_state(set, node, ReplicaState::Former);
             }
         }
         if is_last {

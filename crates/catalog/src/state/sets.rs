@@ -13,13 +13,13 @@ use halocline_core::{Digest, JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, nodes::NodeRecord};
-use crate::{ReplicaSetId, Standing};
+use crate::{ReplicaSetId, ReplicaState};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaSetRecord {
     pub(super) epoch: u64,
     #[serde(rename = "keepers")]
-    pub(super) replicas: BTreeMap<NodeId, Standing>,
+    pub(super) replicas: BTreeMap<NodeId, ReplicaState>,
     /// A set is dropped once it has no shards, and is the target of no temporary set.
     pub(super) shards: BTreeMap<ShardId, Shard>,
     /// The size of one copy of them all.
@@ -42,8 +42,8 @@ pub(super) struct Shard {
 }
 
 impl ReplicaSetRecord {
-    pub(super) fn with(&self, standing: Standing) -> impl Iterator<Item = NodeId> {
-        self.replicas.iter().filter(move |(_, has)| **has == standing).map(|(&id, _)| id)
+    pub(super) fn with(&self, replica_state: ReplicaState) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().filter(move |(_, has)| **has == replica_state).map(|(&id, _)| id)
     }
 
     pub(super) fn members(&self) -> impl Iterator<Item = NodeId> {
@@ -51,27 +51,29 @@ impl ReplicaSetRecord {
     }
 
     pub(super) fn has_member(&self, node: NodeId) -> bool {
-        matches!(self.replicas.get(&node), Some(Standing::Settled | Standing::Filling))
+        matches!(self.replicas.get(&node), Some(ReplicaState::Settled | ReplicaState::Filling))
     }
 
     /// Its members as they will be once its move is over.
     pub(super) fn destination(&self) -> impl Iterator<Item = NodeId> {
-        self.members().filter(|&id| Some(id) != self.leaving).chain(self.with(Standing::Arriving))
+        self.members()
+            .filter(|&id| Some(id) != self.leaving)
+            .chain(self.with(ReplicaState::Arriving))
     }
 
     /// The nodes that may have its shards, best first.
     pub(super) fn sources(&self) -> impl Iterator<Item = NodeId> {
-        let states = [Standing::Settled, Standing::Filling, Standing::Former];
-        states.into_iter().flat_map(|standing| self.with(standing))
+        let states = [ReplicaState::Settled, ReplicaState::Filling, ReplicaState::Former];
+        states.into_iter().flat_map(|replica_state| self.with(replica_state))
     }
 
     /// The members that have every shard, leaving out these nodes.
     pub(super) fn safe_copies(&self, silent: &BTreeSet<NodeId>) -> u32 {
-        self.with(Standing::Settled).filter(|id| !silent.contains(id)).count() as u32
+        self.with(ReplicaState::Settled).filter(|id| !silent.contains(id)).count() as u32
     }
 
     pub(super) fn is_settled(&self, copies: u32) -> bool {
-        self.with(Standing::Settled).count() == copies as usize
+        self.with(ReplicaState::Settled).count() == copies as usize
     }
 
     /// Whether all its members are settled, and it has no arriving or former replica.
@@ -138,7 +140,7 @@ impl State {
     ) -> ReplicaSetId {
         self.last_set_id += 1;
         let id = ReplicaSetId(self.last_set_id);
-        let replicas = nodes.iter().map(|&node| (node, Standing::Settled)).collect();
+        let replicas = nodes.iter().map(|&node| (node, ReplicaState::Settled)).collect();
         let set = ReplicaSetRecord { replicas, target, ..ReplicaSetRecord::default() };
         let replaced = self.sets.insert(id, Arc::new(set));
         assert!(replaced.is_none(), "{id:?} was used twice");
@@ -202,12 +204,17 @@ impl State {
 
     /// Changes a node's state in a set. This raises the set's epoch, so any node that is checking
     /// or filling the set must start again.
-    pub(super) fn set_standing(&mut self, id: ReplicaSetId, node: NodeId, standing: Standing) {
+    pub(super) fn set_replica_state(
+        &mut self,
+        id: ReplicaSetId,
+        node: NodeId,
+        replica_state: ReplicaState,
+    ) {
         let set = self.replica_set_mut(id);
-        let joining_bytes = set.replicas.insert(node, standing).map_or(set.bytes, |_| 0);
+        let joining_bytes = set.replicas.insert(node, replica_state).map_or(set.bytes, |_| 0);
         set.epoch += 1;
         let at_work: Vec<_> =
-            set.with(Standing::Filling).chain(set.with(Standing::Arriving)).collect();
+            set.with(ReplicaState::Filling).chain(set.with(ReplicaState::Arriving)).collect();
         at_work.into_iter().for_each(|node| self.node_mut(node).sets_clock += 1);
         let node = self.node_mut(node);
         node.sets.insert(id);
@@ -228,7 +235,7 @@ impl State {
     pub(super) fn damaged(&mut self, node: NodeId, shard: ShardId) {
         let id = self.versions.get(&shard.stage).and_then(|stored| stored.shards.get(&shard.index));
         if let Some(&id) = id.filter(|id| self.sets[id].has_member(node)) {
-            self.set_standing(id, node, Standing::Filling);
+            self.set_replica_state(id, node, ReplicaState::Filling);
         }
     }
 }

@@ -6,18 +6,19 @@ use halocline_core::{Digest, ErrorKind, JobId, Layout, Placement, StageId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{Input, JobState, Version, recipe};
+use crate::{Input, JobState, Version, placement_key};
 
 /// About 20 MB: 65 arrays that span 1,000 nodes, or 4,096 small ones.
 const MOST_SHARDS: usize = 1 << 18;
 const LEAST_WEIGHT: usize = 64;
 
-/// Oldest first, and one for each recipe.
+/// Oldest first, and one for each placement key.
 pub(super) type Tries = VecDeque<Try>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Try {
-    recipe: Digest,
+    #[serde(rename = "recipe")]
+    placement_key: Digest,
     job: JobId,
     weight: usize,
     /// Where the job put its cells. It is empty if the job committed, since its version says where
@@ -36,10 +37,11 @@ impl State {
             return;
         }
         let placement = if has_committed { Placement::default() } else { placement };
-        let recipe = recipe(&submission.program, submission.input.versions().next().map(|it| it.2));
+        let placement_key =
+            placement_key(&submission.program, submission.input.versions().next().map(|it| it.2));
         let weight = placement.shards().count().max(LEAST_WEIGHT);
-        self.tries.retain(|older| older.recipe != recipe);
-        self.tries.push_back(Try { recipe, job, weight, placement: Arc::new(placement) });
+        self.tries.retain(|older| older.placement_key != placement_key);
+        self.tries.push_back(Try { placement_key, job, weight, placement: Arc::new(placement) });
         let mut total: usize = self.tries.iter().map(|it| it.weight).sum();
         while total > MOST_SHARDS {
             // Jobs that committed are dropped first, since they are less likely to be tried again.
@@ -57,8 +59,9 @@ impl State {
     /// The layout and placement of the last job with this key, while its work or its version is
     /// kept. A job that ran out of room is ignored once a node has been added, because the same
     /// placement would run out again.
-    pub fn last_try(&self, recipe: Digest) -> Option<(&Layout, Placement)> {
-        let Try { job, placement, .. } = self.tries.iter().find(|it| it.recipe == recipe)?;
+    pub fn last_try(&self, placement_key: Digest) -> Option<(&Layout, Placement)> {
+        let Try { job, placement, .. } =
+            self.tries.iter().find(|it| it.placement_key == placement_key)?;
         if let Some(Version { layout, cells, .. }) = self.made_by(*job) {
             return Some((layout, self.locate(*cells, None).ok()?.placement));
         }

@@ -22,7 +22,7 @@ async fn a_commit_is_seen_at_once_from_every_node() {
         node.locate(version.cells, None).await.unwrap().placement.replicas(0).contains(node.me())
     );
     assert_eq!(
-        node.holdings(<_>::default()).await.unwrap().groups[0].shards[0].0,
+        node.holdings(<_>::default()).await.unwrap().sets[0].shards[0].0,
         version.cells.shard(0)
     );
     assert_eq!(node.status().await.unwrap().data_losses_tolerable, 2);

@@ -59,7 +59,7 @@ pub fn commit(shards: impl IntoIterator<Item = Vec<Receipt>>) -> Outcome {
         (
             index,
             FinishedShard {
-                page: Digest::of_value(&index),
+                manifest: Digest::of_value(&index),
                 stored_bytes: 400,
                 shared_bytes: 0,
                 receipts,

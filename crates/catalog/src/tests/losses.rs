@@ -10,7 +10,7 @@ use super::{
     fixtures::{commit, creation},
     rig::{Rig, seconds, until},
 };
-use crate::{Standing, Stats, Verdict};
+use crate::{ReplicaState, Stats, Verdict};
 
 #[tokio::test(start_paused = true)]
 async fn a_call_outlasts_a_leader_that_is_killed_or_falls_silent() {
@@ -69,7 +69,8 @@ async fn a_silent_coordinator_loses_its_job_and_is_fenced() {
     let first = rig.by_rank().await[5];
     let job = rig.node(first).submit(creation("r", "sst")).await.unwrap();
     rig.isolate(&[first]);
-    let fence_at = |at: usize| rig.node(at).duties().borrow().as_ref()?.jobs.get(&job.id).copied();
+    let fence_at =
+        |at: usize| rig.node(at).directives().borrow().as_ref()?.jobs.get(&job.id).copied();
     let fence =
         until("a takeover", async || (0..6).filter(|&at| at != first).find_map(fence_at)).await;
     assert_eq!(fence, job.fence + 1);
@@ -95,8 +96,8 @@ async fn a_long_silent_replica_is_replaced_and_registers_again_on_return() {
     rig.net.heal();
     until("a new incarnation", async || (rig.receipts(&[2]) != before).then_some(())).await;
     assert_eq!(
-        rig.node(2).holdings(<_>::default()).await.unwrap().groups[0].standing,
-        Standing::Former
+        rig.node(2).holdings(<_>::default()).await.unwrap().sets[0].replica_state,
+        ReplicaState::Former
     );
 }
 

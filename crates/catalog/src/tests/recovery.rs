@@ -8,7 +8,7 @@ use super::{
     fixtures::creation,
     rig::{Rig, seconds, until},
 };
-use crate::{Inquiry, JobState, Recovery, Standing, Version};
+use crate::{Inquiry, JobState, Recovery, ReplicaState, Version};
 
 /// A cluster in which the leader and two more voters went on for a while without the other two.
 struct Split {
@@ -247,8 +247,8 @@ async fn a_node_deletes_nothing_until_it_has_listed_its_shards_and_then_keeps_wh
     node.give_inventory([moved, lost].into()).await.unwrap();
     let holdings = node.holdings(inquiry.clone()).await.unwrap();
     assert!(holdings.next_job > lost.stage.job && holdings.reusable.contains_key(&lost.stage.job));
-    let [set] = &holdings.groups[..] else { panic!("{holdings:?}") };
-    assert!(set.shards[0].0 == moved && set.standing != Standing::Settled);
+    let [set] = &holdings.sets[..] else { panic!("{holdings:?}") };
+    assert!(set.shards[0].0 == moved && set.replica_state != ReplicaState::Settled);
     let placement = node.locate(moved.stage, None).await.unwrap().placement;
     assert!(placement.nodes().contains(node.me()));
 }

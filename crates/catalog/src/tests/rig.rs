@@ -112,7 +112,7 @@ impl Rig {
             let has_joined = |&at: &usize| {
                 let node = self.node(at);
                 let alive = status.nodes.iter().any(|seen| seen.alive && seen.peer == *node.me());
-                alive && node.duties().borrow().is_some()
+                alive && node.directives().borrow().is_some()
             };
             let voters = status.nodes.iter().filter(|node| node.voter && node.alive).count();
             let whole =
@@ -133,7 +133,12 @@ impl Rig {
     pub fn receipts(&self, replicas: &[usize]) -> Vec<Receipt> {
         let receipt = |node: &Catalog| Receipt {
             node: node.me().id,
-            incarnation: node.duties().borrow().as_ref().expect("it has registered").incarnation,
+            incarnation: node
+                .directives()
+                .borrow()
+                .as_ref()
+                .expect("it has registered")
+                .incarnation,
         };
         replicas.iter().map(|&at| receipt(self.node(at))).collect()
     }

@@ -102,7 +102,7 @@ impl View {
         self.clock_reads.share((), self.read(read::Clock {})).await
     }
 
-    pub async fn locate_lately(&self, read: read::LocateRecent) -> Result<Located> {
+    pub async fn locate_recent(&self, read: read::LocateRecent) -> Result<Located> {
         let (key, weight) = (Digest::of_value(&read), read.shards.len());
         if let Some(located) = self.locations.get(key) {
             return Ok(located);

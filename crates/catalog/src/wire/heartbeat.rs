@@ -5,7 +5,7 @@ use std::time::Duration;
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Duties, raft::Position, state::RosterUpdate};
+use crate::{Directives, raft::Position, state::RosterUpdate};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
@@ -35,7 +35,7 @@ pub(crate) struct Heartbeat {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
     /// None if the node must register again.
-    pub duties: Option<Duties>,
+    pub directives: Option<Directives>,
     /// Whether the catalog has enough voters to be used.
     pub established: bool,
     pub roster: Roster,

@@ -83,7 +83,7 @@ reads! {
     /// How the list of members has changed since it had this stamp.
     Roster { since: u64 } -> super::Roster, Linearizable;
     /// What is needed to place new cells.
-    Sites { since: u64, recipe: Option<Digest> } -> SiteFacts, Linearizable;
+    Sites { since: u64, placement_key: Option<Digest> } -> SiteFacts, Linearizable;
     /// The node that has this id or address.
     FindNode { name: String } -> FoundNode, Linearizable;
     /// What the calling node must keep.

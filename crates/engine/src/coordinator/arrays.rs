@@ -53,7 +53,10 @@ impl Arrays {
     pub fn add_stage(&mut self, job: &Submission, cells: StageId, shards: BTreeMap<u32, Finished>) {
         let holders = |shard: Finished| shard.holders.into_iter().map(|holder| holder.peer);
         let located = Located {
-            pages: shards.iter().map(|(&index, shard)| (index, shard.sealed.manifest)).collect(),
+            manifests: shards
+                .iter()
+                .map(|(&index, shard)| (index, shard.sealed.manifest))
+                .collect(),
             placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
         };
         let index = cells.index as usize;
@@ -93,8 +96,10 @@ impl Arrays {
             (Op::Patch { .. }, Input::Edit { base: version, .. }) => {
                 // The base may have moved since the job was placed.
                 located_base = insist(|| catalog.locate(version.cells, None)).await?;
-                base =
-                    Some(Base { version: *version.clone(), manifests: located_base.pages.clone() });
+                base = Some(Base {
+                    version: *version.clone(),
+                    manifests: located_base.manifests.clone(),
+                });
                 if version.layout == layout {
                     placements.push(&located_base.placement);
                 }
@@ -129,7 +134,7 @@ impl Arrays {
         let mut by_node = BTreeMap::<NodeId, Manifests>::new();
         for array in arrays {
             let located = &self.0[array].located;
-            for (&shard, &manifest) in &located.pages {
+            for (&shard, &manifest) in &located.manifests {
                 for replica in located.placement.replicas(shard) {
                     by_node.entry(replica.id).or_default().insert((*array, shard), manifest);
                 }

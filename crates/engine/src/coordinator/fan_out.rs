@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     local::{LocalNode, errand},
     timeouts,
-    wire::{Forward, Heard, Order, Release},
+    wire::{Assignment, Forward, Heard, Release},
 };
 
 /// Sends a coordinator's messages to its workers, and forwards those of other coordinators.
@@ -81,7 +81,7 @@ impl FanOut {
 
     async fn send_each(&self, call: Forward, account: &Account) -> Vec<Heard> {
         let Forward { spec, assignments, max_silence } = call;
-        let send = |(peer, mut assignment): (Peer, Order)| {
+        let send = |(peer, mut assignment): (Peer, Assignment)| {
             if let Some(setup) = &mut assignment.setup {
                 setup.spec = spec.clone();
             }
@@ -93,7 +93,7 @@ impl FanOut {
     async fn send_one(
         &self,
         peer: Peer,
-        assignment: Order,
+        assignment: Assignment,
         max_silence: Duration,
         account: &Account,
     ) -> Heard {

@@ -162,7 +162,7 @@ impl JobDriver {
     /// stage is then run again, and the nodes that have not restarted answer at once.
     async fn commit(&mut self, shards: &BTreeMap<u32, Finished>) -> ControlFlow<Ending> {
         let record = |shard: &Finished| FinishedShard {
-            page: shard.sealed.manifest,
+            manifest: shard.sealed.manifest,
             stored_bytes: shard.sealed.stored_bytes,
             shared_bytes: shard.sealed.shared_bytes,
             receipts: shard.holders.iter().map(|holder| holder.receipt).collect(),

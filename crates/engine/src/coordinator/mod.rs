@@ -140,12 +140,12 @@ impl Coordinator {
 
     /// The jobs that the last heartbeat said are this node's, with their fences.
     fn assigned_jobs(&self) -> BTreeMap<JobId, u64> {
-        let duties = self.local.catalog.duties();
-        duties.borrow().as_ref().map(|duties| duties.jobs.clone()).unwrap_or_default()
+        let directives = self.local.catalog.directives();
+        directives.borrow().as_ref().map(|directives| directives.jobs.clone()).unwrap_or_default()
     }
 
     async fn take_over_jobs(self) {
-        let mut heartbeats = self.local.catalog.duties();
+        let mut heartbeats = self.local.catalog.directives();
         loop {
             heartbeats.mark_unchanged();
             let mut new_jobs = self.assigned_jobs();

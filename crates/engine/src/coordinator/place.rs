@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_catalog::{Racks, Sites, Version, recipe};
+use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
@@ -21,7 +21,7 @@ impl Coordinator {
         reuse: bool,
     ) -> Result<(Layout, Placement)> {
         let (schema, stage) = (program.output.clone(), &program.stages[0]);
-        let recipe = recipe(program, base.map(|base| base.cells));
+        let recipe = placement_key(program, base.map(|base| base.cells));
         let Sites { nodes, paces, racks, last_try } =
             self.local.catalog.sites(reuse.then_some(recipe)).await?;
         let (alive, copies) = (nodes.len(), self.local.catalog.copies() as usize);

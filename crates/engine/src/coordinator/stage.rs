@@ -28,7 +28,7 @@ use crate::{
     chart::{Chart, Shown},
     local::LocalNode,
     timeouts,
-    wire::{Forward, Heard, Inspection, Order, Progress, RunId, Setup},
+    wire::{Assignment, Forward, Heard, Inspection, Progress, RunId, Setup},
 };
 
 /// What came of running a stage.
@@ -258,7 +258,7 @@ impl Polling<'_> {
             let must_answer_at_once =
                 self.tally.is_down(peer.id) || (is_group_busy && poll.is_done);
             let setup = || Setup { spec: Bytes::new(), manifests: poll.manifests.clone() };
-            let assignment = Order {
+            let assignment = Assignment {
                 run: self.run,
                 setup: poll.seen.is_none().then(setup),
                 tasks: self.tally.tasks(peer.id),

@@ -19,7 +19,7 @@ impl Coordinator {
         tokio::select! {
             biased;
             seen = self.watch_for(id, wait) => seen,
-            () = self.local.catalog.parting() => self.watch_for(id, wait.min(JOB_POLL / 2)).await,
+            () = self.local.catalog.stopping() => self.watch_for(id, wait.min(JOB_POLL / 2)).await,
         }
     }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::{
     ingest::Ingest,
     local::Producer,
-    wire::{GetContents, GetTiles, Named, Parcel},
+    wire::{EncodedCells, GetContents, GetTiles, Named},
 };
 
 /// Tiles in one turn on a core.
@@ -26,7 +26,7 @@ const STEP_TILES: usize = 8;
 pub struct Arrival {
     pub contents: Contents,
     /// By tile number.
-    parcels: Vec<Parcel>,
+    encoded_tiles: Vec<EncodedCells>,
 }
 
 /// The parts that this node is handing to their replicas.
@@ -49,11 +49,12 @@ impl Arrivals {
         Some(self.find(call.shard, call.entry)?.contents.clone())
     }
 
-    pub fn tiles(&self, call: &GetTiles) -> Option<Vec<Parcel>> {
+    pub fn tiles(&self, call: &GetTiles) -> Option<Vec<EncodedCells>> {
         let Named::Entry(entry) = call.brick else { return None };
         let arrival = self.find(call.shard, entry)?;
-        let parcels = arrival.parcels.get(call.tiles.start as usize..call.tiles.end as usize)?;
-        (call.cells == arrival.contents.tiling.region).then(|| parcels.to_vec())
+        let encoded_tiles =
+            arrival.encoded_tiles.get(call.tiles.start as usize..call.tiles.end as usize)?;
+        (call.cells == arrival.contents.tiling.region).then(|| encoded_tiles.to_vec())
     }
 }
 
@@ -63,7 +64,7 @@ impl Ingest {
         &self,
         (dtype, tiling): (DType, Tiling),
         account: &Account,
-        make: impl Fn(u64, &Region, &mut [Buffer; 2]) -> Result<Parcel> + Send + Sync + 'static,
+        make: impl Fn(u64, &Region, &mut [Buffer; 2]) -> Result<EncodedCells> + Send + Sync + 'static,
     ) -> Result<Arrival> {
         let (count, shared) = (tiling.positions().cells(), Arc::new((tiling.clone(), make)));
         let step = |first: u64| {
@@ -77,10 +78,14 @@ impl Ingest {
         };
         let steps = stream::iter((0..count).step_by(STEP_TILES)).map(step);
         let steps = steps.buffered(self.local.workers().cores() + 1);
-        let parcels: Vec<Parcel> = TryStreamExt::try_concat(steps.map(|it: Result<_>| it)).await?;
+        let encoded_tiles: Vec<EncodedCells> =
+            TryStreamExt::try_concat(steps.map(|it: Result<_>| it)).await?;
         let (tiles, total_hashes, slabs) =
-            (parcels.iter().map(|it| it.hash).collect(), vec![], vec![]);
-        Ok(Arrival { contents: Contents { dtype, tiling, tiles, total_hashes, slabs }, parcels })
+            (encoded_tiles.iter().map(|it| it.hash).collect(), vec![], vec![]);
+        Ok(Arrival {
+            contents: Contents { dtype, tiling, tiles, total_hashes, slabs },
+            encoded_tiles,
+        })
     }
 }
 
@@ -93,12 +98,12 @@ pub struct Arrived {
 
 impl Producer for Arrived {
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
-        let Arrival { contents, parcels } = &*self.arrival;
+        let Arrival { contents, encoded_tiles } = &*self.arrival;
         let position = contents.tiling.positions().point_along(self.time_axis, self.done);
-        let Parcel { hash, encoded } = &parcels[contents.number(&position)];
+        let EncodedCells { hash, encoded } = &encoded_tiles[contents.number(&position)];
         packer.add_encoded(&position, encoded, *hash);
         self.done += 1;
-        Ok(self.done < parcels.len() as u64)
+        Ok(self.done < encoded_tiles.len() as u64)
     }
 
     fn memory_bytes(&self) -> u64 {

@@ -21,7 +21,7 @@ use crate::{
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
-    wire::{GetContents, GetTiles, Parcel},
+    wire::{EncodedCells, GetContents, GetTiles},
 };
 
 /// An import's plan goes into the catalog in pieces of this size.
@@ -55,7 +55,7 @@ impl Ingest {
     }
 
     /// Some tiles of such a brick.
-    pub(crate) fn arriving_tiles(&self, call: &GetTiles) -> Option<Vec<Parcel>> {
+    pub(crate) fn arriving_tiles(&self, call: &GetTiles) -> Option<Vec<EncodedCells>> {
         self.arrivals.tiles(call)
     }
 

@@ -109,12 +109,12 @@ impl Ingest {
                 self.arrive((dtype, tiling), account, encode).await
             }
             Body::Tiles(body) => {
-                let parcels = sent_tiles(&tiling, &body)?;
+                let encoded_tiles = sent_tiles(&tiling, &body)?;
                 let check = move |number, tile: &Region, [cells, _]: &mut [Buffer; 2]| {
-                    let parcel = &parcels[number as usize];
-                    let is_sound = is_sound(dtype, tile, parcel, cells);
+                    let encoded_tile = &encoded_tiles[number as usize];
+                    let is_sound = is_sound(dtype, tile, encoded_tile, cells);
                     ensure!(is_sound, Invalid, "tile {number} of the part is damaged");
-                    Ok(parcel.clone())
+                    Ok(encoded_tile.clone())
                 };
                 self.arrive((dtype, tiling), account, check).await
             }

@@ -81,7 +81,8 @@ impl LocalNode {
 
     /// What this node's receipts cite. It gives none until the catalog knows of its restart.
     pub fn incarnation(&self) -> Result<u64> {
-        let incarnation = self.catalog.duties().borrow().as_ref().map(|duties| duties.incarnation);
+        let incarnation =
+            self.catalog.directives().borrow().as_ref().map(|directives| directives.incarnation);
         incarnation.ok_or_else(|| {
             error!(Unavailable, "node {} has not yet joined the cluster", self.me().addr)
         })

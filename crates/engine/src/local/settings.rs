@@ -13,7 +13,7 @@ pub struct Settings {
     pub compress: bool,
     /// How long the scrub takes to read everything once.
     pub scrub_interval: Duration,
-    /// How many nodes a coordinator speaks to itself. They pass its orders on to any others.
+    /// How many nodes a coordinator speaks to itself. They pass its assignments on to any others.
     pub lines: usize,
 }
 

@@ -8,7 +8,7 @@ use halocline_kernels::tile;
 pub(crate) use halocline_protocol::{Tiler, normalise};
 use halocline_store::Buffer;
 
-use crate::wire::Parcel;
+use crate::wire::EncodedCells;
 
 /// The most bytes of a part's tiles. Those that do not compress are a little longer than their cells.
 pub const TILES_BYTES: u64 = 2 * limits::BRICK_BYTES;
@@ -22,32 +22,39 @@ pub(crate) fn pack_tile(
     (tile, cells): (&Region, &[u8]),
     (compress, packings): (bool, &[Packing]),
     scratch: &mut Buffer,
-) -> Parcel {
+) -> EncodedCells {
     let into = scratch.reset(tile::bound(cells.len()));
     let len = tile::encode_with(dtype, &tile.shape(), cells, compress, packings, into);
-    Parcel { hash: tile::hash(cells), encoded: Bytes::copy_from_slice(&into[..len]) }
+    EncodedCells { hash: tile::hash(cells), encoded: Bytes::copy_from_slice(&into[..len]) }
 }
 
 /// The tiles that a client has sent for a part, by number. Each is still to be checked.
-pub(crate) fn sent_tiles(tiling: &Tiling, body: &Bytes) -> Result<Vec<Parcel>> {
-    let (count, mut parcels, mut rest) = (tiling.positions().cells(), BTreeMap::new(), &body[..]);
+pub(crate) fn sent_tiles(tiling: &Tiling, body: &Bytes) -> Result<Vec<EncodedCells>> {
+    let (count, mut encoded_tiles, mut rest) =
+        (tiling.positions().cells(), BTreeMap::new(), &body[..]);
     while !rest.is_empty() {
         let ((number, hash, encoded), after): (Sent, _) = postcard::take_from_bytes(rest)
             .map_err(|cause| error!(Invalid, "the part's tiles cannot be read: {cause}"))?;
-        let earlier = parcels.insert(number, Parcel { hash, encoded: body.slice_ref(encoded) });
+        let earlier =
+            encoded_tiles.insert(number, EncodedCells { hash, encoded: body.slice_ref(encoded) });
         ensure!(number < count, Invalid, "the part has no tile {number}");
         ensure!(earlier.is_none(), Invalid, "tile {number} was sent twice");
         rest = after;
     }
-    let got = parcels.len() as u64;
+    let got = encoded_tiles.len() as u64;
     ensure!(got == count, Invalid, "the part has {count} tiles, and {got} were sent");
-    Ok(parcels.into_values().collect())
+    Ok(encoded_tiles.into_values().collect())
 }
 
 /// Whether a tile from a client may be stored as it came.
-pub(crate) fn is_sound(dtype: DType, tile: &Region, parcel: &Parcel, cells: &mut Buffer) -> bool {
-    parcel.unpack(dtype, tile, cells).is_ok()
-        && parcel.encoded.len() <= tile::bound(cells.len())
+pub(crate) fn is_sound(
+    dtype: DType,
+    tile: &Region,
+    encoded_tile: &EncodedCells,
+    cells: &mut Buffer,
+) -> bool {
+    encoded_tile.unpack(dtype, tile, cells).is_ok()
+        && encoded_tile.encoded.len() <= tile::bound(cells.len())
         && (dtype != DType::Bool || cells.iter().all(|&cell| cell <= 1))
 }
 

@@ -10,7 +10,7 @@ use halocline_kernels::tile;
 use halocline_platform::{Access, Disk, Platform};
 use parking_lot::Mutex;
 
-use crate::wire::Parcel;
+use crate::wire::EncodedCells;
 
 const FOLDER: &str = "spool";
 
@@ -52,16 +52,18 @@ impl Spool {
         self.index.lock().bytes
     }
 
-    pub fn add(&self, tiles: Vec<(Region, Parcel)>) -> Result<()> {
-        let parts: Vec<&[u8]> = tiles.iter().map(|(_, parcel)| &parcel.encoded[..]).collect();
+    pub fn add(&self, tiles: Vec<(Region, EncodedCells)>) -> Result<()> {
+        let parts: Vec<&[u8]> =
+            tiles.iter().map(|(_, encoded_tile)| &encoded_tile.encoded[..]).collect();
         let (bytes, checks) = (parts.concat(), parts.iter().map(|part| tile::hash(part)));
         let checks: Vec<_> = checks.collect();
         let mut index = self.index.lock();
         let start = index.bytes;
-        for ((tile, parcel), check) in tiles.iter().zip(checks) {
-            let extent = index.bytes..index.bytes + parcel.encoded.len() as u64;
+        for ((tile, encoded_tile), check) in tiles.iter().zip(checks) {
+            let extent = index.bytes..index.bytes + encoded_tile.encoded.len() as u64;
             index.bytes = extent.end;
-            let spooled = Spooled { extent, hashes: (parcel.hash, check), takers: Vec::new() };
+            let spooled =
+                Spooled { extent, hashes: (encoded_tile.hash, check), takers: Vec::new() };
             index.tiles.insert(tile.start(), spooled);
         }
         // Writers of one file would only spin on the kernel's lock, so this one is kept.
@@ -69,7 +71,7 @@ impl Spool {
         Ok(self.platform.disk.open(&self.path, Access::Write)?.write_at(&bytes, start)?)
     }
 
-    pub fn read(&self, tile: &Region) -> Result<Parcel> {
+    pub fn read(&self, tile: &Region) -> Result<EncodedCells> {
         let found =
             self.index.lock().tiles.get(&tile.start()).map(|it| (it.extent.clone(), it.hashes));
         let (extent, (hash, check)) =
@@ -77,7 +79,7 @@ impl Spool {
         let mut encoded = vec![0; (extent.end - extent.start) as usize];
         self.platform.disk.open(&self.path, Access::Read)?.read_at(&mut encoded, extent.start)?;
         ensure!(tile::hash(&encoded) == check, Corrupt, "a spooled tile failed its checksum");
-        Ok(Parcel { hash, encoded: encoded.into() })
+        Ok(EncodedCells { hash, encoded: encoded.into() })
     }
 
     /// Notes who has had a tile. True once every tile has gone to `copies` nodes. It does not block.

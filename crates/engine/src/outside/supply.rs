@@ -28,7 +28,7 @@ use crate::{
     crosscheck::{Claim, Cost, CrossCheck, Role},
     local::{Budget, LocalNode, pack_tile},
     timeouts,
-    wire::{Parcel, Subject},
+    wire::{EncodedCells, Subject},
 };
 
 /// The most cells in memory for one lot: a tile's length of quarter-degree maps.
@@ -104,7 +104,7 @@ impl Supply {
     }
 
     /// Tiles for one of their replicas. The first request for a lot reads it.
-    pub async fn tiles(&self, tiles: Vec<Region>, taker: NodeId) -> Result<Vec<Parcel>> {
+    pub async fn tiles(&self, tiles: Vec<Region>, taker: NodeId) -> Result<Vec<EncodedCells>> {
         let spools =
             try_join_all(tiles.iter().map(|tile| self.spool(self.lots.lot_of(tile)))).await?;
         let bytes = tiles.iter().map(|tile| self.bytes(tile)).sum();
@@ -112,13 +112,15 @@ impl Supply {
         let wanted: Arc<[_]> = spools.into_iter().zip(tiles).collect();
         let reading = wanted.clone();
         let read = move || reading.iter().map(|(spool, tile)| spool.read(tile)).collect();
-        let parcels: Vec<_> = self.local.workers().io(read).await;
-        for ((spool, tile), parcel) in wanted.iter().zip(&parcels) {
-            if parcel.is_err() || spool.deliver(tile, taker, self.local.catalog.copies() as usize) {
+        let encoded_tiles: Vec<_> = self.local.workers().io(read).await;
+        for ((spool, tile), encoded_tile) in wanted.iter().zip(&encoded_tiles) {
+            if encoded_tile.is_err()
+                || spool.deliver(tile, taker, self.local.catalog.copies() as usize)
+            {
                 self.held.lock().remove(&self.lots.lot_of(tile));
             }
         }
-        parcels.into_iter().collect()
+        encoded_tiles.into_iter().collect()
     }
 
     async fn spool(&self, lot: u64) -> Result<Arc<Spool>> {
@@ -206,8 +208,8 @@ impl Supply {
             let packing =
                 workers.compute(self.account.share, move || pack(tiles, &grains, dtype, compress));
             async move {
-                let parcels = packing.await;
-                workers.io(move || spool.add(parcels)).await
+                let encoded_tiles = packing.await;
+                workers.io(move || spool.add(encoded_tiles)).await
             }
         };
         let steps = stream::iter(load.tiles().collect::<Vec<_>>()).chunks(STEP_TILES).map(step);
@@ -239,15 +241,15 @@ fn pack(
     grains: &[(Region, Vec<u8>)],
     dtype: DType,
     compress: bool,
-) -> Vec<(Region, Parcel)> {
+) -> Vec<(Region, EncodedCells)> {
     let [mut buffer, mut scratch]: [Buffer; 2] = Default::default();
     let pack = |(packings, tile): (Vec<Packing>, Region)| {
         let cells = buffer.reset(tile.cells() as usize * dtype.size());
         for (grain, from) in grains {
             copy_cells((grain, from), (&tile, cells), dtype.size());
         }
-        let parcel = pack_tile(dtype, (&tile, cells), (compress, &packings), &mut scratch);
-        (tile, parcel)
+        let encoded_tile = pack_tile(dtype, (&tile, cells), (compress, &packings), &mut scratch);
+        (tile, encoded_tile)
     };
     tiles.into_iter().map(pack).collect()
 }

@@ -85,7 +85,7 @@ impl Probe {
     async fn holders(&self, version: &Version) -> Result<BTreeMap<Peer, Vec<ShardId>>> {
         let located = self.catalog.locate(version.cells, None).await?;
         let mut holders = BTreeMap::<_, Vec<_>>::new();
-        for &index in located.pages.keys() {
+        for &index in located.manifests.keys() {
             for node in located.placement.replicas(index) {
                 holders.entry(node).or_default().push(version.cells.shard(index));
             }

@@ -20,7 +20,7 @@ use crate::{
     local::{LocalNode, errand, user_number},
     reader::pieces::Pieces,
     timeouts,
-    wire::{GetTiles, Named, Parcel, batches},
+    wire::{EncodedCells, GetTiles, Named, batches},
 };
 
 /// Runs of tiles that one read keeps in flight. Together they are no larger than the read.
@@ -38,7 +38,7 @@ pub(crate) trait Output: Send + Sync + 'static {
     fn own(&self, brick: Brick, positions: Vec<Vec<u64>>) -> Result<Self::Run>;
 
     /// Takes boxes of cells that another node has sent.
-    fn sent(&self, dtype: DType, parcels: Vec<(Region, Parcel)>) -> Result<Self::Run>;
+    fn sent(&self, dtype: DType, encoded_tiles: Vec<(Region, EncodedCells)>) -> Result<Self::Run>;
 }
 
 impl Output for Canvas {
@@ -53,10 +53,10 @@ impl Output for Canvas {
         Ok(())
     }
 
-    fn sent(&self, dtype: DType, parcels: Vec<(Region, Parcel)>) -> Result<()> {
+    fn sent(&self, dtype: DType, encoded_tiles: Vec<(Region, EncodedCells)>) -> Result<()> {
         let mut buffer = Buffer::default();
-        for (tile, parcel) in parcels {
-            parcel.unpack(dtype, &tile, &mut buffer)?;
+        for (tile, encoded_tile) in encoded_tiles {
+            encoded_tile.unpack(dtype, &tile, &mut buffer)?;
             self.paste(&tile, &buffer);
         }
         Ok(())
@@ -117,7 +117,7 @@ impl Reader {
         let mut reading = Reading {
             reader: self,
             version,
-            located: self.local.catalog.locate_lately(version.cells, &shards).await?,
+            located: self.local.catalog.locate_recent(version.cells, &shards).await?,
             account: errand(user_number(user)),
             region: region.clone(),
             output,
@@ -200,7 +200,7 @@ impl<O: Output> Reading<'_, O> {
         let Self { reader, version, located, account, .. } = self;
         let index = version.layout.shard_of(brick);
         let manifest = *located
-            .pages
+            .manifests
             .get(&index)
             .ok_or_else(|| error!(Corrupt, "the version lacks shard {index}"))?;
         // Read here if possible. Otherwise spread the readers of a popular brick over its replicas.
@@ -219,19 +219,23 @@ impl<O: Output> Reading<'_, O> {
         let brick = Named::InManifest { manifest, brick };
         let call =
             GetTiles { user: account.share.user, shard, brick, cells: part, tiles: tiles.clone() };
-        let parcels = reader
+        let encoded_tiles = reader
             .local
             .peers
             .any(replicas.choose(choice), &call, timeouts::SLOW_READ, account)
             .await?;
         ensure!(
-            parcels.len() as u64 == tiles.end - tiles.start,
+            encoded_tiles.len() as u64 == tiles.end - tiles.start,
             Corrupt,
             "a replica sent too few tiles"
         );
         let (dtype, output) = (version.schema.dtype, self.output.clone());
         let tiles = tiles.map(|number| tiling.tile(&tiling.positions().point(number)));
-        let parcels = tiles.zip(parcels).collect();
-        reader.local.workers().compute(account.share, move || output.sent(dtype, parcels)).await
+        let encoded_tiles = tiles.zip(encoded_tiles).collect();
+        reader
+            .local
+            .workers()
+            .compute(account.share, move || output.sent(dtype, encoded_tiles))
+            .await
     }
 }

@@ -8,7 +8,7 @@ use halocline_core::{DType, Digest, Region, Result, Schema};
 use halocline_kernels::tile;
 use halocline_store::{Brick, Buffer};
 
-use crate::{reader::Output, wire::Parcel};
+use crate::{reader::Output, wire::EncodedCells};
 
 /// Room for what comes before a usual piece's encoding.
 const HEAD_BYTES: usize = 64;
@@ -36,8 +36,14 @@ impl Pieces {
         Ok(&mut run[start..])
     }
 
-    fn add_parcel(&self, run: &mut Vec<u8>, cells: &Region, parcel: &Parcel) -> Result<()> {
-        self.add(run, (cells, parcel.hash), parcel.encoded.len())?.copy_from_slice(&parcel.encoded);
+    fn add_parcel(
+        &self,
+        run: &mut Vec<u8>,
+        cells: &Region,
+        encoded_tile: &EncodedCells,
+    ) -> Result<()> {
+        self.add(run, (cells, encoded_tile.hash), encoded_tile.encoded.len())?
+            .copy_from_slice(&encoded_tile.encoded);
         Ok(())
     }
 }
@@ -60,16 +66,23 @@ impl Output for Pieces {
                 brick.read_stored(position, self.add(&mut run, whole, len)?)?;
             } else {
                 brick.read_part(position, &part, &mut buffer)?;
-                self.add_parcel(&mut run, &part, &Parcel::pack(dtype, &part, &buffer, false))?;
+                self.add_parcel(
+                    &mut run,
+                    &part,
+                    &EncodedCells::pack(dtype, &part, &buffer, false),
+                )?;
             }
         }
         Ok(run.into())
     }
 
-    fn sent(&self, _: DType, parcels: Vec<(Region, Parcel)>) -> Result<Bytes> {
-        let room = parcels.iter().map(|(_, parcel)| HEAD_BYTES + parcel.encoded.len());
+    fn sent(&self, _: DType, encoded_tiles: Vec<(Region, EncodedCells)>) -> Result<Bytes> {
+        let room =
+            encoded_tiles.iter().map(|(_, encoded_tile)| HEAD_BYTES + encoded_tile.encoded.len());
         let mut run = Vec::with_capacity(room.sum());
-        parcels.iter().try_for_each(|(cells, parcel)| self.add_parcel(&mut run, cells, parcel))?;
+        encoded_tiles
+            .iter()
+            .try_for_each(|(cells, encoded_tile)| self.add_parcel(&mut run, cells, encoded_tile))?;
         Ok(run.into())
     }
 }
@@ -86,9 +99,9 @@ mod tests {
         let schema = Schema::new(dims, dtype, &[8, 100], vec![4, 100]).unwrap();
         let (region, halves) = (Region::from_iter([1..7, 0..100]), [0..4, 4..8]);
         let cells: Vec<u8> = (0..400).map(|cell| (cell / 7) as u8).collect();
-        let pack = |half: Region| (half.clone(), Parcel::pack(dtype, &half, &cells, true));
-        let parcels = halves.map(|rows| pack(region.with(0, rows))).into();
-        let body = Pieces { schema, region: region.clone() }.sent(dtype, parcels).unwrap();
+        let pack = |half: Region| (half.clone(), EncodedCells::pack(dtype, &half, &cells, true));
+        let encoded_tiles = halves.map(|rows| pack(region.with(0, rows))).into();
+        let body = Pieces { schema, region: region.clone() }.sent(dtype, encoded_tiles).unwrap();
         let unpack =
             |body: &[u8]| unpack_pieces(body, (dtype, &region), |_, seen| assert_eq!(seen, cells));
         unpack(&body).unwrap();

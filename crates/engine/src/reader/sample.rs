@@ -11,7 +11,7 @@ use crate::{
     local::{errand, user_number},
     reader::Reader,
     timeouts,
-    wire::{GetSample, Parcel},
+    wire::{EncodedCells, GetSample},
 };
 
 /// Bricks that are asked at once.
@@ -60,20 +60,20 @@ impl Reader {
         let layout = &version.layout;
         let brick = layout.brick_at(&layout.positions(&hull(picks, &part)).start());
         let (index, user) = (layout.shard_of(brick), user_number(user));
-        let manifest = *(located.pages.get(&index))
+        let manifest = *(located.manifests.get(&index))
             .ok_or_else(|| error!(Corrupt, "the version lacks shard {index}"))?;
         let picks = within(picks, &part).map(<[u64]>::to_vec).collect();
         let call = GetSample { user, shard: version.cells.shard(index), manifest, brick, picks };
         let replicas = self.local.replicas(&located.placement, index);
         let replicas = replicas.choose(Choice::turn(layout.turn_of(brick)));
-        let parcel =
+        let encoded_tile =
             self.local.peers.any(replicas, &call, timeouts::SLOW_READ, &errand(user)).await?;
         let mut cells = Buffer::default();
-        parcel.unpack(version.schema.dtype, &part, &mut cells)?;
+        encoded_tile.unpack(version.schema.dtype, &part, &mut cells)?;
         Ok((part, cells))
     }
 
-    pub(crate) async fn serve_sample(&self, call: GetSample) -> Result<Parcel> {
+    pub(crate) async fn serve_sample(&self, call: GetSample) -> Result<EncodedCells> {
         let GetSample { user, shard, manifest, brick, picks } = call;
         let (account, share) = (errand(user), errand(user).share);
         let opening = self.local.store.blocking(move |store| {
@@ -86,7 +86,7 @@ impl Reader {
                 self.local.workers().compute(share, move || picker.pick(tiles).map(|()| picker));
             picker = step.await?;
         }
-        Ok(Parcel::pack(picker.brick.contents().dtype, &picker.whole, &picker.cells, false))
+        Ok(EncodedCells::pack(picker.brick.contents().dtype, &picker.whole, &picker.cells, false))
     }
 }
 

@@ -8,7 +8,7 @@ use halocline_store::{Buffer, Contents, Manifest};
 use super::Reader;
 use crate::{
     local::errand,
-    wire::{GetContents, GetManifest, GetShard, GetTiles, Named, Parcel, WholeShard},
+    wire::{EncodedCells, GetContents, GetManifest, GetShard, GetTiles, Named, WholeShard},
 };
 
 impl Reader {
@@ -29,7 +29,7 @@ impl Reader {
             .await
     }
 
-    pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<Parcel>> {
+    pub(crate) async fn serve_tiles(&self, call: GetTiles) -> Result<Vec<EncodedCells>> {
         let GetTiles { user, shard, brick, cells, tiles } = call;
         // Only a copy knows a brick's entry.
         if matches!(brick, Named::Entry(_)) {
@@ -59,10 +59,10 @@ impl Reader {
                 let part = whole.intersect(&cells).expect("the tile touches the cells");
                 if part != whole {
                     brick.read_part(position, &part, &mut buffer)?;
-                    return Ok(Parcel::pack(dtype, &part, &buffer, compress));
+                    return Ok(EncodedCells::pack(dtype, &part, &buffer, compress));
                 }
                 let hash = brick.contents().tiles[brick.contents().number(position)];
-                Ok(Parcel {
+                Ok(EncodedCells {
                     hash,
                     encoded: Bytes::copy_from_slice(brick.read_tile(position, &mut buffer)?.1),
                 })
@@ -83,7 +83,7 @@ impl Reader {
                 let contents = brick.contents().clone();
                 let tiles = contents.tiling.positions().points().map(|position| {
                     let encoded = Bytes::copy_from_slice(brick.read_tile(&position, &mut cells)?.1);
-                    Ok(Parcel { hash: contents.tile_hash(&position), encoded })
+                    Ok(EncodedCells { hash: contents.tile_hash(&position), encoded })
                 });
                 let tiles = tiles.collect::<Result<_>>()?;
                 Ok((contents, tiles))

@@ -6,7 +6,7 @@ use halocline_catalog::Catalog;
 use halocline_core::{ShardId, StageId};
 use parking_lot::Mutex;
 
-/// The stages that upkeep last saw in versions. It lags behind the catalog by up to a few minutes.
+/// The stages that the replicator last saw in versions. It lags behind the catalog by up to a few minutes.
 #[derive(Default)]
 pub struct Committed(Mutex<BTreeSet<StageId>>);
 

@@ -16,7 +16,7 @@ use halocline_store::{Buffer, Contents, Draft, Entry, Inheritance, Manifest};
 use crate::{
     replicator::Replicator,
     timeouts,
-    wire::{BATCH_BYTES, GetContents, GetManifest, GetTiles, Named, Parcel, batches},
+    wire::{BATCH_BYTES, EncodedCells, GetContents, GetManifest, GetTiles, Named, batches},
 };
 
 /// A copy asks for each batch in this many parts, so that it can be [throttled](halocline_platform::Throttle).
@@ -123,9 +123,9 @@ impl Replicator {
             async move {
                 let _turn =
                     self.local.peers.throttle.turn(self.local.workers(), account.priority()).await;
-                let parcels =
+                let encoded_tiles =
                     self.local.peers.any(from.clone(), &call, timeouts::SLOW_READ, account).await?;
-                Ok(call.tiles.zip(parcels).collect())
+                Ok(call.tiles.zip(encoded_tiles).collect())
             }
         };
         let arriving = stream::iter(runs).map(fetch).buffered(2 * parts as usize);
@@ -139,7 +139,7 @@ impl Replicator {
         entry: Entry,
         contents: Contents,
         inheritance: Option<Inheritance>,
-        mut arriving: BoxStream<'_, Result<Vec<(u64, Parcel)>>>,
+        mut arriving: BoxStream<'_, Result<Vec<(u64, EncodedCells)>>>,
         account: &Account,
     ) -> Result<()> {
         // A copy waits on the network, so it takes its memory from the part that is allowed to.
@@ -153,25 +153,25 @@ impl Replicator {
             draft.inherit(inheritance).await?;
         }
         let mut checker = (contents, Buffer::default());
-        while let Some(parcels) = arriving.try_next().await? {
-            let mut parcels = parcels.into_iter();
-            while parcels.len() > 0 {
+        while let Some(encoded_tiles) = arriving.try_next().await? {
+            let mut encoded_tiles = encoded_tiles.into_iter();
+            while encoded_tiles.len() > 0 {
                 let step = draft.pack(move |packer| {
                     let (contents, cells) = &mut checker;
                     while packer.has_room()
-                        && let Some((number, parcel)) = parcels.next()
+                        && let Some((number, encoded_tile)) = encoded_tiles.next()
                     {
                         let position = contents.tiling.positions().point(number);
-                        contents.decode(&position, &parcel.encoded, cells)?;
+                        contents.decode(&position, &encoded_tile.encoded, cells)?;
                         packer.add_encoded(
                             &position,
-                            &parcel.encoded,
+                            &encoded_tile.encoded,
                             contents.tiles[number as usize],
                         );
                     }
-                    Ok((checker, parcels))
+                    Ok((checker, encoded_tiles))
                 });
-                (checker, parcels) = step.await?;
+                (checker, encoded_tiles) = step.await?;
             }
         }
         draft.finish(entry.key, total_hashes, ()).await.map(drop)

@@ -16,7 +16,7 @@ use crate::{local::errand, replicator::Replicator};
 const DELETERS: usize = 8;
 
 /// What is on the disk.
-pub struct Stock {
+pub struct DiskListing {
     /// The shards that an earlier pass found in a version.
     held: BTreeSet<ShardId>,
     loose: BTreeSet<ShardId>,
@@ -26,7 +26,7 @@ pub struct Stock {
     pub has_shrunk: bool,
 }
 
-impl Stock {
+impl DiskListing {
     /// The jobs with work here that is in no version, as far as this node knows.
     pub fn loose_jobs(&self) -> BTreeSet<JobId> {
         let held = jobs_of(&self.held);
@@ -48,23 +48,27 @@ fn jobs_of(shards: &BTreeSet<ShardId>) -> BTreeSet<JobId> {
 }
 
 impl Replicator {
-    pub(super) async fn take_stock(&self, was_held: BTreeSet<ShardId>) -> Result<Stock> {
+    pub(super) async fn list_disk(&self, was_held: BTreeSet<ShardId>) -> Result<DiskListing> {
         let replicator = self.clone();
         let listing = self.local.store.blocking(move |store| {
             let present = store.shards()?;
             let (held, loose) = (&present & &was_held, &present - &was_held);
             let has_shrunk = held.len() < was_held.len();
-            Ok(Stock { held, loose, totals: replicator.local.totals.jobs(), has_shrunk })
+            Ok(DiskListing { held, loose, totals: replicator.local.totals.jobs(), has_shrunk })
         });
         listing.await
     }
 
     /// Finds the shards that the snapshot proves nobody needs, and deletes such totals at once.
-    pub(super) async fn sort_stock(&self, stock: Stock, holdings: &Holdings) -> Result<Sorted> {
+    pub(super) async fn find_garbage(
+        &self,
+        listing_of_disk: DiskListing,
+        holdings: &Holdings,
+    ) -> Result<Sorted> {
         let (replicator, holdings) = (self.clone(), holdings.clone());
         let sorting = self.local.store.blocking(move |_| {
-            let Holdings { groups, only, running, reusable, next_job, .. } = holdings;
-            let listed = groups.into_iter().flat_map(|group| group.shards);
+            let Holdings { sets: sets, only, running, reusable, next_job, .. } = holdings;
+            let listed = sets.into_iter().flat_map(|set| set.shards);
             let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
             let space = replicator.local.platform.disk.space()?;
             // Work that is kept only for reuse is the first to go when space is short.
@@ -76,7 +80,7 @@ impl Replicator {
                 reusable.get(&shard.stage.job).is_some_and(|&stages| shard.stage.index < stages)
             };
 
-            let Stock { mut held, mut loose, totals, .. } = stock;
+            let DiskListing { mut held, mut loose, totals, .. } = listing_of_disk;
             loose.extend(held.extract_if(.., |shard| is_told(&shard.stage.job)));
             held.extend(loose.extract_if(.., |shard| listed.contains(shard)));
             loose.retain(|shard| !is_live(&shard.stage.job) && !is_reusable(shard));
@@ -91,7 +95,7 @@ impl Replicator {
     }
 
     /// Deletes shards until told to stop. False if some are left.
-    pub(super) async fn sweep(
+    pub(super) async fn delete_garbage(
         &self,
         garbage: &BTreeSet<ShardId>,
         must_stop: impl Fn() -> bool,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use halocline_catalog::Duties;
+use halocline_catalog::Directives;
 use tokio::time::sleep;
 
 use crate::replicator::Replicator;
@@ -14,9 +14,11 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 impl Replicator {
     pub(crate) async fn give_inventories(self) {
-        let mut duties = self.local.catalog.duties();
-        let is_owed = |duties: &Option<Duties>| duties.as_ref().is_some_and(|it| it.owes_inventory);
-        while duties.wait_for(is_owed).await.is_ok() {
+        let mut directives = self.local.catalog.directives();
+        let is_owed = |directives: &Option<Directives>| {
+            directives.as_ref().is_some_and(|it| it.owes_inventory)
+        };
+        while directives.wait_for(is_owed).await.is_ok() {
             let give = async {
                 let shards = self.local.store.blocking(|store| store.shards()).await?;
                 self.local.catalog.give_inventory(shards).await

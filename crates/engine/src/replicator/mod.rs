@@ -1,7 +1,7 @@
 //! Keeping this node's disk as the catalog says it should be: nothing missing, and nothing left over.
 //!
 //! Deleting and filling run in one loop, on one snapshot of the catalog at a time. A node therefore
-//! never deletes on a view older than the one on which it has vouched for a group. In each pass repair
+//! never deletes on a view older than the one on which it has vouched for a set. In each pass repair
 //! comes first, and deletion stops as soon as there may be more to repair.
 //!
 //! A node with nothing to delete or to fill does not call the catalog at all.
@@ -20,10 +20,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use committed::Committed;
 use garbage::Sorted;
-use halocline_catalog::{Duties, Holdings, Inquiry, Standing};
+use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
 use halocline_core::{Counter, Result, ShardId, StageId};
 use parking_lot::Mutex;
-use repair::{Ledger, Left};
+use repair::{Left, RepairState};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -37,9 +37,9 @@ const REPAIR_USER: u64 = 0;
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A pass deletes for this long whatever happens, so that a repair which keeps failing cannot stop it.
-const LEAST_SWEEP: Duration = Duration::from_millis(250);
+const LEAST_DELETION: Duration = Duration::from_millis(250);
 /// Moves, and repairs that have failed, wait this long for deletion before they go on.
-const SWEEP_SLICE: Duration = Duration::from_secs(3);
+const DELETION_SLICE: Duration = Duration::from_secs(3);
 const IDLE_PASS: Duration = Duration::from_secs(120);
 /// Most passes hear only of what has changed. One this often checks everything.
 const THOROUGH_EVERY: Duration = Duration::from_secs(600);
@@ -71,9 +71,9 @@ struct Known {
     discards: Option<u64>,
 }
 
-/// Changes whenever this node's groups need a thorough pass.
-fn state_of_groups(duties: &Duties) -> (u64, u64) {
-    (duties.incarnation, duties.groups_clock)
+/// Changes whenever this node's sets need a thorough pass.
+fn state_of_sets(directives: &Directives) -> (u64, u64) {
+    (directives.incarnation, directives.sets_clock)
 }
 
 /// Copies bricks between nodes, repairs and scrubs this node's, and deletes its garbage.
@@ -89,7 +89,7 @@ impl Replicator {
     pub(crate) fn start(local: LocalNode, alarms: Arc<Alarms>) -> Self {
         let replicator = Self { local, alarms, committed: Arc::default() };
         tokio::spawn(replicator.clone().give_inventories());
-        tokio::spawn(replicator.clone().keep_up());
+        tokio::spawn(replicator.clone().reconcile_forever());
         tokio::spawn(replicator.clone().scrub());
         replicator
     }
@@ -104,23 +104,23 @@ impl Replicator {
         self.committed.contains(stage, &self.local.catalog).await
     }
 
-    async fn keep_up(self) {
-        let mut duties = self.local.catalog.duties();
-        let (mut ledger, mut known) = (Ledger::default(), Known::default());
+    async fn reconcile_forever(self) {
+        let mut directives = self.local.catalog.directives();
+        let (mut state, mut known) = (RepairState::default(), Known::default());
         let (mut thorough_at, mut thorough_for) = (Instant::now(), None);
-        while let Ok(Some(seen)) = duties.wait_for(Option::is_some).await.map(|it| it.clone()) {
-            // What ended the wait proves nothing: a change of groups may come just behind other news.
-            let groups = Some(state_of_groups(&seen));
+        while let Ok(Some(seen)) = directives.wait_for(Option::is_some).await.map(|it| it.clone()) {
+            // What ended the wait proves nothing: a change of sets may come just behind other news.
+            let sets = Some(state_of_sets(&seen));
             if known.discards.is_none()
-                || groups != thorough_for
+                || sets != thorough_for
                 || thorough_at.elapsed() > THOROUGH_EVERY
             {
-                (known.discards, thorough_at, thorough_for) = (None, Instant::now(), groups);
+                (known.discards, thorough_at, thorough_for) = (None, Instant::now(), sets);
             }
             let is_done = self
-                .tidy(&mut ledger, &mut known, &seen)
+                .reconcile(&mut state, &mut known, &seen)
                 .await
-                .inspect_err(|error| tracing::warn!("upkeep will try again: {error}"));
+                .inspect_err(|error| tracing::warn!("repair will try again: {error}"));
             sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
             match is_done {
                 Ok(true) => self.await_news(&seen, known.held.len()).await,
@@ -130,10 +130,10 @@ impl Replicator {
     }
 
     /// Waits for a reason to make another pass.
-    async fn await_news(&self, seen: &Duties, shards: usize) {
-        let differs = async |part: fn(&Duties) -> (u64, u64)| {
-            let is_new = |now: &Option<Duties>| now.as_ref().map(part) != Some(part(seen));
-            self.local.catalog.duties().wait_for(is_new).await.is_ok()
+    async fn await_news(&self, seen: &Directives, shards: usize) {
+        let differs = async |part: fn(&Directives) -> (u64, u64)| {
+            let is_new = |now: &Option<Directives>| now.as_ref().map(part) != Some(part(seen));
+            self.local.catalog.directives().wait_for(is_new).await.is_ok()
         };
         let leftovers = async {
             // Every node may ask the one leader, so in a larger cluster each asks less often.
@@ -148,71 +148,77 @@ impl Replicator {
         };
         tokio::select! {
             biased;
-            _ = differs(state_of_groups) => {}
+            _ = differs(state_of_sets) => {}
             () = leftovers => {}
         }
     }
 
     /// One pass. False if there is more to do at once.
-    async fn tidy(&self, ledger: &mut Ledger, known: &mut Known, seen: &Duties) -> Result<bool> {
+    async fn reconcile(
+        &self,
+        state: &mut RepairState,
+        known: &mut Known,
+        seen: &Directives,
+    ) -> Result<bool> {
         self.local.store.blocking(|store| store.spread_damage()).await?;
         let damaged = self.alarms.damaged.lock().clone();
-        let stock = self.take_stock(known.held.clone()).await?;
-        let since = known.discards.filter(|_| damaged.is_empty() && !stock.has_shrunk);
-        let jobs = stock.loose_jobs();
+        let listing_of_disk = self.list_disk(known.held.clone()).await?;
+        let since = known.discards.filter(|_| damaged.is_empty() && !listing_of_disk.has_shrunk);
+        let jobs = listing_of_disk.loose_jobs();
         if jobs.is_empty() && since >= Some(seen.discards) {
             return Ok(true);
         }
         let holdings = self.local.catalog.holdings(Inquiry { jobs, since }).await?;
-        let Sorted { held, garbage, is_space_short } = self.sort_stock(stock, &holdings).await?;
+        let Sorted { held, garbage, is_space_short } =
+            self.find_garbage(listing_of_disk, &holdings).await?;
         // A shard that is half deleted may be moved back here.
-        ledger.whole.retain(|shard| !garbage.contains(shard));
+        state.whole.retain(|shard| !garbage.contains(shard));
         // An alarm that came before its shard was committed could not be reported then.
-        let committed_since = ledger.suspect.iter().filter(|shard| !known.held.contains(shard));
+        let committed_since = state.suspect.iter().filter(|shard| !known.held.contains(shard));
         committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
         self.committed.update(&held);
         *known = Known { held, discards: Some(holdings.discards) };
 
         let left = match holdings.only {
             Some(_) => Ok(Left::Nothing),
-            None => self.mend(&holdings, &damaged, ledger).await,
+            None => self.report_and_repair(&holdings, &damaged, state).await,
         };
         if left == Ok(Left::Repairs) && !is_space_short {
             return Ok(false);
         }
         let (start, is_filled) = (Instant::now(), left == Ok(Left::Nothing));
         let must_stop = || {
-            let is_called_away = start.elapsed() > LEAST_SWEEP && self.may_need_repair(seen);
-            is_called_away || (!is_filled && start.elapsed() > SWEEP_SLICE)
+            let is_called_away = start.elapsed() > LEAST_DELETION && self.may_need_repair(seen);
+            is_called_away || (!is_filled && start.elapsed() > DELETION_SLICE)
         };
-        let is_swept = self.sweep(&garbage, must_stop).await?;
-        Ok(left? == Left::Nothing && is_swept)
+        let is_all_deleted = self.delete_garbage(&garbage, must_stop).await?;
+        Ok(left? == Left::Nothing && is_all_deleted)
     }
 
-    /// Whether an alarm or a change of groups has come since these duties.
-    fn may_need_repair(&self, seen: &Duties) -> bool {
-        let groups = self.local.catalog.duties().borrow().as_ref().map(state_of_groups);
-        groups != Some(state_of_groups(seen)) || !self.alarms.damaged.lock().is_empty()
+    /// Whether an alarm or a change of sets has come since these directives.
+    fn may_need_repair(&self, seen: &Directives) -> bool {
+        let sets = self.local.catalog.directives().borrow().as_ref().map(state_of_sets);
+        sets != Some(state_of_sets(seen)) || !self.alarms.damaged.lock().is_empty()
     }
 
     /// Reports what is missing or damaged, and fills.
-    async fn mend(
+    async fn report_and_repair(
         &self,
         holdings: &Holdings,
         alarms: &BTreeSet<ShardId>,
-        ledger: &mut Ledger,
+        state: &mut RepairState,
     ) -> Result<Left> {
         let damaged = &self.confirm(alarms, holdings).await;
         let present = self.local.store.blocking(|store| store.shards()).await?;
-        ledger.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
-        ledger.suspect.extend(damaged);
-        ledger.suspect.retain(|shard| present.contains(shard));
+        state.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
+        state.suspect.extend(damaged);
+        state.suspect.retain(|shard| present.contains(shard));
 
-        // Tell the catalog first, so that the group counts as endangered until it is mended.
+        // Tell the catalog first, so that the set counts as endangered until it is mended.
         let is_lacking = |shard: &ShardId| damaged.contains(shard) || !present.contains(shard);
-        let settled = holdings.groups.iter().filter(|group| group.standing == Standing::Settled);
+        let settled = holdings.sets.iter().filter(|set| set.replica_state == ReplicaState::Settled);
         let hurt: Vec<_> = settled
-            .filter_map(|group| group.shards.iter().map(|(shard, _)| *shard).find(is_lacking))
+            .filter_map(|set| set.shards.iter().map(|(shard, _)| *shard).find(is_lacking))
             .collect();
         for &shard in &hurt {
             tracing::warn!(?shard, "found damage, and will repair it");
@@ -221,7 +227,7 @@ impl Replicator {
         }
         self.alarms.damaged.lock().retain(|shard| !damaged.contains(shard));
 
-        let left = self.fill_groups(&holdings.groups, ledger).await?;
+        let left = self.repair_sets(&holdings.sets, state).await?;
         Ok(if hurt.is_empty() { left } else { Left::Repairs })
     }
 }

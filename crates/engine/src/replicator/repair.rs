@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use halocline_catalog::{HeldGroup, Standing};
+use halocline_catalog::{HeldSet, ReplicaState};
 use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -16,15 +16,15 @@ use super::{
 };
 use crate::{local::errand, replicator::Replicator};
 
-/// Filling stops for a new snapshot after this long, so that it hears of groups in more danger.
-const FILL_SLICE: Duration = Duration::from_secs(3);
+/// Filling stops for a new snapshot after this long, so that it hears of sets in more danger.
+const REPAIR_SLICE: Duration = Duration::from_secs(3);
 /// Shards checked at once, and bricks copied at once. Repair leaves most memory to jobs.
 const SHARDS_AT_ONCE: usize = 8;
 const COPIERS: usize = 3;
 
 /// What this process knows of its shards.
 #[derive(Default)]
-pub struct Ledger {
+pub struct RepairState {
     /// Seen with every brick there and synced.
     pub whole: BTreeSet<ShardId>,
     /// Found damaged. Where there is some there may be more, so every brick is to be read.
@@ -36,9 +36,9 @@ pub struct Ledger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Left {
     Nothing,
-    /// Only groups that are being moved here, which have all their copies meanwhile.
+    /// Only sets that are being moved here, which have all their copies meanwhile.
     Moves,
-    /// Groups that lack this node's copy.
+    /// Replica sets that lack this node's copy.
     Repairs,
 }
 
@@ -48,57 +48,59 @@ fn worse(first: Option<Error>, second: Error) -> Option<Error> {
 }
 
 impl Replicator {
-    /// Fills groups for a while, the most endangered first.
-    pub(super) async fn fill_groups(
+    /// Fills sets for a while, the most endangered first.
+    pub(super) async fn repair_sets(
         &self,
-        groups: &[HeldGroup],
-        ledger: &mut Ledger,
+        sets: &[HeldSet],
+        state: &mut RepairState,
     ) -> Result<Left> {
-        let mut filling: Vec<_> = groups
+        let mut filling: Vec<_> = sets
             .iter()
-            .filter(|group| matches!(group.standing, Standing::Filling | Standing::Arriving))
+            .filter(|set| {
+                matches!(set.replica_state, ReplicaState::Filling | ReplicaState::Arriving)
+            })
             .collect();
-        filling.sort_by_key(|group| group.safe_copies);
-        let (deadline, mut filled, mut failure) = (Instant::now() + FILL_SLICE, Vec::new(), None);
+        filling.sort_by_key(|set| set.safe_copies);
+        let (deadline, mut filled, mut failure) = (Instant::now() + REPAIR_SLICE, Vec::new(), None);
         let mut left = Left::Nothing;
-        for group in &filling {
-            match self.fill(group, ledger, deadline).await {
-                Ok(true) => filled.push((group.id, group.epoch)),
-                Ok(false) if group.standing == Standing::Filling => left = Left::Repairs,
+        for set in &filling {
+            match self.repair_set(set, state, deadline).await {
+                Ok(true) => filled.push((set.id, set.epoch)),
+                Ok(false) if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
                 Ok(false) if left == Left::Nothing => left = Left::Moves,
                 Ok(false) => {}
                 Err(error) => failure = worse(failure, error),
             }
         }
         if filled.len() == filling.len() {
-            ledger.sound = Sound::default();
+            state.sound = Sound::default();
         }
         if !filled.is_empty() {
             self.local.platform.host.reached("repair.before_filled");
             self.local.catalog.filled(filled).await?;
         }
-        // Only now, or the leader would also move the groups that needed no more than a check.
+        // Only now, or the leader would also move the sets that needed no more than a check.
         let lacks_room = failure.as_ref().is_some_and(|error| error.kind == ErrorKind::Full);
         self.local.catalog.report_lack_of_room(lacks_room);
         failure.map_or(Ok(left), Err)
     }
 
-    /// Copies whatever this node lacks of a group's shards. False if time ran out first.
-    async fn fill(
+    /// Copies whatever this node lacks of a set's shards. False if time ran out first.
+    async fn repair_set(
         &self,
-        group: &HeldGroup,
-        ledger: &mut Ledger,
+        set: &HeldSet,
+        state: &mut RepairState,
         deadline: Instant,
     ) -> Result<bool> {
         // Only shards of the same number can share bricks. They are filled in turn, oldest first.
         let mut lanes = BTreeMap::<u32, Vec<_>>::new();
         for &(shard, manifest) in
-            group.shards.iter().filter(|(shard, _)| !ledger.whole.contains(shard))
+            set.shards.iter().filter(|(shard, _)| !state.whole.contains(shard))
         {
             lanes.entry(shard.index).or_default().push((shard, manifest));
         }
-        let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*ledger);
-        let fill_lane = |lane: Vec<(ShardId, Digest)>| async move {
+        let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*state);
+        let repair_lane = |lane: Vec<(ShardId, Digest)>| async move {
             let mut results = Vec::new();
             for (shard, manifest) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
                 let (is_suspect, sound) = (known.suspect.contains(&shard), &known.sound);
@@ -106,23 +108,23 @@ impl Replicator {
                     replicator: self,
                     shard,
                     is_suspect,
-                    from: &group.others,
+                    from: &set.others,
                     sound,
                     account,
                 };
-                results.push((shard, self.fill_shard(restorer, manifest, turns).await));
+                results.push((shard, self.repair_shard(restorer, manifest, turns).await));
             }
             results
         };
         let mut left: usize = lanes.values().map(Vec::len).sum();
         let lanes: Vec<_> = lanes.into_values().collect();
-        let results = stream::iter(lanes).map(fill_lane).buffer_unordered(SHARDS_AT_ONCE);
+        let results = stream::iter(lanes).map(repair_lane).buffer_unordered(SHARDS_AT_ONCE);
         let mut failure = None;
         for (shard, result) in results.concat().await {
             match result {
                 Ok(()) => {
-                    ledger.suspect.remove(&shard);
-                    left -= usize::from(ledger.whole.insert(shard));
+                    state.suspect.remove(&shard);
+                    left -= usize::from(state.whole.insert(shard));
                 }
                 Err(error) => failure = worse(failure, error),
             }
@@ -130,7 +132,7 @@ impl Replicator {
         failure.map_or(Ok(left == 0), Err)
     }
 
-    async fn fill_shard(
+    async fn repair_shard(
         &self,
         restorer: Restorer<'_>,
         hash: Digest,

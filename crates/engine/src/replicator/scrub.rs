@@ -132,7 +132,7 @@ impl Replicator {
                 sleep(RETRY_AFTER).await;
                 continue;
             };
-            let shards: Vec<_> = holdings.groups.into_iter().flat_map(|it| it.shards).collect();
+            let shards: Vec<_> = holdings.sets.into_iter().flat_map(|it| it.shards).collect();
             for (place, &(shard, manifest)) in shards.iter().enumerate() {
                 sleep_until(start + round.mul_f64(place as f64 / shards.len() as f64)).await;
                 drop(self.open_each_brick(shard, manifest).await);

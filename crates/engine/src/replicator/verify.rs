@@ -35,7 +35,7 @@ impl Replicator {
         let check = |(index, bricks): (u32, Vec<BrickId>)| {
             let call = Check {
                 shard: version.cells.shard(index),
-                manifest: located.pages.get(&index).copied().unwrap_or_default(),
+                manifest: located.manifests.get(&index).copied().unwrap_or_default(),
             };
             let replicas = located.placement.replicas(index);
             async move { (bricks.len() as u64, self.check_copies(call, replicas, bricks.len()).await) }
@@ -116,7 +116,7 @@ impl Replicator {
         holdings: &Holdings,
     ) -> BTreeSet<ShardId> {
         let mut damaged = alarms.clone();
-        let kept = holdings.groups.iter().flat_map(|group| &group.shards);
+        let kept = holdings.sets.iter().flat_map(|set| &set.shards);
         for &(shard, manifest) in kept.filter(|(shard, _)| alarms.contains(shard)) {
             // An alarm from now on is a new one.
             self.alarms.damaged.lock().remove(&shard);

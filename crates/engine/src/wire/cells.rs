@@ -22,7 +22,7 @@ pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u6
 }
 
 /// A manifest, and each of its bricks with all its tiles.
-pub type WholeShard = (Manifest, Vec<(Contents, Vec<Parcel>)>);
+pub type WholeShard = (Manifest, Vec<(Contents, Vec<EncodedCells>)>);
 
 /// A piece of work that any node can do, any number of times.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,12 +42,12 @@ pub enum Named {
 
 /// A box of cells, compressed for the network.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct EncodedCells {
     pub hash: Digest,
     pub encoded: Bytes,
 }
 
-impl Parcel {
+impl EncodedCells {
     pub fn pack(dtype: DType, region: &Region, cells: &[u8], compress: bool) -> Self {
         let encoded = encode(dtype, &region.shape(), cells, compress);
         Self { hash: tile::hash(cells), encoded }

@@ -7,7 +7,7 @@ use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, S
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Parcel, encode};
+use super::cells::{EncodedCells, encode};
 
 /// The tree of one of a formula's operators over one column of bricks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -178,5 +178,5 @@ impl HaloTimes {
 pub struct HaloReply {
     pub fingerprints: Fingerprints,
     /// None if none of the halo lies at the times that were asked for.
-    pub cells: Option<Parcel>,
+    pub cells: Option<EncodedCells>,
 }

@@ -66,8 +66,8 @@ pub struct Setup {
     pub manifests: BTreeMap<(Stored, u32), Digest>,
 }
 
-/// The coordinator's fence, then a count. A higher ticket starts a failed task again.
-pub type Ticket = (u64, u64);
+/// The coordinator's fence, then a count. A higher number starts a failed task again.
+pub type AttemptNumber = (u64, u64);
 
 /// How a node is to come by a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,11 +108,11 @@ pub enum TaskState {
 pub struct Report {
     pub revision: u64,
     pub incarnation: u64,
-    pub tasks: BTreeMap<u32, (Ticket, TaskState)>,
+    pub tasks: BTreeMap<u32, (AttemptNumber, TaskState)>,
     pub bricks_done: u64,
     pub counts: Counters,
     pub longest_wait: Duration,
-    /// The time from its first order until it first had nothing left to do.
+    /// The time from its first assignment until it first had nothing left to do.
     pub finished_after: Option<Duration>,
     pub spent: Spent,
     /// Its part of the stage's [chart](crate::Chart), while that is watched.
@@ -125,7 +125,7 @@ impl Report {
     }
 }
 
-/// What came of one order.
+/// What came of one assignment.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Heard {
     Report(Box<Report>),

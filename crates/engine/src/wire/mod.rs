@@ -60,10 +60,10 @@ calls! {
 
     /// Gives a replica its tasks in a run, and waits up to `hold` for news of them.
     /// The reply is None if the replica needs the `setup`.
-    Control Order {
+    Control Assignment {
         run: RunId,
         setup: Option<Setup>,
-        tasks: BTreeMap<u32, (Ticket, ShardTask)>,
+        tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>,
         /// The last [`Report::revision`] heard.
         seen: Option<u64>,
         hold: Duration,
@@ -75,7 +75,7 @@ calls! {
     Control Forward {
         /// Goes into each assignment's setup, so that it travels here only once.
         spec: Bytes,
-        assignments: Vec<(Peer, Order)>,
+        assignments: Vec<(Peer, Assignment)>,
         /// How long a node may be silent before it counts as down.
         max_silence: Duration,
     } -> (Vec<Heard>, Counters);
@@ -106,10 +106,10 @@ calls! {
     Control GetDigest { question: Bytes } -> (NodeId, Digest);
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
-    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<Parcel>, CopyBytesSent;
+    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<EncodedCells>, CopyBytesSent;
 
     /// Asks for a brick's cells at every combination of `picks`.
-    Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> Parcel;
+    Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;
 
     Bulk GetContents { shard: ShardId, entry: Entry } -> Contents;
 
@@ -122,7 +122,7 @@ calls! {
     Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
 
     /// Asks for a tile of an import, for a replica, from a node that reads its files.
-    Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<Parcel>, CopyBytesSent;
+    Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<EncodedCells>, CopyBytesSent;
 
     /// Has a node do some work on files.
     Control Perform { user: String, chore: Chore } -> Bytes;

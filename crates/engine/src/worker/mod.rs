@@ -42,8 +42,8 @@ use crate::{
     reader::Reader,
     replicator::Replicator,
     wire::{
-        GetHalo, GetImported, GetOpinion, GetPartial, HaloReply, Opinion, Order, PackedPartial,
-        Parcel, Release, Report,
+        Assignment, EncodedCells, GetHalo, GetImported, GetOpinion, GetPartial, HaloReply, Opinion,
+        PackedPartial, Release, Report,
     },
 };
 
@@ -77,9 +77,9 @@ impl Worker {
     }
 
     /// Starts the tasks that are new, and reports on all of them.
-    pub(crate) async fn obey(&self, order: Order) -> Result<Option<Report>> {
+    pub(crate) async fn take_assignment(&self, assignment: Assignment) -> Result<Option<Report>> {
         self.local.incarnation()?;
-        let Order { run: id, setup, tasks, seen, hold, is_watched } = order;
+        let Assignment { run: id, setup, tasks, seen, hold, is_watched } = assignment;
         let run = match (self.runs.get(id), setup) {
             (Some(run), None) => run,
             (_, Some(setup)) => self.runs.start(id, setup)?,
@@ -116,7 +116,7 @@ impl Worker {
         Ok((halo, run.take_exchange_counts()))
     }
 
-    pub(crate) async fn serve_imported(&self, call: GetImported) -> Result<Vec<Parcel>> {
+    pub(crate) async fn serve_imported(&self, call: GetImported) -> Result<Vec<EncodedCells>> {
         let run = self.runs.wait_for(call.run).await?;
         let serving = run.maker().importer()?.serve_tiles(call.tiles, call.taker);
         let served = run.until_stopped(serving).await;

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Phase, timeouts,
-    wire::{Report, RunId, Sealed, Setup, ShardTask, Spec, TaskState, Ticket},
+    wire::{AttemptNumber, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskState},
 };
 
 pub struct Run {
@@ -56,7 +56,7 @@ impl Run {
     }
 
     /// Starts each task that is new, or that failed under a lower attempt number.
-    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (Ticket, ShardTask)>) {
+    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>) {
         self.assigned.notify_one();
         for (shard, task) in self.context.progress.accept(tasks) {
             let performing = self.clone().perform(self.context.id.stage.shard(shard), task);

@@ -17,7 +17,7 @@ use loads::Loads;
 pub(super) use loads::share;
 
 use super::{State, Step, sets::ReplicaSetRecord};
-use crate::{Racks, ReplicaSetId, Standing};
+use crate::{Racks, ReplicaSetId, ReplicaState};
 
 /// How often one round may look over every node, for each kind of work.
 const CHOICES: usize = 256;
@@ -117,14 +117,14 @@ impl<'a> Planner<'a> {
     /// Counts what is under way, and ends what is over or cannot finish.
     fn review(&mut self) {
         for (id, set) in self.unsettled() {
-            for node in set.with(Standing::Filling).chain(set.with(Standing::Arriving)) {
+            for node in set.with(ReplicaState::Filling).chain(set.with(ReplicaState::Arriving)) {
                 self.queues.entry(node).and_modify(|queue| queue.push(set));
             }
             let is_unfit = |node| {
                 self.state.draining.contains(&node)
                     || self.queues.get(&node).is_some_and(|queue| queue.room == 0)
             };
-            if set.with(Standing::Arriving).any(is_unfit) {
+            if set.with(ReplicaState::Arriving).any(is_unfit) {
                 self.steps.push(Step::Abandon { set: id, epoch: set.epoch });
             } else if self.state.needs_review(set) {
                 self.steps.push(Step::Review(id));
@@ -138,7 +138,8 @@ impl<'a> Planner<'a> {
         let mut short: Vec<_> =
             self.unsettled().filter(|(_, set)| set.vacancies(state.copies) > 0).collect();
         short.sort_by_cached_key(|(_, set)| {
-            let safe = set.with(Standing::Settled).filter(|node| self.queues.contains_key(node));
+            let safe =
+                set.with(ReplicaState::Settled).filter(|node| self.queues.contains_key(node));
             (safe.count(), set.target.is_some())
         });
         let senders: BTreeSet<_> = short.iter().flat_map(|(_, set)| set.members()).collect();
@@ -165,7 +166,7 @@ impl<'a> Planner<'a> {
         let state = self.state;
         let stuck =
             self.unsettled().filter(|(_, it)| it.leaving.is_none()).filter_map(|(id, it)| {
-                Some((id, it, it.with(Standing::Filling).find(|&node| lacks_room(node))?))
+                Some((id, it, it.with(ReplicaState::Filling).find(|&node| lacks_room(node))?))
             });
         for (id, set, from) in stuck.take(CHOICES) {
             let to = self.cheapest(id, Some(from), |node, queue, crowds| {
@@ -238,7 +239,7 @@ impl<'a> Planner<'a> {
             let queue = self.queues.get(node).filter(|_| target.leaving != Some(*node));
             !set.has_member(*node) && queue.is_some_and(|it| takes(self.state, *node, it, set))
         };
-        let to = target.with(Standing::Settled).find(is_ready)?;
+        let to = target.with(ReplicaState::Settled).find(is_ready)?;
         let off_target = set.members().filter(|&node| !target.has_member(node));
         Some((off_target.min_by_key(|&node| !self.racks.are_together(node, to))?, to))
     }
@@ -247,7 +248,7 @@ impl<'a> Planner<'a> {
     fn members(&self, id: ReplicaSetId) -> impl Iterator<Item = NodeId> {
         let set = &self.state.sets[&id];
         let gains = self.gains.get(&id).into_iter().flatten().copied();
-        set.members().chain(set.with(Standing::Arriving)).chain(gains)
+        set.members().chain(set.with(ReplicaState::Arriving)).chain(gains)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.

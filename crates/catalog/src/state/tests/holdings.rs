@@ -11,7 +11,7 @@ fn ask(state: &State, jobs: &[JobId], since: u64) -> Holdings {
 }
 
 fn listed(holdings: &Holdings) -> Vec<JobId> {
-    let shards = holdings.groups.iter().flat_map(|set| &set.shards);
+    let shards = holdings.sets.iter().flat_map(|set| &set.shards);
     shards.map(|(shard, _)| shard.stage.job).collect()
 }
 
@@ -20,9 +20,9 @@ fn a_purge_disturbs_only_its_replicas_which_hear_only_of_it_and_of_what_they_ask
     let mut state = State::with_nodes(4);
     let [_, asked, purged] =
         ["a", "b", "c"].map(|name| state.create(name, &[[1, 2, 3]; 2]).cells.job);
-    let before = state.duties(NodeId(4));
+    let before = state.directives(NodeId(4));
     state.rm("r", "c", true).unwrap();
-    assert_eq!(state.duties(NodeId(4)), before);
+    assert_eq!(state.directives(NodeId(4)), before);
 
     let holdings = ask(&state, &[asked], 0);
     assert_eq!((listed(&holdings), holdings.discards), (vec![asked; 2], 1));

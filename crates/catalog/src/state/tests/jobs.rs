@@ -85,7 +85,7 @@ fn a_handover_fences_the_last_coordinator_and_cannot_be_replayed() {
     for node in [2, 3] {
         state.run(change::Assign { job: job.id, fence: job.fence, node: NodeId(node) }).unwrap();
     }
-    assert_eq!(state.duties(NodeId(2)).unwrap().jobs, [(job.id, job.fence + 1)].into());
+    assert_eq!(state.directives(NodeId(2)).unwrap().jobs, [(job.id, job.fence + 1)].into());
     assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
 }
 
@@ -192,8 +192,9 @@ fn a_failed_try_is_remembered_with_its_work_unless_it_lacked_room_that_has_come(
         let job = state.start(Submission { input, ..creation(request, "a") }).unwrap();
         state.fail(job.id, error, 0);
     };
-    let recipe = crate::recipe(&creation("", "a").program, None);
-    let last = |state: &State| state.last_try(recipe).map(|(_, placement)| placement.clone());
+    let placement_key = crate::placement_key(&creation("", "a").program, None);
+    let last =
+        |state: &State| state.last_try(placement_key).map(|(_, placement)| placement.clone());
     let add = |state: &mut State, id| {
         let peer = halocline_core::Peer { id: NodeId(id), addr: format!("new{id}:1") };
         state.register(peer, 1, 3).unwrap();

@@ -142,7 +142,7 @@ fn a_restored_version_has_a_new_number_and_outlives_the_old_one() {
     );
 
     state.pass_hours(24);
-    assert_eq!((state.numbers("a"), state.duties(NodeId(1)).unwrap().discards), (vec![3], 1));
+    assert_eq!((state.numbers("a"), state.directives(NodeId(1)).unwrap().discards), (vec![3], 1));
     assert!(state.locate(first.cells, None).is_ok());
     assert_eq!([Some(1), None].map(|number| kind(state.bring_back("a", number))), [Some(Gone); 2]);
     state.rm("r", "a", true).unwrap();

@@ -8,7 +8,7 @@ use halocline_platform::Space;
 use super::{Applied, State, kind};
 use crate::{
     DesiredState, Phase,
-    Standing::*,
+    ReplicaState::*,
     Version,
     state::change,
     tests::fixtures::{committed, derivation, user},
@@ -47,7 +47,7 @@ fn moving() -> (State, Version) {
     let version = state.create("a", &[[1, 2, 3]]);
     state.order(3, DesiredState::Drain, &[]).unwrap();
     state.repairs(&[5, 6]);
-    assert_eq!((state.standings(3), state.standings(4)), (vec![Settled], vec![Arriving]));
+    assert_eq!((state.replica_states(3), state.replica_states(4)), (vec![Settled], vec![Arriving]));
     (state, version)
 }
 
@@ -59,7 +59,10 @@ fn a_moved_member_keeps_its_copy_until_the_new_one_is_whole_and_its_readers_have
     state.run(state.filling_done(4)).unwrap();
     state.start(derivation("late", &version, "c")).unwrap();
     state.repairs(&[]);
-    assert_eq!((state.replicas(&version), state.standings(3)), (vec![1, 2, 4, 3], vec![Former]));
+    assert_eq!(
+        (state.replicas(&version), state.replica_states(3)),
+        (vec![1, 2, 4, 3], vec![Former])
+    );
     state.run(change::Cancel { job: reader.id, user: user("ann") }).unwrap();
     state.repairs(&[]);
     assert_eq!(state.replicas(&version), [1, 2, 4]);
@@ -96,7 +99,7 @@ fn a_move_starts_again_if_its_target_restarts_and_goes_elsewhere_if_that_is_lost
     let stale = state.filling_done(4);
     state.start_node(4, 4);
     state.run(stale).unwrap();
-    assert_eq!(state.standings(4), [Arriving]);
+    assert_eq!(state.replica_states(4), [Arriving]);
     state.lose(4);
     state.settle(&[]);
     assert_eq!(state.replicas(&version), [1, 2, 5]);
@@ -106,7 +109,7 @@ fn a_move_starts_again_if_its_target_restarts_and_goes_elsewhere_if_that_is_lost
 fn a_move_becomes_the_repair_of_a_member_that_is_lost() {
     let (mut state, _) = moving();
     state.lose(1);
-    assert_eq!([1, 3, 4].map(|node| state.standings(node)), [[Former], [Settled], [Filling]]);
+    assert_eq!([1, 3, 4].map(|node| state.replica_states(node)), [[Former], [Settled], [Filling]]);
 }
 
 #[test]
@@ -117,7 +120,7 @@ fn a_move_to_a_disk_that_has_filled_is_called_off() {
     for _ in 0..2 {
         state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     }
-    assert_eq!((state.standings(4), state.standings(5)), (vec![], vec![Arriving]));
+    assert_eq!((state.replica_states(4), state.replica_states(5)), (vec![], vec![Arriving]));
 }
 
 #[test]
@@ -127,7 +130,7 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     state.order(3, DesiredState::Drain, &[]).unwrap();
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
     state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
-    assert_eq!(state.standings(4), [Arriving]);
+    assert_eq!(state.replica_states(4), [Arriving]);
 }
 
 #[test]

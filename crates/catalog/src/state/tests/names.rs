@@ -17,7 +17,7 @@ fn a_superseded_version_is_readable_for_a_day_and_its_number_is_never_reused() {
     assert_eq!(state.open("a", Some(1)).unwrap(), &first);
 
     state.pass_hours(1);
-    assert_eq!(state.duties(NodeId(1)).unwrap().discards, 1);
+    assert_eq!(state.directives(NodeId(1)).unwrap().discards, 1);
     assert_eq!(
         [1, 2, 3].map(|number| kind(state.open("a", Some(number)))),
         [Some(Gone), None, Some(NotFound)]
@@ -50,7 +50,7 @@ fn a_running_job_keeps_its_source_through_a_purge() {
     assert_eq!(kind(state.open("a", Some(1))), Some(Gone));
     assert_eq!(kind(state.start(derivation("y", &source, "c"))), Some(Gone));
     let located = state.locate(source.cells, Some(&[1, 9])).unwrap();
-    assert_eq!(located.pages, [(1, Digest::of_value(&1u32))].into());
+    assert_eq!(located.manifests, [(1, Digest::of_value(&1u32))].into());
 
     state.commit_on(&job, &[[1, 2, 3]]);
     assert_eq!(kind(state.locate(source.cells, None)), Some(Gone));

@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Peer};
 
 use super::{FIRST_NODE, State};
 use crate::{
-    DesiredState, Standing, Version,
+    DesiredState, ReplicaState, Version,
     state::Step,
     tests::fixtures::{commit, committed, creation},
 };
@@ -39,7 +39,8 @@ impl State {
                 .extend(self.repairs(silent).into_iter().filter(|step| step.receiver().is_some()));
             for id in self.unsettled.clone() {
                 let Some(set) = self.sets.get(&id).cloned() else { continue };
-                for node in set.with(Standing::Filling).chain(set.with(Standing::Arriving)) {
+                for node in set.with(ReplicaState::Filling).chain(set.with(ReplicaState::Arriving))
+                {
                     self.filled(node, id, set.epoch);
                 }
             }

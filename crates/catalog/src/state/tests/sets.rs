@@ -5,20 +5,20 @@ use halocline_platform::Space;
 
 use super::{Change, State};
 use crate::{
-    HeldGroup, Standing,
-    Standing::*,
+    HeldSet, ReplicaState,
+    ReplicaState::*,
     state::{Step, change},
     view::Members,
     wire::Roster,
 };
 
 impl State {
-    pub(super) fn held(&self, node: u64) -> Vec<HeldGroup> {
-        self.holdings(NodeId(node), &<_>::default(), &BTreeSet::new()).groups
+    pub(super) fn held(&self, node: u64) -> Vec<HeldSet> {
+        self.holdings(NodeId(node), &<_>::default(), &BTreeSet::new()).sets
     }
 
-    pub(super) fn standings(&self, node: u64) -> Vec<Standing> {
-        self.held(node).iter().map(|set| set.standing).collect()
+    pub(super) fn replica_states(&self, node: u64) -> Vec<ReplicaState> {
+        self.held(node).iter().map(|set| set.replica_state).collect()
     }
 
     pub(super) fn filling_done(&self, node: u64) -> Change {
@@ -62,9 +62,9 @@ fn a_check_made_before_a_restart_or_damage_settles_nothing() {
     let stale = state.filling_done(2);
     state.start_node(2, 2);
     state.run(stale).unwrap();
-    assert_eq!((state.standings(2), state.held(1)[0].safe_copies), (vec![Filling], 2));
+    assert_eq!((state.replica_states(2), state.held(1)[0].safe_copies), (vec![Filling], 2));
     state.run(state.filling_done(2)).unwrap();
-    assert_eq!(state.standings(2), [Settled]);
+    assert_eq!(state.replica_states(2), [Settled]);
 }
 
 #[test]
@@ -87,9 +87,12 @@ fn the_least_loaded_live_node_replaces_a_replica_which_is_let_go_only_afterwards
     state.create("a", &[[1, 2, 3], [1, 2, 4]]);
     state.lose(3);
     state.repairs(&[5]);
-    assert_eq!([3, 5, 6].map(|node| state.standings(node)), [vec![Former], vec![], vec![Filling]]);
-    let clock = state.duties(NodeId(6)).unwrap().groups_clock;
-    assert!(clock > state.duties(NodeId(4)).unwrap().groups_clock);
+    assert_eq!(
+        [3, 5, 6].map(|node| state.replica_states(node)),
+        [vec![Former], vec![], vec![Filling]]
+    );
+    let clock = state.directives(NodeId(6)).unwrap().sets_clock;
+    assert!(clock > state.directives(NodeId(4)).unwrap().sets_clock);
     state.run(state.filling_done(6)).unwrap();
     assert!(state.held(3).is_empty() && state.unsettled.is_empty());
 }
@@ -100,10 +103,10 @@ fn an_empty_place_waits_for_a_node_and_former_replicas_stay_meanwhile() {
     state.create("a", &[[1, 2, 3]]);
     state.lose(3);
     state.run(state.filling_done(1)).unwrap();
-    assert!(state.repairs(&[]).is_empty() && state.standings(3) == [Former]);
+    assert!(state.repairs(&[]).is_empty() && state.replica_states(3) == [Former]);
     state.start_node(4, 4);
     state.repairs(&[]);
-    assert_eq!(state.standings(4), [Filling]);
+    assert_eq!(state.replica_states(4), [Filling]);
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn an_emptied_node_takes_the_places_of_its_predecessor() {
     let mut state = State::with_nodes(4);
     state.create("a", &[[1, 2, 3]]);
     state.start_node(9, 3);
-    assert_eq!([3, 9].map(|node| state.standings(node)), [[Former], [Filling]]);
+    assert_eq!([3, 9].map(|node| state.replica_states(node)), [[Former], [Filling]]);
     assert_eq!(state.incarnation(NodeId(3)), None);
 }
 
@@ -125,7 +128,7 @@ fn a_replica_that_returns_is_a_source_after_all_three_were_lost() {
     let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
     assert!(state.held(4)[0].others.contains(&returned));
     assert!(state.locate(version.cells, None).unwrap().placement.replicas(0).contains(&returned));
-    assert_eq!(state.standings(2), [Former]);
+    assert_eq!(state.replica_states(2), [Former]);
 }
 
 #[test]

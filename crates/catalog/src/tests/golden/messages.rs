@@ -146,7 +146,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
     let refusals =
         [Refusal::retry("it has no leader"), Refusal::Final(error!(Gone, "it has gone"))];
     let to_heartbeat = HeartbeatReply {
-        duties: state.duties(NodeId(1)),
+        directives: state.directives(NodeId(1)),
         established: true,
         roster: roster(state),
         token_stamp: 4,
@@ -228,7 +228,7 @@ impl Reads {
         let holdings = state.holdings(NODE, &inquiry, &[].into());
         let outlook = Outlook { copies: Some(2), spare_voters: Some(-1), nodes: 6 };
         self.add(read::Roster { since: 8 }, roster(state));
-        self.add(read::Sites { since: 8, recipe: Some(token("key")) }, facts);
+        self.add(read::Sites { since: 8, placement_key: Some(token("key")) }, facts);
         self.add(read::FindNode { name: peer(3).addr }, read::FoundNode { id: NODE, stamp: 8 });
         self.add(read::Holdings { inquiry }, holdings);
         self.add(read::Ready {}, true);

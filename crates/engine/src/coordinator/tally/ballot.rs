@@ -65,7 +65,7 @@ impl Tally {
     /// The catalog goes on hearing a node that has a single link left. So a coordinator that two
     /// others have passed the job to takes its own view for the truth.
     pub(super) fn note_missed(&mut self, members: &[Member]) {
-        let (fence, _) = self.ticket;
+        let (fence, _) = self.attempt_number;
         for (id, node) in &mut self.nodes {
             let is_heard = |member: &Member| member.peer.id == *id && member.alive;
             node.is_missed =

@@ -21,7 +21,7 @@ use self::ballot::Outline;
 use super::shards::ShardPlan;
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{Report, Sealed, ShardTask, Suspects, TaskState, Ticket},
+    wire::{AttemptNumber, Report, Sealed, ShardTask, Suspects, TaskState},
 };
 
 /// A shard with all its receipts.
@@ -59,7 +59,7 @@ impl Unfinished {
 
 /// One node's work on one shard.
 struct Attempt {
-    ticket: Ticket,
+    attempt_number: AttemptNumber,
     task: ShardTask,
     state: TaskState,
     since: Instant,
@@ -98,7 +98,7 @@ struct WorkerState {
 pub struct Tally {
     copies: usize,
     suspects: Suspects,
-    ticket: Ticket,
+    attempt_number: AttemptNumber,
     shards: BTreeMap<u32, Shard>,
     /// The shards that are short of receipts from live nodes.
     open: BTreeSet<u32>,
@@ -108,18 +108,18 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Gives each shard's task to its makers. New attempts are numbered on from `ticket`.
+    /// Gives each shard's task to its makers. New attempts are numbered on from `attempt_number`.
     pub fn new(
         copies: usize,
         suspects: Suspects,
-        ticket: Ticket,
+        attempt_number: AttemptNumber,
         plans: Vec<ShardPlan>,
         now: Instant,
     ) -> Self {
         let mut tally = Self {
             copies,
             suspects,
-            ticket,
+            attempt_number,
             shards: BTreeMap::new(),
             open: BTreeSet::new(),
             nodes: BTreeMap::new(),
@@ -169,8 +169,8 @@ impl Tally {
     }
 
     fn assign(&mut self, index: u32, peer: &Peer, task: ShardTask, now: Instant) {
-        self.ticket.1 += 1;
-        let (ticket, node) = (self.ticket, self.node(peer));
+        self.attempt_number.1 += 1;
+        let (attempt_number, node) = (self.attempt_number, self.node(peer));
         node.shards.insert(index);
         node.copies_asked += u32::from(is_copy(&task));
         let attempts = &mut self.shard(index).attempts;
@@ -179,7 +179,7 @@ impl Tally {
         let failure = earlier.and_then(|earlier| earlier.failure);
         attempts.insert(
             peer.id,
-            Attempt { ticket, task, state: TaskState::Working, since: now, failure },
+            Attempt { attempt_number, task, state: TaskState::Working, since: now, failure },
         );
     }
 
@@ -193,16 +193,18 @@ impl Tally {
         node.is_some_and(|node| node.is_down || node.returned > Some(self.last_progress))
     }
 
-    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (Ticket, ShardTask)> {
+    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (AttemptNumber, ShardTask)> {
         let attempts = self.nodes[&node]
             .shards
             .iter()
             .map(|index| (*index, &self.shards[index].attempts[&node]));
-        attempts.map(|(index, attempt)| (index, (attempt.ticket, attempt.task.clone()))).collect()
+        attempts
+            .map(|(index, attempt)| (index, (attempt.attempt_number, attempt.task.clone())))
+            .collect()
     }
 
     pub fn tasks_given(&self) -> u64 {
-        self.ticket.1
+        self.attempt_number.1
     }
 
     pub fn bricks_done(&self) -> u64 {
@@ -216,7 +218,7 @@ impl Tally {
 
     /// A report replaces all that the node said before, so receipts always cite its present incarnation.
     pub fn report(&mut self, id: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
-        let node = self.nodes.get_mut(&id).expect("the node had an order");
+        let node = self.nodes.get_mut(&id).expect("the node had an assignment");
         let bytes_written = report.counts.get(Counter::BytesWritten);
         if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
             self.last_progress = now;
@@ -231,7 +233,10 @@ impl Tally {
             let shard = self.shard(index);
             let attempt =
                 shard.attempts.get_mut(&id).expect("the node has an attempt at its shard");
-            let state = report.tasks.get(&index).filter(|(ticket, _)| *ticket >= attempt.ticket);
+            let state = report
+                .tasks
+                .get(&index)
+                .filter(|(attempt_number, _)| *attempt_number >= attempt.attempt_number);
             let state = state.map_or(TaskState::Working, |(_, state)| state.clone());
             match &state {
                 TaskState::Sealed(sealed) => {

@@ -31,8 +31,8 @@ fn tally(start: Instant) -> Tally {
 
 impl Tally {
     fn hear(&mut self, id: u64, state: TaskState) {
-        let (ticket, _) = self.tasks(NodeId(id))[&0];
-        let report = Report { tasks: [(0, (ticket, state))].into(), ..Report::default() };
+        let (attempt_number, _) = self.tasks(NodeId(id))[&0];
+        let report = Report { tasks: [(0, (attempt_number, state))].into(), ..Report::default() };
         assert!(self.report(NodeId(id), &report, self.started).is_ok());
     }
 

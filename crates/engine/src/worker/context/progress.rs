@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     chart::{Phase, Shown},
-    wire::{Report, ShardTask, TaskState, Ticket},
+    wire::{AttemptNumber, Report, ShardTask, TaskState},
     worker::plan::StagePlan,
 };
 
@@ -85,7 +85,10 @@ impl RunProgress {
 
     /// Notes an assignment, and gives the tasks in it that must be started: those that are new, and
     /// those that failed under a lower attempt number.
-    pub fn accept(&self, tasks: BTreeMap<u32, (Ticket, ShardTask)>) -> Vec<(u32, ShardTask)> {
+    pub fn accept(
+        &self,
+        tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>,
+    ) -> Vec<(u32, ShardTask)> {
         let mut to_start = Vec::new();
         self.news.send_if_modified(|news| {
             for (shard, (attempt, task)) in tasks {

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     crosscheck::Role,
-    wire::{HaloTimes, Parcel, Partial, RunId, Term, Tree},
+    wire::{EncodedCells, HaloTimes, Partial, RunId, Term, Tree},
     worker::context::Context,
 };
 
@@ -50,7 +50,7 @@ pub enum BoundaryPart {
 pub enum Answer {
     Partial(Partial),
     Boundary(Arc<Boundary>),
-    TableTiles(Arc<[Parcel]>),
+    TableTiles(Arc<[EncodedCells]>),
 }
 
 impl Question {
@@ -126,8 +126,8 @@ impl Answers {
     pub async fn table_tiles(
         &self,
         name: Digest,
-        make: BoxFuture<'static, Result<Vec<Parcel>>>,
-    ) -> Result<Arc<[Parcel]>> {
+        make: BoxFuture<'static, Result<Vec<EncodedCells>>>,
+    ) -> Result<Arc<[EncodedCells]>> {
         let make = make.map_ok(|tiles| Answer::TableTiles(tiles.into())).boxed();
         match self.get(Question::TableTiles(name), make).await? {
             Answer::TableTiles(tiles) => Ok(tiles),

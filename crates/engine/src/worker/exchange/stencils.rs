@@ -26,7 +26,7 @@ use super::{
 use crate::{
     crosscheck::{Claim, Cost, Role},
     timeouts,
-    wire::{GetHalo, HaloReply, HaloTimes, Parcel, Subject},
+    wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, Subject},
     worker::inputs::{Halo, HaloCells, Opened},
 };
 
@@ -154,7 +154,7 @@ impl<'a> StencilOperator<'a> {
             let outside =
                 || error!(Internal, "the halo asked for is not on brick {brick}'s boundary");
             let cells = boundary.cut(&region, dtype).ok_or_else(outside)?;
-            let cells = Some(Parcel::pack(dtype, &region, &cells, compress));
+            let cells = Some(EncodedCells::pack(dtype, &region, &cells, compress));
             Result::<_>::Ok(HaloReply { fingerprints, cells })
         };
         let reply = context.compute_for_exchange(cut).await?;

@@ -17,7 +17,7 @@ use halocline_store::{Brick, Buffer};
 use super::answers::Answers;
 use crate::{
     timeouts,
-    wire::{GetTiles, Kept, Named, Parcel, batches},
+    wire::{EncodedCells, GetTiles, Kept, Named, batches},
     worker::{context::Context, plan::FormulaPlan},
 };
 
@@ -45,7 +45,7 @@ impl TileSource for DiskTiles {
 struct FetchedTiles {
     dtype: DType,
     positions: Region,
-    tiles: Arc<[Parcel]>,
+    tiles: Arc<[EncodedCells]>,
 }
 
 impl TileSource for FetchedTiles {
@@ -159,7 +159,7 @@ impl Wanted {
         let Kept { cells, layout, region, located } = table;
         let shard = cells.shard(layout.shard_of(brick));
         let lacking = || error!(Internal, "the table lacks brick {brick}");
-        let &manifest = located.pages.get(&shard.index).ok_or_else(lacking)?;
+        let &manifest = located.manifests.get(&shard.index).ok_or_else(lacking)?;
         let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
         let mut part = layout.clip(brick, taken).ok_or_else(lacking)?;
         // Taking whole tiles of groups makes a year with a leap day and one without want the same part.

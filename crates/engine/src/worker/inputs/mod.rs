@@ -17,7 +17,7 @@ use halocline_store::Buffer;
 
 pub use self::{fingerprints::BrickFingerprints, opened::Opened};
 use super::{context::StoredBrick, plan::FormulaPlan};
-use crate::wire::{Fingerprints, Parcel, Partial};
+use crate::wire::{EncodedCells, Fingerprints, Partial};
 
 /// One brick of some of a formula's operators.
 pub struct BrickInputs {
@@ -71,7 +71,7 @@ pub struct Halo {
 
 pub enum HaloCells {
     /// As another node sent them.
-    Encoded(Parcel),
+    Encoded(EncodedCells),
     /// As this node made them.
     Plain(Buffer),
 }

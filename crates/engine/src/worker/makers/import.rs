@@ -13,7 +13,7 @@ use crate::{
     local::STEP_TILES,
     outside::Supply,
     timeouts,
-    wire::{GetImported, Parcel},
+    wire::{EncodedCells, GetImported},
     worker::{
         context::{Context, Made, Origin},
         reuse::Reuse,
@@ -67,7 +67,11 @@ impl ImportMaker {
     }
 
     /// Reads tiles out of the files for one of their replicas.
-    pub async fn serve_tiles(&self, tiles: Vec<Region>, taker: NodeId) -> Result<Vec<Parcel>> {
+    pub async fn serve_tiles(
+        &self,
+        tiles: Vec<Region>,
+        taker: NodeId,
+    ) -> Result<Vec<EncodedCells>> {
         self.supply().await?.tiles(tiles, taker).await
     }
 
@@ -136,7 +140,7 @@ impl ImportMaker {
 
     /// Some tiles, in order. Each reader is asked for several at once, since passing a message
     /// costs more than a compressed tile does.
-    async fn fetch(&self, supply: &Supply, tiles: &[Region]) -> Result<Vec<Parcel>> {
+    async fn fetch(&self, supply: &Supply, tiles: &[Region]) -> Result<Vec<EncodedCells>> {
         let Context { local, id, routes, resources, .. } = &*self.context;
         let (nodes, mut by_reader) = (&routes.nodes(), BTreeMap::<_, Vec<usize>>::new());
         for (place, tile) in tiles.iter().enumerate() {

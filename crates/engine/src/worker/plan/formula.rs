@@ -124,7 +124,8 @@ impl FormulaPlan {
             }
             Table::Stored(stored) => {
                 let Kept { layout, located, .. } = self.table(*stored)?;
-                let manifests = layout.shards(&taken).into_iter().map(|it| located.pages.get(&it));
+                let manifests =
+                    layout.shards(&taken).into_iter().map(|it| located.manifests.get(&it));
                 Digest::of_value(&manifests.collect::<Vec<_>>())
             }
         };
