@@ -95,6 +95,7 @@ def _surveys(
             shared.deadline = shared.now() + work.patience
             client.purge()
         found = [Violation(v.rule, f"{path.name}: {v.evidence}") for v in report.violations]
+        del report.counts["faults: miscalculate"]  # The nemesis's own log counts the real ones.
         reports.append(Report(report.counts, found))
         if not found:
             path.unlink()

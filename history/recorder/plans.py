@@ -16,6 +16,7 @@ from history.reference.windows import EDGES
 
 _PLAIN = ["cumsum"] * 3 + ["smooth"] * 3 + ["cummax", "cummin", "ffill", "bfill"]
 _GROUPS = [*PARTS, *PERIODS, *["month", "dayofyear"] * 4]
+_MOST_READ_BYTES = 64 << 20
 
 
 def dummy(array: Json, labels: Json) -> Array:
@@ -27,7 +28,7 @@ class Draft:
     """One request. It opens `other`, which is a version and its dummy, at most once."""
 
     def __init__(self, rng: random.Random, source: Array, other: tuple[Json, Array] | None) -> None:
-        self._rng, self._other = rng, other
+        self._rng, self._source, self._other = rng, source, other
         self._plan = Plan(source, (lambda _: other[1]) if other else None)
         self._steps: list[Json] = []
 
@@ -59,8 +60,17 @@ class Draft:
 
     def _push(self, step: Json) -> Json:
         self._plan.add(step)
+        self._check_growth(self._plan.last)
         self._steps.append(step)
         return {"step": len(self._steps) - 1}
+
+    def _check_growth(self, result: Array) -> None:
+        """With its empty periods, a result can be far larger than its source."""
+        source = self._source
+        require(result.cells.nbytes <= _MOST_READ_BYTES, "one read cannot return it")
+        if "t" in result.dims and "t" in source.dims[1:]:
+            before, after = (array.cells.shape[array.axis("t")] for array in (source, result))
+            require(after <= before, "only the first dimension is sure to have room to grow")
 
     def _aside(self, *steps: Json) -> Json:
         """Makes an operand, and returns to the present result."""
