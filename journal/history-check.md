@@ -221,3 +221,55 @@ The local runs were then repeated with the same seeds, and all passed. So did th
 | 12 VMs, 250 s | 1,371 commits, 113 with stand-ins; 6,363 reads |
 
 The changes to the recorder in this last pass widen the load of `test_faults.py`, and nobody but their author has reviewed them.
+
+## Rot, and a node that miscalculates
+
+The fault model came to include a node with wrong arithmetic, and the handling of damage was rewritten. The record had neither fault.
+
+| Claim | Covered by a local round |
+|---|---|
+| Promises 1, 2, 4 and 5, with two nodes dead, stalled, emptied or rolled back | Yes, as before |
+| Stored bytes may rot, and the scrub finds it within one interval | Now, by `rot`. The catalog's files are not harmed |
+| A node that miscalculates is outvoted and named, and counts as one of the two | Now, by `miscalculate`. It is one node, and always rounds upwards, so an occasional error is not tried |
+| Promise 3's "synced before the commit" | No. `kill-all` leaves the page cache, so only VMs and the simulator lose unsynced writes |
+| Nodes that are cut off, lost messages, wrong clocks | No. Those need the VMs, which were not used this time |
+| Full disks, failed writes, racks, `recover` | No. Only the cluster tests cover them |
+
+- **Rot keeps a file's modification time**, because the store records its checks and damage there. The node is paused meanwhile.
+- **The next fault waits for a whole scrub**, by `oldest_check_seconds`. Otherwise rot that nothing had read would be a third loss.
+- **Three rules make an exception, and only while a node miscalculates**: a job may count a disagreement, a resubmit is owed no reuse,
+  and that node's own replies may misreport `made_by`. A new rule says that no other node is ever a suspect.
+
+All rounds used the debug build, on 7 nodes unless the table says otherwise. No round was repeated on the same code.
+
+| Product | Seed | Faults | Calls | Commits | Result |
+|---|---|---|---|---|---|
+| fd9dffa | 31 | 9 of the usual kinds | 37,330 | 1,464 | Passed |
+| fd9dffa | 32 | 5 miscalculations, 4 with a second fault | 37,544 | 1,374 | **Failed** `number-reused` 4 times |
+| fd9dffa | 33 | 4 of rot, in 4,868 files | 38,652 | 1,622 | Passed |
+| fd9dffa | 34 | 11, with 2 miscalculations and 1 of rot | 63,556 | 2,421 | **Failed** `number-reused` 5 times |
+| fd9dffa | 36 | 6 moves, restarts and second losses | 88,748 | 3,508 | Passed |
+| fd9dffa | 35 | A sweep under 10 miscalculations | | | **The recorder crashed**. The 12 whole surveys that it kept show `number-reused` 5 times |
+| e90683b | 37 | 10 miscalculations on 5 nodes, 9 with a second fault | 57,791 | 2,296 | **Failed** `number-reused` 98 times |
+| e90683b | 35 | A sweep under 3 miscalculations and 3 of rot | | 404 | **Failed** `number-reused` 4 times, `unexpected-error` 8 times and `lost` 3 times |
+| 0b777a2 | 41 | 9 of the usual kinds | 38,233 | 1,418 | Passed |
+| 0b777a2 | 42 | 6, with 1 miscalculation and 1 of rot | 45,676 | 1,658 | **Failed** `number-reused` 8 times |
+| 0b777a2 | 35 | A sweep under 2 miscalculations and 2 of rot | | 205 | Passed |
+
+No round had a wrong cell or named a sound node, and the node that miscalculated was named every time.
+
+`number-reused` was a true finding. Steps and attributes are stored as JSON text, and a node that rounds upwards parses 0.3 as 0.30000000000000004.
+It said so in `made_by`. Trials by hand and a search of the record found three more effects, which last: an import through that node stores such an attribute
+wrongly, an export writes it wrongly, and a job that it plans may put the wrong number into its output's `history`. Submits, resubmits and an upload's labels
+were caught by the witness, and packed imports had the right cells. The product was not changed, and [the manual lists these](../docs/miscalculation.md#what-can-still-be-missed).
+The exception for `made_by` was added only then, and the records of seeds 32, 34, 37 and 42 pass with it.
+
+The sweep's other failures were the recorder's. It counted dates in nanoseconds, which end in 2262. And since a resample now keeps its empty periods, it drew results
+that were too large for one read, which it then called lost, and one that the docs say is refused. It now draws neither.
+
+### Two changed tests, read by someone else
+
+| Test | Verdict |
+|---|---|
+| `shards_that_moved_after_the_newest_surviving_log_are_found_and_old_voters_rejoin` | As strict for what it is named after. Every assertion remains, and it now proves that some shard can be found only by listing. The two survivors keep their shards, so it no longer recovers from voters whose whole disks are old |
+| `pause` in the Python tests of a stalled node and of an interrupt | Stricter. The node is known to have stopped before the call, and no limit changed. The interrupt test now also checks that the buffer is released and never written |
