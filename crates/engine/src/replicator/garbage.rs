@@ -67,7 +67,7 @@ impl Replicator {
     ) -> Result<Sorted> {
         let (replicator, holdings) = (self.clone(), holdings.clone());
         let sorting = self.local.store.blocking(move |_| {
-            let Holdings { sets: sets, only, running, reusable, next_job, .. } = holdings;
+            let Holdings { sets, only, running, reusable, next_job, .. } = holdings;
             let listed = sets.into_iter().flat_map(|set| set.shards);
             let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
             let space = replicator.local.platform.disk.space()?;
