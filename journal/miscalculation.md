@@ -59,3 +59,34 @@ old coordinator could then delete the new ones.
   once the catalog's leader has missed that node too. That takes 1.5 s on a small cluster, and by calculation 15 s on 1,000 nodes, when two replicas of one shard die together.
 - **Forty tries at a witness** seemed a harmless bound. Each took five seconds of silence, so a muted coordinator's own tasks looked busy for ten minutes, and it never resigned
   (one seed of 400). The bound is now four seconds.
+- **"The leader's word is enough to give a witness up."** With one replica down and a broken link between the other two, the leader still heard both, no value could be
+  witnessed, and the job failed. That is two faults and no miscalculation, so the check had cost availability (1 seed of 400, and 3 of 400 with a flawed node). The author now asks
+  through four go-betweens, and gives a witness up when two of them cannot ping it. This replaced the four-second bound. A job's third coordinator trusts its own view of who is down.
+- **"If the balance is zero, the outvoted replica was wrong."** It may be the only one that was given a wrong total (1 seed of 400). A loser whose balance differs from the
+  winners' now starts the job again with every total checked, and is not named.
+
+After those two changes, seeds 0 to 399 pass with a flawed node. Seeds 0 to 399 without one passed after the first, and were not run again after the second.
+
+## What it costs
+
+1aea7a8 against 58d9420, in turn on twelve two-core VMs with uncapped disks, on `deep`. That commit has all of the day's fixes to the engine but the go-betweens and the witness
+for plans. The first four rows are cold, and 0.5% of their cells were checked.
+
+| Job | Seconds before | Seconds after | CPU ms a GiB, medians | Copies read |
+|---|---|---|---|---|
+| cumsum | 6.26, 5.51, 5.60 | 6.26, 5.95, 6.33 | 1,936 to 1,882 | 3.01, the same |
+| ffill | 6.43, 5.67, 6.30 | 6.29, 6.42, 7.33 | 1,679 to 1,720 | 3.01, the same |
+| cummax | 4.10, 4.42, 4.31 | 5.02, 4.77, 5.07 | 1,394 to 1,427 | 3.01, the same |
+| smooth | 17.15, 17.72, 17.91 | 18.39, 18.49, 18.48 | 4,965 to 5,093 | 7.47 to 7.98 |
+| cumsum, with the new build first | 6.09, 5.83, 5.82 | 5.84, 5.75, 5.99 | 1,820 to 1,837 | |
+| cummax, with the new build first | 4.74, 4.33, 4.23 | 4.34, 4.66, 4.73 | 1,418 to 1,417 | |
+| mean over time, not evicted or checked | 1.53, 1.64, 1.88 | 2.01, 2.45, 2.58 | | 11% more bytes |
+| cumsum along longitude, the same | 17.29, 16.75, 17.67 | 16.48, 18.11, 17.95 | | The same |
+
+The scans along time make their carries locally and ask no witness. Their CPU is unchanged, and part of the gap in time went when the order was swapped; cummax stayed 8% slower,
+which is not explained. Smoothing pays 4%. **A mean pays about half as much again**, far more than its 11% of extra reading. It made 1,150 checks and sent 331 MiB in place of 176,
+since the witness of each sum fetches its operands too. That is the first thing to try to cut.
+
+Small jobs' p95 at five a second was 197 and 129 ms before and 143 ms after on the idle cluster. Beside a cumsum it was 138 to 205 ms before, and 163 to 231 ms after.
+
+The four jobs also ran on `ostia_monthly.nc` on those VMs. `ffill`, `cummax` and `smooth` equalled NumPy's results exactly, and `cumsum` was within 6e-8 of a float64 sum.
