@@ -262,7 +262,13 @@ No round had a wrong cell or named a sound node, and the node that miscalculated
 It said so in `made_by`. Trials by hand and a search of the record found three more effects, which last: an import through that node stores such an attribute
 wrongly, an export writes it wrongly, and a job that it plans may put the wrong number into its output's `history`. Submits, resubmits and an upload's labels
 were caught by the witness, and packed imports had the right cells. The product was not changed, and [the manual lists these](../docs/miscalculation.md#what-can-still-be-missed).
-The exception for `made_by` was added only then, and the records of seeds 32, 34, 37 and 42 pass with it.
+We then excused `made_by` in the checker (7c9cf76), and the records of seeds 32, 34, 37 and 42 passed. That was a mistake, and a review by someone else rejected it.
+The test was right, since a miscalculating node is inside the fault model, and the excuse ignored all of `made_by`, including its source and its integers.
+It is removed, so **those records fail until the product is fixed**. The fix must cover the three lasting effects too: pass stored JSON on unparsed, and have a witness
+check what an import or an export parses.
+
+The same review accepted the excuse for disagreements. It found the one for reuse too wide: no reuse is owed across any miscalculation, but the product drops
+earlier work only when a node is named. That is not narrowed yet, it has no planted test, and promise 5 does not mention it.
 
 The sweep's other failures were the recorder's. It counted dates in nanoseconds, which end in 2262. And since a resample now keeps its empty periods, it drew results
 that were too large for one read, which it then called lost, and one that the docs say is refused. It now draws neither.

@@ -96,11 +96,6 @@ class Ledger:
         overlapping = (fault for fault in self.faults if fault.start <= end and start <= fault.end)
         return [fault for fault in overlapping if fault.args["kind"] == "miscalculate"]
 
-    def may_be_miscalculated(self, call: Call) -> bool:
-        """Whether the node that answered was miscalculating. A fault with no URL may be on any."""
-        faults = self.miscalculations(call.start, call.end)
-        return any(fault.args["url"] in ("", call.node) for fault in faults)
-
     def ending(self, job: int) -> tuple[Call, Json]:
         """The first sighting of a job's outcome, or the last one if it never ended."""
         seen = self.sightings[job]

@@ -50,16 +50,8 @@ def _shown(ledger: Ledger, call: Call) -> Iterator[Violation]:
             yield Violation("uncommitted-visible", f"no job had committed {key}: {call}")
         elif ledger.surely_purged(key, call.start):
             yield Violation("purged-visible", f"{key} had been purged: {call}")
-        elif _has_changed(ledger, call, array, commit.job):
+        elif any(array[field] != commit.job["result"][field] for field in array.keys() & _FIXED):
             yield Violation("number-reused", f"{commit.job['result']} became {array}: {call}")
-
-
-def _has_changed(ledger: Ledger, call: Call, array: Json, job: Json) -> bool:
-    """A node that miscalculates may misread the numbers in the steps that it describes."""
-    changed = {field for field in array.keys() & _FIXED if array[field] != job["result"][field]}
-    if changed and any(map(ledger.may_be_miscalculated, [call, ledger.ending(job["id"])[0]])):
-        changed.discard("made_by")
-    return bool(changed)
 
 
 def _listed(ledger: Ledger, call: Call) -> Iterator[Violation]:

@@ -105,13 +105,3 @@ def test_a_sound_node_that_is_named(calls: list[Call]) -> None:
     assert broken(calls) == {"wrongly-suspected"}
     for url, rules in [(named["url"], set()), (other["url"], {"wrongly-suspected"})]:
         assert broken([*calls, miscalculation(url, status.start, status.end)]) == rules
-
-
-def test_only_the_node_that_miscalculates_may_misdescribe_steps(calls: list[Call]) -> None:
-    opened = last(calls, "open", name=LESS)
-    opened.reply["made_by"]["steps"][-1]["window"] += 1
-    fault = miscalculation(opened.node, opened.start, opened.end)
-    assert broken([*calls, fault]) == set()
-    assert broken([*calls, miscalculation("another", fault.start, fault.end)]) == {"number-reused"}
-    opened.reply["shape"][0] += 1
-    assert "number-reused" in broken([*calls, fault])
