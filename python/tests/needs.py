@@ -2,8 +2,8 @@
 
 A test declares a need by using the fixture of that name, or with a `needs` mark. If the need is not
 met, the test is left out, and the end of the report says so. With `CI=true` it runs anyway, and so
-fails, unless the need is not `required_in_ci`. No test may skip itself. Run as a program, this file
-prints what would be left out.
+fails, unless the need is not `required_in_ci`. No test may skip itself, but one that shows a known
+issue may be marked `xfail`. Run as a program, this file prints what would be left out.
 """
 
 import os
@@ -132,7 +132,9 @@ Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)
 
 
 def _refuse_skip(report: Report) -> Report:
-    if report.skipped:
+    # pytest reports an expected failure as skipped. One that did not run says so in its reason.
+    reason = getattr(report, "wasxfail", None)
+    if report.skipped and (reason is None or reason.startswith("[NOTRUN]")):
         report.outcome = "failed"
         report.longrepr = f"a test may not skip; declare its need in needs.py: {report.longrepr}"
         # pytest does not count a failure that still bears this attribute.
