@@ -89,7 +89,8 @@ impl Gateway {
             tokio::spawn(async move {
                 let RunningExport { news, asked } = &*running;
                 let writing = async {
-                    let ended = gateway.write_store(&engine, export, labels, news).await;
+                    let writing = gateway.write_store(&engine, export, labels, news);
+                    let ended = halocline_core::panics::contain(writing).await.flatten();
                     news.send_modify(|news| *news = ended);
                     std::future::pending().await
                 };

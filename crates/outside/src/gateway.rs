@@ -1,10 +1,10 @@
 //! A node's way to its locations: the threads that read and write there, and the engine's view.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{panic::resume_unwind, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::Result;
+use halocline_core::{Result, panics};
 use halocline_engine::{Chore, Intake, Outside};
 use halocline_formats::{Question, files::Files};
 use serde::{Deserialize, Serialize};
@@ -94,8 +94,9 @@ impl Gateway {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
         let (gateway, runtime) = (self.clone(), self.threads.0.as_ref().expect("it is in use"));
-        let task = runtime.spawn_blocking(move || work(&gateway));
-        task.map(|result| result.expect("a blocking task panicked")).boxed()
+        let task = runtime.spawn_blocking(panics::inherit(move || work(&gateway)));
+        task.map(|result| result.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic())))
+            .boxed()
     }
 }
 

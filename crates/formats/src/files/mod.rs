@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::{Error, ErrorKind};
 pub use local::{LocalFile, LocalFiles, if_there};
-pub use panics::{is_parsing, survive};
+pub use panics::is_parsing;
 pub(crate) use pattern::expand;
 pub(crate) use pinned::{Pinned, Pins};
 
