@@ -8,6 +8,7 @@ mod links;
 mod messages;
 mod miscalculation;
 mod moves;
+mod panics;
 mod repairs;
 mod retries;
 mod rot;
