@@ -4,6 +4,7 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use halocline_core::{Digest, Result, ensure, error};
 use halocline_platform::{Access, Disk, File};
 use serde::{Serialize, de::DeserializeOwned};
@@ -105,9 +106,14 @@ pub(crate) fn save(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::
 }
 
 pub(crate) fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
-    let Some(bytes) = read(disk, name)? else { return Ok(None) };
+    load_bytes(disk, name)?.map(|body| decode(&body)).transpose()
+}
+
+/// What follows a file's header and hash, if the file exists.
+pub(crate) fn load_bytes(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
+    let Some(bytes) = read(disk, name)?.map(Bytes::from) else { return Ok(None) };
     match bytes.split_first_chunk() {
-        Some((hash, body)) if Digest(*hash) == Digest::of(body) => decode(body).map(Some),
+        Some((hash, body)) if Digest(*hash) == Digest::of(body) => Ok(Some(bytes.slice_ref(body))),
         _ => Err(damaged(name)),
     }
 }

@@ -165,7 +165,7 @@ pub const UNNAMED_RESULT_MS: u64 = 15 * MINUTE_MS;
 /// The longest that a committed job's earlier stages are kept for jobs with the same first steps.
 pub const VARIANT_WORK_MS: u64 = HOUR_MS;
 /// How long labels are kept while no job or version refers to them.
-pub const UNUSED_LABELS_MS: u64 = HOUR_MS;
+pub const UNUSED_LABELS_MS: u64 = 10 * MINUTE_MS;
 /// How long an upload may take.
 pub const UPLOAD_MS: u64 = DAY_MS;
 /// How long the removal of an expired name is put off, each time that a job is writing it.

@@ -233,6 +233,9 @@ impl Voter {
                 encode(&raft.handle_transfer_leader(ask).await.map_err(Refusal::retry)?)
             }
             Message::Snapshot(part) => encode(&self.receive(part).await?),
+            Message::MakeRoom { bytes } => {
+                encode(&self.log.make_room(bytes).await.map_err(Error::from)?)
+            }
             Message::Survey { fence } => encode(&self.report(fence).await?),
         })
     }

@@ -3,6 +3,7 @@
 
 mod background;
 mod dates;
+mod door;
 mod health;
 mod heartbeats;
 mod liveness;

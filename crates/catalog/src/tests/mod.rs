@@ -4,6 +4,7 @@ mod access;
 mod calls;
 mod chaos;
 mod crowds;
+mod door;
 pub(crate) mod fixtures;
 mod founding;
 mod golden;

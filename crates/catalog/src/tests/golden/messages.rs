@@ -128,6 +128,7 @@ fn voter_messages() -> Vec<Message> {
         Message::Snapshot(SnapshotPart { vote, meta, hash, offset: 0, bytes: PIECE, last: true }),
         Message::Transfer(TransferLeaderRequest::new(vote, 2, last)),
         Message::Survey { fence: Some(3) },
+        Message::MakeRoom { bytes: 4096 },
     ]
 }
 
@@ -213,7 +214,8 @@ impl Reads {
         self.add(read::LocateRecent { cells, shards: vec![0, 1] }, located);
         self.add(read::LabelPiece { hash: token("piece") }, PIECE);
         self.add(read::Job { id }, Arc::clone(job));
-        self.add(read::Jobs { filter: JobFilter::default() }, state.jobs().cloned().collect());
+        let filter = JobFilter { limit: 100, ..JobFilter::default() };
+        self.add(read::Jobs { filter: filter.clone() }, filter.apply(state.jobs()));
         self.add(read::Submitter { job: id }, "ann".into());
     }
 
@@ -240,14 +242,14 @@ impl Reads {
     fn add_access_and_space(&mut self, state: &State) {
         let tokens = Some(state.tokens(token("admin")));
         let filter = ShareFilter::default();
-        let shares = state.find_shares(&filter);
+        let shares = state.shares_after(&filter, None).collect();
         let version = state.open("sst", None).unwrap().clone();
         let usage = state.usage_of("mean", 0).unwrap();
         let page = UsageListing { names: vec![usage.clone()], has_more: false };
         let pruning = Pruning { scope: Scope::All, keep: 0 };
         let pruned = state.rehearse(&user("admin"), &pruning).unwrap();
         self.add(read::Tokens { known: 0 }, read::TokenUpdate { stamp: 4, tokens });
-        self.add(read::Shares { filter }, ShareList { clock_ms: 1000, shares });
+        self.add(read::Shares { filter, after: None }, ShareList { clock_ms: 1000, shares });
         self.add(read::Shared { key: SHARE }, SharedVersion { user: "ann".into(), version });
         self.add(read::Usage {}, state.usage(Disks::default()));
         self.add(read::UsageOf { name: "mean".into() }, usage);
