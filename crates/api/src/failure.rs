@@ -2,10 +2,12 @@
 
 use axum::{
     Json,
+    extract::Request,
     http::{HeaderValue, StatusCode, header},
+    middleware::Next,
     response::{IntoResponse, Response},
 };
-use halocline_core::{Error, ErrorKind};
+use halocline_core::{Error, ErrorKind, panics};
 
 use crate::model;
 
@@ -15,6 +17,11 @@ pub type Reply<T> = Result<T, Failure>;
 /// An error that a handler can return. Its body is a [`model::Failure`].
 #[derive(Debug)]
 pub struct Failure(Error);
+
+/// Makes a panic the failure of its own request. A client would take it from node to node.
+pub async fn contain(request: Request, next: Next) -> Reply<Response> {
+    Ok(panics::contain(next.run(request)).await?)
+}
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {

@@ -21,9 +21,10 @@ mod sessions;
 mod synthetic;
 mod unread;
 
-use std::sync::Arc;
+use std::{panic::resume_unwind, sync::Arc};
 
 use halocline_catalog::Catalog;
+use halocline_core::panics;
 use halocline_engine::Engine;
 use halocline_outside::Gateway;
 pub use halocline_protocol::model;
@@ -51,5 +52,6 @@ impl Api {
 
 /// Runs work that grows with a body or with labels, off the async threads.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work).await.expect("a blocking task panicked")
+    let task = tokio::task::spawn_blocking(panics::inherit(work));
+    task.await.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic()))
 }

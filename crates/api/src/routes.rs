@@ -39,7 +39,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Api, failure::Failure, gate, model, monitor, unread};
+use crate::{
+    Api,
+    failure::{self, Failure},
+    gate, model, monitor, unread,
+};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Halocline"), components(schemas(model::Failure)), security(("token" = [])))]
@@ -114,6 +118,7 @@ pub fn router(api: Api) -> Router {
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(unread::Inputs::of(&description)))
         .layer(Extension(complete(description)))
+        .layer(middleware::from_fn(failure::contain))
         .layer(middleware::from_fn_with_state(api.clone(), monitor::record))
         .with_state(api)
 }

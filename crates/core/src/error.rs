@@ -8,6 +8,9 @@ use std::{fmt, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+/// The longest message. Messages quote what users sent, and the catalog keeps thousands of them.
+const MESSAGE_TEXT_BYTES: usize = 4096;
+
 /// What went wrong, chosen by what the caller should do about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -54,7 +57,12 @@ pub struct Error {
 impl Error {
     /// An error with no source. [`error!`](crate::error) is shorter when the kind is fixed.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), is_final: false, source: None }
+        Self {
+            kind,
+            message: clip(message.into(), MESSAGE_TEXT_BYTES),
+            is_final: false,
+            source: None,
+        }
     }
 
     /// This error, with the failure that caused it.
@@ -66,7 +74,7 @@ impl Error {
     /// This error with another message, which usually quotes the old one and says where it arose.
     #[must_use]
     pub fn reworded(self, reword: impl FnOnce(&str) -> String) -> Self {
-        Self { message: reword(&self.message), ..self }
+        Self { message: clip(reword(&self.message), MESSAGE_TEXT_BYTES), ..self }
     }
 
     /// This error, marked as not [retryable](Self::is_retryable) whatever its kind. Use it when a
@@ -94,6 +102,18 @@ impl Error {
         }
         text
     }
+}
+
+/// Leaves out the middle of a text that has more than `most` bytes. A message's start gives the
+/// cause, and its end the remedy.
+pub fn clip(text: String, most: usize) -> String {
+    const GAP: &str = " ... ";
+    if text.len() <= most {
+        return text;
+    }
+    let half = (most - GAP.len()) / 2;
+    let head = &text[..text.floor_char_boundary(half)];
+    [head, GAP, &text[text.ceil_char_boundary(text.len() - half)..]].concat()
 }
 
 /// The source is left out, so that an error equals its copy on another node.
@@ -174,6 +194,17 @@ mod tests {
 
         let copy: Error = postcard::from_bytes(&postcard::to_stdvec(&error).unwrap()).unwrap();
         assert_eq!((&copy, copy.with_sources()), (&error, error.to_string()));
+    }
+
+    #[test]
+    fn a_long_quotation_loses_its_middle() {
+        let long = "é".repeat(1 << 20);
+        let made = error!(Invalid, "no dimension {long}; choose another");
+        let reworded = made.clone().reworded(|it| format!("no dimension {long} in {it}"));
+        for Error { message, .. } in [made, reworded] {
+            assert!(message.len() <= MESSAGE_TEXT_BYTES);
+            assert!(message.starts_with("no dimension é") && message.ends_with("; choose another"));
+        }
     }
 
     #[test]

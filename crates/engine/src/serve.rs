@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{NodeId, Result, ensure};
+use halocline_core::{NodeId, Result, ensure, panics};
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
@@ -15,10 +15,15 @@ use crate::{
 impl Handler for Engine {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
         if channel == Channel::Catalog {
-            return self.local.catalog.handle(channel, request);
+            // A node's calls to itself run within their caller, which may be contained.
+            return panics::vital(self.local.catalog.handle(channel, request)).boxed();
         }
         let engine = self.clone();
-        async move { engine.answer(request).await.unwrap_or_else(|error| encode(&Err::<(), _>(error))) }.boxed()
+        async move {
+            let answer = panics::contain(engine.answer(request)).await.flatten();
+            answer.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
+        }
+        .boxed()
     }
 }
 

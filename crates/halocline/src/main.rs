@@ -9,9 +9,8 @@ fn main() -> std::process::ExitCode {
     halocline::cli::main()
 }
 
-/// A broken invariant stops the node, which the cluster survives. A half-alive node is worse. But a
-/// file that breaks its parser, or a plan that breaks the planner, would stop every node in turn,
-/// so that fails only its own request.
+/// A broken invariant stops the node, unless it belongs to one request, job or file. See
+/// [`halocline_core::panics`].
 fn stop_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use halocline_core::panics;
 use tokio::{sync::oneshot, time::sleep};
 
 use crate::{Before, Priority, PriorityWindow, Share, priority::pauses};
@@ -85,7 +86,7 @@ where
     T: Send + 'static,
     F: FnOnce() -> T + Send + 'static,
 {
-    let (sender, receiver) = oneshot::channel();
+    let ((sender, receiver), work) = (oneshot::channel(), panics::inherit(work));
     let task = Box::new(move || drop(sender.send(catch_unwind(AssertUnwindSafe(work)))));
     let result = async {
         match receiver.await {

@@ -139,6 +139,7 @@ impl Cluster {
         loop {
             let span = info_span!("script", at = ?self.now());
             if let Some(result) = span.in_scope(|| script.as_mut().now_or_never()) {
+                assert_eq!(halocline_core::panics::take_count(), 0, "a node contained a panic");
                 return result;
             }
             self.step();

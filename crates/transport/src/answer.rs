@@ -61,15 +61,13 @@ impl Answerer {
     }
 
     async fn reply(self: Arc<Self>, call: u64, channel: Channel, request: Bytes) {
-        let work = async {
-            let reply = self.handler.handle(channel, request).await;
-            assert!(reply.len() <= MESSAGE_BYTES, "a reply of {} bytes is too large", reply.len());
-            reply
-        };
+        let work = async { self.handler.handle(channel, request).await };
+        // A handler that panics, or whose reply could not be sent, leaves its call cancelled.
         let reply = AssertUnwindSafe(work).catch_unwind().await;
+        let reply = reply.ok().filter(|reply| reply.len() <= MESSAGE_BYTES);
         self.link.update(|state| match (state.calls.remove(&call), reply) {
-            (Some(_), Ok(body)) => state.outbox.push(Message { kind: Kind::Reply, call, body }),
-            (Some(_), Err(_)) => state.outbox.cancel(call),
+            (Some(_), Some(body)) => state.outbox.push(Message { kind: Kind::Reply, call, body }),
+            (Some(_), None) => state.outbox.cancel(call),
             (None, _) => {}
         });
     }

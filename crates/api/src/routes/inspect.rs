@@ -3,7 +3,8 @@
 use std::time::SystemTime;
 
 use axum::{Json, extract::State};
-use halocline_core::{JobId, error};
+use halocline_catalog::Submission;
+use halocline_core::{JobId, Stage, error};
 use halocline_engine::{Chart, Inspection, Phase};
 
 use crate::{
@@ -32,9 +33,25 @@ pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<B
         Phase::Reused => 'r',
         Phase::Failed => 'f',
     };
-    let dims = job.submission.program.output.dims.clone();
+    let dims = dims_of(&api, &job.submission, progress.stage as usize).await;
     let (job, phases) = (present::job(job, progress)?, phases.into_iter().map(letter).collect());
     Ok(Json(Bricks { state: job.state, progress: job.progress, dims, shape, phases }))
+}
+
+/// The dimensions of a stage's grid. An earlier stage may be on another source's than the output.
+async fn dims_of(api: &Api, job: &Submission, stage: usize) -> Vec<String> {
+    let grid = |stage: &Stage| stage.formula().map(|formula| formula.grid);
+    let stages = &job.program.stages;
+    let Some(own) = grid(&stages[stage]).filter(|&own| Some(own) != stages.last().and_then(grid))
+    else {
+        return job.program.output.dims.clone();
+    };
+    let source = &job.input.sources()[own];
+    match api.catalog().open(&source.name, Some(source.number)).await {
+        Ok(version) => version.schema.dims,
+        // A job goes on reading a source that has been purged.
+        Err(_) => (0..source.region.rank()).map(|axis| format!("dim_{axis}")).collect(),
+    }
 }
 
 /// Where a job's time went: queued, in each stage and phase, and on its slowest nodes.

@@ -130,19 +130,12 @@ async fn prepare_on(
     let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
     let plan = move || {
-        let calculation = contain(|| halocline_planner::plan(&sources, &steps, copies))?;
+        let calculation = halocline_planner::plan(&sources, &steps, copies)?;
         let Calculation { formulas, output, labels, .. } = &calculation;
         let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
         Ok((Prepared { versions, steps, calculation, sources }, hash))
     };
     if is_quick { plan() } else { blocking(plan).await }
-}
-
-/// A client tries node after node, so a plan that stopped one would stop them all.
-fn contain<T>(plan: impl FnOnce() -> Result<T>) -> Result<T> {
-    halocline_formats::files::survive(plan).map_err(|cause| {
-        error!(Internal, "these steps broke the planner, which is a bug in Halocline: {cause}")
-    })?
 }
 
 async fn source(api: &Api, version: &Version, with_labels: bool) -> Result<Source> {
@@ -206,7 +199,7 @@ impl Prepared {
 /// The answer to `POST /v1/plan`, and its hash.
 async fn answer(prepared: Prepared, detail: Detail) -> Result<(Planned, Digest)> {
     blocking(move || {
-        let planned = contain(|| prepared.answer(&detail))?;
+        let planned = prepared.answer(&detail)?;
         let hash = hash_as_json(&planned);
         Ok((planned, hash))
     })
@@ -250,15 +243,4 @@ pub async fn plan(
     };
     let (planned, _room) = task.confirm(&api, own).await?;
     Ok(Json(planned))
-}
-
-#[cfg(test)]
-mod tests {
-    use halocline_formats::files::is_parsing;
-
-    #[test]
-    fn a_panic_of_the_planner_is_a_refusal() {
-        let refusal = super::contain::<()>(|| panic!("the node goes on: {}", is_parsing()));
-        assert!(refusal.unwrap_err().message.ends_with("the node goes on: true"));
-    }
 }

@@ -2,7 +2,9 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, User};
-use halocline_core::{Attrs, BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits};
+use halocline_core::{
+    Attrs, BrickId, Digest, JobId, Op, Packing, Result, check_name, ensure, error, limits, panics,
+};
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -47,6 +49,7 @@ pub async fn create_upload(
         overwrite,
         ttl,
     } = upload;
+    check_name(&output)?;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let (texts, hash, labels) = blocking(move || -> Result<_> {
@@ -183,9 +186,11 @@ pub async fn finish_upload(
         None => finishing.await?,
         Some(wait) => {
             // As a task of its own, the work goes on once the wait is over.
-            let waited = timeout(Wait { wait }.duration(), tokio::spawn(finishing)).await;
+            let waited =
+                timeout(Wait { wait }.duration(), tokio::spawn(panics::contain(finishing))).await;
             if let Ok(outcome) = waited {
-                outcome.map_err(|cause| error!(Unavailable, "the upload stopped: {cause}"))??;
+                outcome
+                    .map_err(|cause| error!(Unavailable, "the upload stopped: {cause}"))???;
             }
         }
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_core::{Digest, ErrorKind, Field, Result, Schema, ensure};
+use halocline_core::{Digest, ErrorKind, Field, Result, Schema, ensure, panics};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -115,7 +115,7 @@ async fn answer(api: &Api, question: &[u8]) -> Result<Digest> {
         Unavailable,
         "node {addr} runs {RELEASE}, and cannot check {release}"
     );
-    match postcard::from_bytes::<Task>(task)?.repeat(api).await {
+    match panics::contain(postcard::from_bytes::<Task>(task)?.repeat(api)).await.flatten() {
         // To refuse what the other node accepted is a result too, and counts as a vote.
         Err(refusal) if matches!(refusal.kind, ErrorKind::Invalid | ErrorKind::Internal) => {
             Ok(Digest::of(refusal.message.as_bytes()))

@@ -8,14 +8,14 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
-use halocline_core::{Counters, JobId, Peer, Result};
+use halocline_core::{Counters, ErrorKind, JobId, Peer, Result};
 use halocline_platform::Account;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     local::{LocalNode, errand},
     timeouts,
-    wire::{Assignment, Forward, Heard, Release},
+    wire::{Assignment, Forward, Heard, Release, Report, TaskState},
 };
 
 /// Sends a coordinator's messages to its workers, and forwards those of other coordinators.
@@ -98,11 +98,19 @@ impl FanOut {
         account: &Account,
     ) -> Heard {
         let (peers, hold) = (&self.local.peers, assignment.hold);
+        let attempts =
+            Vec::from_iter(assignment.tasks.iter().map(|(&shard, task)| (shard, task.0)));
         tokio::select! {
             biased;
             reply = peers.send(&peer, assignment, Some(account)) => match reply {
                 Ok(Some(report)) => Heard::Report(report.into()),
                 Ok(None) => Heard::Forgotten,
+                // Any other node would meet the same bug, so its tasks have failed for good.
+                Err(error) if error.kind == ErrorKind::Internal && !attempts.is_empty() => {
+                    let failed = TaskState::Failed { error, unfinished: Vec::new() };
+                    let tasks = attempts.into_iter().map(|(shard, it)| (shard, (it, failed.clone())));
+                    Heard::Report(Report { tasks: tasks.collect(), ..Report::default() }.into())
+                }
                 Err(_) => Heard::Down,
             },
             () = sleep(hold).then(|()| peers.silence(&peer, max_silence)) => Heard::Down,

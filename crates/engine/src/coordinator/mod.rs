@@ -34,8 +34,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub use edit::Edit;
 pub(crate) use fan_out::FanOut;
-use halocline_catalog::{Job, JobState, Located};
-use halocline_core::{Counter, Counters, JobId, Op};
+use halocline_catalog::{Job, JobState, Located, Outcome, Stats, Verdict};
+use halocline_core::{Counter, Counters, Error, ErrorKind, JobId, Op, Region, panics};
 pub(crate) use job::{InitialState, lost_part};
 use parking_lot::Mutex;
 pub use submit::{Request, Work};
@@ -81,10 +81,18 @@ impl Coordinator {
 
     async fn drive(self, job: Job, initial: InitialState, observers: Observers) {
         let (id, fence) = (job.id, job.fence);
+        let output = &job.submission.program.output;
+        let chunks = output.chunks_of(&output.region);
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
+        let driving = async {
+            match panics::contain(driver.run()).await {
+                Ok(ending) => ending,
+                Err(bug) => self.give_up(id, fence, bug, chunks).await,
+            }
+        };
         let ending = tokio::select! {
             biased;
-            ending = driver.run() => ending,
+            ending = driving => ending,
             ending = self.dismissal(id, fence) => ending,
         };
         match ending {
@@ -96,6 +104,18 @@ impl Coordinator {
             Ending::TakenOver => {}
         }
         self.jobs.lock().retain(|&job, handle| job != id || handle.fence() != fence);
+    }
+
+    /// Fails a job whose driver can no longer be trusted, with all its `chunks` unfinished.
+    async fn give_up(&self, id: JobId, fence: u64, error: Error, chunks: Region) -> Ending {
+        let outcome = Outcome::Fail { error, unfinished: vec![chunks] };
+        loop {
+            match self.local.catalog.finish(id, fence, outcome.clone(), Stats::default()).await {
+                Ok(Verdict::Ended(job)) => return Ending::Ended(job),
+                Ok(Verdict::Stale(_) | Verdict::Fenced) => return Ending::TakenOver,
+                Err(_) => sleep(timeouts::JOB_POLL).await,
+            }
+        }
     }
 
     /// Counts and logs the end of a job that this node coordinated.
@@ -133,6 +153,8 @@ impl Coordinator {
             match self.local.catalog.job(id).await {
                 Ok(job) if job.state != JobState::Running => return Ending::Ended(Box::new(job)),
                 Ok(job) if job.fence != fence => return Ending::TakenOver,
+                // It ended, and so many have ended since that its record has been dropped.
+                Err(cause) if cause.kind == ErrorKind::Gone => return Ending::TakenOver,
                 _ => {}
             }
         }

@@ -170,11 +170,14 @@ impl Polling<'_> {
     fn show(&mut self, Look { wants_chart, reply }: Look) {
         let StageDriver { local, job, observers, costs, .. } = &mut self.driver;
         let chart = (wants_chart && observers.is_watched()).then(|| {
-            let stage = &job.submission.program.stages[self.run.stage.index as usize];
+            let index = self.run.stage.index as usize;
             let live = self.polls.keys().filter(|&&node| !self.tally.is_down(node));
             let reports = live.filter_map(|&node| costs.reports.get(&(self.run, node)));
             let phases = reports.flat_map(|report| report.phases.iter().copied());
-            let shown = Shown::of(&job.submission.layout, &stage.output);
+            let shown = Shown::of(
+                job.submission.layout_of(index),
+                &job.submission.program.stages[index].output,
+            );
             Chart::of_reports(shown, local.catalog.copies(), phases)
         });
         let stats = costs.so_far(&job.submission);

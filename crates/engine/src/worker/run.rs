@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use halocline_core::{BrickId, Counters, Result, ShardId};
+use halocline_core::{BrickId, Counters, Result, ShardId, panics};
 use tokio::{
     sync::{Notify, OnceCell},
     time::timeout,
@@ -67,12 +67,18 @@ impl Run {
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask) {
         let Context { local, resources, progress, .. } = &*self.context;
         let _window = local.workers().window_for(resources.output_account().priority());
-        let sealed = match task {
-            ShardTask::Compute | ShardTask::Generate => self.make_shard(shard).await,
-            ShardTask::Gather(manifest) => self.copier.collect_upload(shard, &manifest).await,
-            ShardTask::Copy { sealed, from } => self.copier.copy_shard(shard, sealed, &from).await,
+        let sealing = async {
+            let sealed = match task {
+                ShardTask::Compute | ShardTask::Generate => self.make_shard(shard).await,
+                ShardTask::Gather(manifest) => self.copier.collect_upload(shard, &manifest).await,
+                ShardTask::Copy { sealed, from } => {
+                    self.copier.copy_shard(shard, sealed, &from).await
+                }
+            };
+            local.platform.host.reached("shard.before_receipt");
+            sealed
         };
-        local.platform.host.reached("shard.before_receipt");
+        let sealed = panics::contain(sealing).await.unwrap_or_else(|bug| Err(bug.into()));
         let state = match sealed {
             Ok(sealed) => TaskState::Sealed(sealed),
             Err(Shortfall { error, unfinished }) => TaskState::Failed { error, unfinished },

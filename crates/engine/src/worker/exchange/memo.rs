@@ -13,7 +13,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use halocline_core::{Result, error};
+use halocline_core::{Result, error, panics};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -70,6 +70,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         let (shared, capacity, stop, made_key) =
             (self.table.clone(), self.capacity, stop.clone(), key.clone());
         let task = tokio::spawn(async move {
+            let make = panics::contain(make).map(Result::flatten);
             let made = stop.run_until_cancelled(make).await.filter(|_| !stop.is_cancelled());
             let made = made.unwrap_or_else(|| Err(stopped()));
             let bytes = match &made {
@@ -133,5 +134,12 @@ mod tests {
         assert_eq!(get(0, Ok(1)).await.unwrap(), 1);
         get(1, Err(error!(Invalid, "a cell does not fit"))).await.unwrap_err();
         assert_eq!(get(1, Ok(1)).await.unwrap_err().kind, halocline_core::ErrorKind::Invalid);
+    }
+
+    #[tokio::test]
+    async fn a_panic_is_a_failure_that_nobody_retries() {
+        let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
+        let made = memo.get((0, 0), &stop, async { panic!("a bug") }.boxed()).0.await;
+        assert_eq!(made.unwrap_err().kind, halocline_core::ErrorKind::Internal);
     }
 }

@@ -1,0 +1,35 @@
+//! A bug that every node meets at the same step of a job.
+
+use halocline_catalog::JobState;
+use halocline_core::{ErrorKind, panics};
+use halocline_sim::{Cluster, Setup};
+
+use crate::{SECOND, chain, derive, on_reached, play};
+
+#[test]
+fn a_panic_fails_its_job_and_stops_no_node() {
+    let steps =
+        ["shard.before_receipt", "replica.before_report", "job.report_heard", "job.before_commit"];
+    for (seed, target) in (0..).zip(steps) {
+        let cluster = Cluster::new(Setup::new(seed));
+        play(&cluster, async |client, source| {
+            on_reached(&cluster, move |_, step| assert!(step != target, "a bug at {step}"));
+            let job = client.derive(&source, &chain(), "b").await.unwrap();
+            let ended = loop {
+                cluster.sleep(SECOND).await;
+                let id = job.id;
+                let job = cluster.ask(0, async move |it| it.catalog().job(id).await).await.unwrap();
+                if job.state != JobState::Running {
+                    break job;
+                }
+            };
+            let JobState::Failed { error, .. } = &ended.state else { panic!("{ended:?}") };
+            assert_eq!((error.kind, ended.fence), (ErrorKind::Internal, 1), "{target}: {error}");
+            assert!(error.message.ends_with(target), "{error}");
+
+            on_reached(&cluster, |_, _| {});
+            assert!(panics::take_count() > 0);
+            derive(client, &source, &chain()).await;
+        });
+    }
+}
