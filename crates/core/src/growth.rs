@@ -23,7 +23,13 @@ impl Layout {
             sides.fold(schema.dtype.size() as u64, u64::saturating_mul)
         };
         let whole_time = schema.region.with(time, 0..u64::MAX);
-        let is_outgrown = wants.brick >= OUTGROWN * has.brick
+        // A tile is no longer than its axis was, so on an axis that began short it stays short.
+        let tile_cells = |layout: &Self| layout.cuts.iter().map(|cut| cut.tile).product::<u64>();
+        let mut across = (0..self.cuts.len()).filter(|&axis| axis != time);
+        let has_small_tiles = tile_cells(&fresh) >= OUTGROWN * tile_cells(&self)
+            && across.any(|axis| self.cuts[axis].tile < fresh.cuts[axis].tile);
+        let is_outgrown = has_small_tiles
+            || wants.brick >= OUTGROWN * has.brick
             || wants.tile >= OUTGROWN * has.tile
             || largest(&fresh, &whole_time) / OUTGROWN >= largest(&self, &whole_time)
             || largest(&self, &schema.region) > 2 * limits::BRICK_BYTES

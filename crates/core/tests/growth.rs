@@ -27,6 +27,26 @@ fn an_array_that_grows_from_one_day_is_soon_cut_like_one_import() {
 }
 
 #[test]
+fn an_array_that_grows_across_time_keeps_few_tiles_in_a_brick() {
+    let choose = |schema: &Schema| Layout::choose(schema, 64 << 20, 48);
+    for (times, first, step) in [(12, 1, 900_000), (1, 1, 4_000_000), (12, 2, 3000), (400, 1, 500)]
+    {
+        let schema = |points| {
+            let dims = ["time", "point"].map(String::from).to_vec();
+            Schema::new(dims, DType::Float32, &[times, points], vec![times, 1 << 30]).unwrap()
+        };
+        let mut layout = choose(&schema(first));
+        for points in (1..=300).map(|appends| first + appends * step) {
+            let schema = schema(points);
+            layout = layout.grown(&schema, &schema.region.with(1, points - step..points), choose);
+            let brick = layout.clip(layout.brick_at(&[0, 0]), &schema.region).unwrap();
+            let tiles = layout.tiling(&brick).positions().cells();
+            assert!(tiles <= 16_384, "{tiles} tiles for {times} x {points}: {layout:?}");
+        }
+    }
+}
+
+#[test]
 fn an_append_changes_little_of_the_stored_labels() {
     let coord = |name: &str, dims: &[&str], len: u64| Coord {
         name: name.into(),
