@@ -2,6 +2,7 @@
 
 import base64
 import copy
+import json
 import os
 import random
 from typing import Any
@@ -27,7 +28,12 @@ TEXTS += [
     "AAAA",
     "sum",
     "1e99D",
+    "\x7f" * 15_000,
+    f"{2**64 - 1}s 1000ms",
+    "9" * 400,
 ]
+#: Values of no type that any field expects, at and past the limit on nesting.
+STRANGERS = [json.loads("[" * depth + "]" * depth) for depth in (1, 114, 125, 200)] + [None, {}]
 
 
 def spoil(draw: random.Random, value: Any) -> Any:
@@ -43,6 +49,8 @@ def spoil(draw: random.Random, value: Any) -> Any:
         else:
             value[key] = spoil(draw, value[key])
         return value
+    if draw.random() < 0.1:
+        return draw.choice(STRANGERS)
     return draw.choice(TEXTS) if isinstance(value, str) else draw.choice(NUMBERS)
 
 
@@ -62,6 +70,8 @@ def requests(name: str) -> list[tuple[str, str, dict[str, Any]]]:
         {"op": "shift", "dim": "lon", "by": 1, "fill_value": 0},
         {"op": "sum", "dims": ["lat"], "min_count": 1},
         {"op": "power", "other": 2},
+        {"op": "assign_attrs", "attrs": {"note": "text", "table": [1]}},
+        {"op": "rename", "names": {"lat": "y"}},
     ]
     select = {"op": "isel", "ranges": {"time": {"start": 1, "stop": 9}, "lat": {"stop": 5}}}
     return [
@@ -72,6 +82,8 @@ def requests(name: str) -> list[tuple[str, str, dict[str, Any]]]:
         ("GET", f"{array}/versions", {"after": 0}),
         ("GET", "/v1/jobs", {"limit": 3}),
         ("POST", "/v1/generate", new | {"seed": 1}),
+        ("POST", "/v1/generate", new | {"ttl": "1d", "output": "other", "request_id": "same"}),
+        ("POST", "/v1/imports", {"sources": ["file:///a.nc"], "variable": "a", "ttl": "1d"}),
         ("POST", "/v1/uploads", upload),
         ("POST", "/v1/uploads", upload | {"output": name, "append_dim": "time"}),
         (
@@ -92,7 +104,7 @@ def test_no_request_stops_a_node(own_cluster: Cluster) -> None:
         draw = random.Random(number)
         spoiled, http = spoil(draw, sound), draw.choice(nodes)
         spoiled = spoil(draw, spoiled) if spoiled and draw.random() < 0.3 else spoiled
-        print(number, path, spoiled)
+        print(number, path, str(spoiled)[:500])
         if method == "GET":
             status, answer = http(method, f"{path}?{urlencode(spoiled)}")
         else:
@@ -100,8 +112,13 @@ def test_no_request_stops_a_node(own_cluster: Cluster) -> None:
             order = {"request_id": fresh(), "output": fresh()}
             status, answer = http(method, path + wait, order | spoiled)
             if status == 200:
-                client.cancel(answer.get("job", answer)["id"])
-        assert status in (200, 400, 404, 409, 410, 507), answer
+                job = answer.get("job", answer)["id"]
+                for view in "", "/bricks", "/explain":
+                    draw.choice(nodes).ok("GET", f"/v1/jobs/{job}{view}")
+                client.cancel(job)
+        assert status in (200, 400, 403, 404, 409, 410, 507), answer
         statuses.append(status)
     assert 0.1 < statuses.count(200) / len(statuses) < 0.9
+    for command in "ls", "jobs":
+        own_cluster.run(command)
     assert [node("GET", "/v1/health")[0] for node in nodes] == [200] * 5

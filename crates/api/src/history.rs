@@ -59,7 +59,7 @@ fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
     let Ok(Description { origin, mut earlier }) = serde_json::from_str(description) else {
         return Vec::new();
     };
-    let Origin::Derive { source, version, steps } = origin else { return earlier };
+    let Origin::Derive { source, version, steps, .. } = origin else { return earlier };
     let name = if is_unnamed(name) { "result" } else { name };
     earlier.push(format!("halocline: {name} = {}", describe(&source, version, &steps)));
     earlier

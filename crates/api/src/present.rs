@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
-use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error};
+use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits};
 use halocline_planner::Explained;
+use halocline_protocol::check_unique_keys;
 
 use crate::{
     history,
@@ -37,10 +38,32 @@ pub fn stage(stage: Explained) -> PlannedStage {
     PlannedStage { operations, bytes_read, bytes_written, bytes_sent }
 }
 
-/// Reads a job's [description](history::description).
+/// Reads a job's [description](history::description). One that the catalog has shortened, or that
+/// is nested too deeply for a client to parse, loses its steps or its sources.
 pub fn origin(description: &str) -> Result<Origin> {
+    let may_be_deep = description.matches(['[', '{']).nth(limits::JSON_DEPTH).is_some();
+    let is_too_deep = may_be_deep && check_unique_keys(description.as_bytes()).is_err();
+    let whole = (!is_too_deep).then(|| parse_origin(description).ok()).flatten();
+    whole.map_or_else(|| parse_origin(&outline(description)), Ok)
+}
+
+fn parse_origin(description: &str) -> Result<Origin> {
     serde_json::from_str(description)
         .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
+}
+
+/// A description without the fields that can be long. It needs only the text's start and end. No
+/// string in JSON has a bare quotation mark, so these marks are never a part of one.
+fn outline(description: &str) -> String {
+    if let Some((head, _)) = description.split_once(r#","steps":["#) {
+        return format!(r#"{head},"steps":[],"steps_left_out":true}}"#);
+    }
+    if let Some((head, rest)) = description.split_once(r#""sources":["#) {
+        let tail = rest.rsplit_once(r#"],"files":"#).map_or("0}", |(_, tail)| tail);
+        return format!(r#"{head}"sources":[],"files":{tail}"#);
+    }
+    let head = description.split_once(r#","earlier":["#).map_or(description, |(head, _)| head);
+    format!("{head}}}")
 }
 
 /// A version, without its attributes.
@@ -138,7 +161,28 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
 
 #[cfg(test)]
 mod tests {
-    use super::node_url;
+    use halocline_core::clip;
+    use serde_json::{Value, json};
+
+    use super::{node_url, origin};
+
+    #[test]
+    fn a_description_that_cannot_be_shown_whole_is_outlined() {
+        let shown = |text: String| serde_json::to_value(origin(&text).unwrap()).unwrap();
+        let (long, source) = ("/".repeat(1 << 20), r#"a,"steps":["#);
+        let derive = |value: Value| {
+            let steps = [json!({"op": "assign_attrs", "attrs": {"a": value}})];
+            json!({"kind": "derive", "source": source, "version": 3, "steps": steps}).to_string()
+        };
+        let outline = json!({"kind": "derive", "source": source, "version": 3, "steps": [], "steps_left_out": true});
+        assert_eq!(shown(clip(derive(json!(long)), 1000)), outline);
+        assert_eq!(shown(derive((0..122).fold(json!(1), |it, _| json!([it])))), outline);
+        assert_eq!(shown(derive(json!(vec![[1]; 200])))["steps"][0]["attrs"]["a"][199], json!([1]));
+
+        let import =
+            |sources| json!({"kind": "import", "sources": sources, "files": 7, "variable": "v"});
+        assert_eq!(shown(clip(import(vec![&long]).to_string(), 1000)), import(Vec::new()));
+    }
 
     #[test]
     fn only_loopback_is_plain() {

@@ -182,16 +182,21 @@ impl Catalog {
         self.read(read::Versions { name: name.into(), after }).await
     }
 
-    /// Stores [`Labels::pieces`], and returns their hashes. Pieces whose hashes are in `held`
-    /// belong to a version already, and are not sent again. The others are dropped after an hour
+    /// Stores [`Labels::pieces`] for a user, and returns their hashes. Pieces whose hashes are in `held`
+    /// belong to a version already, and are not sent again. The others are dropped after ten minutes
     /// unless a job refers to them.
-    pub async fn put_labels(&self, pieces: Vec<Bytes>, held: &[Digest]) -> Result<Vec<Digest>> {
+    pub async fn put_labels(
+        &self,
+        user: &str,
+        pieces: Vec<Bytes>,
+        held: &[Digest],
+    ) -> Result<Vec<Digest>> {
         let put = |piece: Bytes| async move {
             let hash = Digest::of(&piece);
             if held.contains(&hash) {
                 return Ok(hash);
             }
-            self.write(change::PutLabels { piece }).await.map(|()| hash)
+            self.write(change::PutLabels { piece, user: user.into() }).await.map(|()| hash)
         };
         stream::iter(pieces).map(put).buffered(PIECES_AT_ONCE).try_collect().await
     }
@@ -276,10 +281,19 @@ impl Catalog {
         self.jobs_where(crate::JobFilter { limit, ..Default::default() }).await
     }
 
-    /// The latest jobs that pass a filter, newest first.
-    pub async fn jobs_where(&self, filter: crate::JobFilter) -> Result<Vec<Job>> {
-        let jobs = self.read(read::Jobs { filter }).await?;
-        Ok(jobs.into_iter().map(Arc::unwrap_or_clone).collect())
+    /// The latest jobs that pass a filter, newest first. Their records lack what only running them
+    /// needs, and the middle of a long description.
+    pub async fn jobs_where(&self, mut filter: crate::JobFilter) -> Result<Vec<Job>> {
+        let mut jobs = Vec::new();
+        loop {
+            let page = self.read(read::Jobs { filter: filter.clone() }).await?;
+            filter.limit -= page.jobs.len();
+            filter.before = page.jobs.last().map(|job| job.id.0);
+            jobs.extend(page.jobs);
+            if !page.has_more {
+                return Ok(jobs);
+            }
+        }
     }
 
     /// Sets the desired state of the node with this id or address. The error is `Conflict` if the

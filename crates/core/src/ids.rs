@@ -72,9 +72,18 @@ pub struct Digest(pub [u8; 16]);
 impl Digest {
     /// The BLAKE3 hash of some bytes.
     pub fn of(bytes: &[u8]) -> Self {
-        let mut digest = Self::default();
-        digest.0.copy_from_slice(&blake3::hash(bytes).as_bytes()[..16]);
-        digest
+        Self::shortened(blake3::hash(bytes))
+    }
+
+    /// The hash that these parts would have if they were joined.
+    pub fn of_parts(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        parts.iter().for_each(|part| _ = hasher.update(part));
+        Self::shortened(hasher.finalize())
+    }
+
+    fn shortened(hash: blake3::Hash) -> Self {
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// Its bits, for drawing lots and for sums.

@@ -14,6 +14,11 @@ pub const LABEL_BYTES: usize = 64 << 20;
 pub const COORDS: usize = 1024;
 /// Files in one import.
 pub const IMPORT_FILES: usize = 1 << 19;
+/// Bytes of a URL or a pattern that an import or an export names. Linux allows no longer a path.
+pub const URL_BYTES: usize = 4096;
+/// Arrays and objects around any value in a request's JSON. Replies put a few more around it, and
+/// parsers stop at 128.
+pub const JSON_DEPTH: usize = 120;
 /// Steps in one request.
 pub const STEPS: usize = 256;
 /// Stored arrays that one request reads.
@@ -42,6 +47,8 @@ pub const BRICK_BYTES: u64 = 64 << 20;
 pub const BRICKS: u64 = 1 << 24;
 /// Packings named with one uploaded part. As many still fit in a URL.
 pub const PART_PACKINGS: usize = 1024;
+/// Jobs and uploads that are running.
+pub const RUNNING_JOBS: usize = 10_000;
 /// Tokens that have not been revoked.
 pub const TOKENS: usize = 10_000;
 /// Zarr URLs of one user that have not expired.

@@ -62,7 +62,7 @@ async fn live() -> halocline_core::Result<Life> {
     tokio::time::sleep(Duration::from_secs(5)).await;
     let ann = User { name: "ann".into(), admin: false };
     nodes[1].add_token(Digest([1; 16]), ann, Digest::default()).await?;
-    nodes[1].put_labels(vec![Bytes::from("labels")], &[]).await?;
+    nodes[1].put_labels("ann", vec![Bytes::from("labels")], &[]).await?;
     nodes[2].status().await?;
     machines[0].crash();
     let disk = machines[0].drive().mount();

@@ -1,22 +1,39 @@
-//! Refusing JSON that gives a key twice.
+//! Refusing JSON that gives a key twice, or is nested too deeply.
 //!
 //! A struct refuses a repeated field by itself, but a map keeps the last value without a word.
 
 use std::{collections::BTreeSet, fmt};
 
-use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use halocline_core::limits::JSON_DEPTH;
+use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-/// Fails if any object in `json`, at any depth, has the same key twice.
+/// Fails if any object in `json` has the same key twice, or any value is past [`JSON_DEPTH`].
 pub fn check_unique_keys(json: &[u8]) -> serde_json::Result<()> {
-    serde_json::from_slice(json).map(|UniqueKeys| ())
+    let mut parser = serde_json::Deserializer::from_slice(json);
+    UniqueKeys { depth: 0 }.deserialize(&mut parser).and_then(|_| parser.end())
 }
 
 /// Any JSON value in which no object repeats a key.
-struct UniqueKeys;
+#[derive(Clone, Copy)]
+struct UniqueKeys {
+    /// The arrays and objects around it.
+    depth: usize,
+}
 
-impl<'de> Deserialize<'de> for UniqueKeys {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(Self)
+impl UniqueKeys {
+    fn inside<E: de::Error>(self) -> Result<Self, E> {
+        if self.depth == JSON_DEPTH {
+            return Err(E::custom(format!("values are nested past the limit of {JSON_DEPTH}")));
+        }
+        Ok(Self { depth: self.depth + 1 })
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for UniqueKeys {
+    type Value = Self;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<Self, D::Error> {
+        from.deserialize_any(self)
     }
 }
 
@@ -28,18 +45,19 @@ impl<'de> Visitor<'de> for UniqueKeys {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
-        let mut keys = BTreeSet::new();
+        let (inside, mut keys) = (self.inside()?, BTreeSet::new());
         while let Some(key) = map.next_key::<String>()? {
             if let Some(key) = keys.replace(key) {
                 return Err(de::Error::custom(format!("{key:?} is given twice")));
             }
-            map.next_value::<Self>()?;
+            map.next_value_seed(inside)?;
         }
         Ok(self)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self, A::Error> {
-        while items.next_element::<Self>()?.is_some() {}
+        let inside = self.inside()?;
+        while items.next_element_seed(inside)?.is_some() {}
         Ok(self)
     }
 

@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::User;
-use halocline_core::{Result, check_name};
+use halocline_core::{Result, check_name, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::Question;
 use halocline_outside::Import;
@@ -31,10 +31,24 @@ pub async fn import(
     drop(room);
     let (request_id, output) = (request.request_id.clone(), request.output.clone());
     check_name(&output)?;
+    request.sources.iter().try_for_each(|source| check_url(source))?;
+    let dims = [&request.concat_dim, &request.append_dim].into_iter().flatten();
+    let most = limits::URL_BYTES;
+    ensure!(
+        dims.chain(&request.variable).all(|name| name.len() <= most),
+        Invalid,
+        "the name of a variable or a dimension in a file has at most {most} bytes"
+    );
     let ttl = ttl_if_given(request.ttl.clone())?;
     let prepared = prepare(&api, &user, request).await;
     let job = Order { user, request_id, output, reuse: true, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
+}
+
+fn check_url(url: &str) -> Result<()> {
+    let most = limits::URL_BYTES;
+    ensure!(url.len() <= most, Invalid, "a URL or a pattern has at most {most} bytes");
+    Ok(())
 }
 
 async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, Work)> {
@@ -76,6 +90,7 @@ pub async fn export(
     Query(wait): Query<Wait>,
     Payload(NewExport { source, version, url }, _): Payload<NewExport>,
 ) -> Reply<Json<Export>> {
+    check_url(&url)?;
     let version = api.catalog().open(&source, Some(version)).await?;
     let (bytes_total, labelled, catalog) =
         (version.schema.bytes(), version.clone(), api.catalog().clone());

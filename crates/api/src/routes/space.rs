@@ -24,7 +24,7 @@ pub fn ttl_if_given(text: Option<String>) -> Result<Option<Ttl>> {
 }
 
 fn ttl(text: &str) -> Result<Ttl> {
-    let period = humantime::parse_duration(text).ok();
+    let period = catalog::parse_period(text);
     match period.filter(|period| (Duration::from_secs(1)..=LONGEST_TTL).contains(period)) {
         Some(period) => Ok(Ttl::Ms(period.as_millis() as u64)),
         None if text == "never" => Ok(Ttl::Never),

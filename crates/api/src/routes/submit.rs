@@ -89,7 +89,12 @@ async fn derived(api: &Api, plan: Plan, json: Bytes, is_named: bool) -> Result<(
     let Prepared { versions, steps, calculation, .. } = prepared;
     let Calculation { formulas, output, labels, .. } = calculation;
     let program = Program { stages: formulas.into_iter().map(Into::into).collect(), output };
-    let origin = Origin::Derive { source: plan.source, version: versions[0].number, steps };
+    let origin = Origin::Derive {
+        source: plan.source,
+        version: versions[0].number,
+        steps,
+        steps_left_out: false,
+    };
     Ok((origin, Work::Derive { sources: versions, program, labels }))
 }
 
@@ -160,7 +165,10 @@ pub async fn resubmit(
     first.check_user(&user)?;
     let first = first.submission;
     let prepared = match present::origin(&first.description)? {
-        Origin::Derive { source, version, steps } => {
+        Origin::Derive { steps_left_out: true, .. } => {
+            Err(error!(Gone, "the steps of job {id} were too large to keep; submit its plan again"))
+        }
+        Origin::Derive { source, version, steps, .. } => {
             let plan = Plan { source, version: Some(version), steps };
             derived(&api, plan, first.description.into(), true).await
         }

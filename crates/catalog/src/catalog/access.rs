@@ -72,7 +72,17 @@ impl Catalog {
 
     /// The shares that a filter picks.
     pub async fn shares(&self, filter: ShareFilter) -> Result<ShareList> {
-        self.read(read::Shares { filter }).await
+        let mut shares: Vec<Share> = Vec::new();
+        loop {
+            let after = shares.last().map(|last| last.key);
+            let page = self.read(read::Shares { filter: filter.clone(), after }).await?;
+            let is_last = page.shares.len() < crate::PAGE_SHARES;
+            shares.extend(page.shares);
+            if is_last {
+                shares.retain(|share| share.key.expires_ms > page.clock_ms);
+                return Ok(ShareList { clock_ms: page.clock_ms, shares });
+            }
+        }
     }
 
     /// Ends these shares on every node at once.

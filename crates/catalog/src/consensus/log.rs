@@ -75,6 +75,8 @@ struct Write {
     records: Vec<Bytes>,
     /// If given, the file is then replaced by one that holds only these records.
     compacted: Option<Vec<Bytes>>,
+    /// The bytes that the file must then have room for, besides its reserve.
+    room: u64,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -134,7 +136,7 @@ impl Log {
     pub async fn restart_at(&self, snapshot: Position) -> io::Result<()> {
         let vote = Vote { leader_id: snapshot.leader_id, committed: false };
         let records = [Record::TruncateAfter(None), Record::Purge(snapshot), Record::Vote(vote)];
-        self.write_durably(self.record(records), None).await
+        self.write_durably(self.record(records), 0).await
     }
 
     /// The size of the log when it was opened, and of all records since.
@@ -154,7 +156,12 @@ impl Log {
 
     /// Waits for all earlier writes, and restores the reserve if the disk has room.
     pub async fn flush(&self) -> io::Result<()> {
-        self.write_durably(Vec::new(), None).await
+        self.write_durably(Vec::new(), 0).await
+    }
+
+    /// Takes room on the disk for this many bytes of entries. It fails if the disk is too full.
+    pub async fn make_room(&self, bytes: u64) -> io::Result<()> {
+        self.write_durably(Vec::new(), bytes).await
     }
 
     fn record(&self, records: impl IntoIterator<Item = Record>) -> Vec<Bytes> {
@@ -168,14 +175,10 @@ impl Log {
         records.into_iter().map(apply).collect()
     }
 
-    async fn write_durably(
-        &self,
-        records: Vec<Bytes>,
-        compacted: Option<Vec<Bytes>>,
-    ) -> io::Result<()> {
+    async fn write_durably(&self, records: Vec<Bytes>, room: u64) -> io::Result<()> {
         let (sender, result) = oneshot::channel();
         let done = Box::new(|result| drop(sender.send(result)));
-        self.writes.send(Write { records, compacted, done }).await.map_err(stopped)?;
+        self.writes.send(Write { records, compacted: None, room, done }).await.map_err(stopped)?;
         result.await.map_err(stopped)?
     }
 }
@@ -203,6 +206,7 @@ async fn write(
             }
             records.append(&mut write.records);
         }
+        let room = batch.iter().map(|write| write.room).max().unwrap_or(0);
         let _window = workers.open_window();
         let result;
         (file, result) = workers
@@ -210,17 +214,17 @@ async fn write(
                 let appended = file.append(&records);
                 let result =
                     appended.and_then(|()| compacted.map_or(Ok(()), |all| file.compact(&all)));
-                (file, result)
+                let has_room = result.and_then(|()| Ok(room == 0 || file.make_room(room)?));
+                (file, has_room)
             })
             .await;
         low_on_space.store(file.is_low_on_space(), Relaxed);
         for write in batch.drain(..) {
-            (write.done)(
-                result
-                    .as_ref()
-                    .copied()
-                    .map_err(|cause| io::Error::new(cause.kind(), cause.to_string())),
-            );
+            (write.done)(match &result {
+                Ok(false) if write.room > 0 => Err(io::ErrorKind::StorageFull.into()),
+                Ok(_) => Ok(()),
+                Err(cause) => Err(io::Error::new(cause.kind(), cause.to_string())),
+            });
         }
         if result.is_err() {
             return;
@@ -268,7 +272,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_durably(self.record([Record::Vote(*vote)]), None).await
+        self.write_durably(self.record([Record::Vote(*vote)]), 0).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -277,17 +281,20 @@ impl RaftLogStorage<Types> for Log {
     {
         let records = self.record(entries.into_iter().map(Record::Entry));
         let done = Box::new(|result| callback.io_completed(result));
-        self.writes.send(Write { records, compacted: None, done }).await.map_err(stopped)
+        self.writes.send(Write { records, compacted: None, room: 0, done }).await.map_err(stopped)
     }
 
     async fn truncate_after(&mut self, last: Option<Position>) -> io::Result<()> {
-        self.write_durably(self.record([Record::TruncateAfter(last)]), None).await
+        self.write_durably(self.record([Record::TruncateAfter(last)]), 0).await
     }
 
     async fn purge(&mut self, last: Position) -> io::Result<()> {
         let records = self.record([Record::Purge(last)]);
         let compacted = Some(self.contents.lock().records());
         // Raft need not wait: a failure stops the writer, and so every later write.
-        self.writes.send(Write { records, compacted, done: Box::new(drop) }).await.map_err(stopped)
+        self.writes
+            .send(Write { records, compacted, room: 0, done: Box::new(drop) })
+            .await
+            .map_err(stopped)
     }
 }

@@ -62,16 +62,24 @@ impl LogFile {
             self.end += bytes.len() as u64;
             self.size = self.size.max(self.end);
         }
-        let zeros = || vec![0; GROWTH_BYTES];
         let size_before = self.size;
-        while self.is_low_on_space() {
-            match self.file.write_at(&zeros(), self.size) {
+        self.make_room(0)?;
+        if bytes.is_empty() && self.size == size_before { Ok(()) } else { self.file.sync() }
+    }
+
+    /// Lengthens the file until it has room for this many bytes besides its reserve. It gives false
+    /// if the disk is too full.
+    pub fn make_room(&mut self, bytes: u64) -> io::Result<bool> {
+        while self.size - self.end < RESERVE_BYTES + bytes {
+            match self.file.write_at(&vec![0; GROWTH_BYTES], self.size) {
                 Ok(()) => self.size += GROWTH_BYTES as u64,
-                Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => break,
+                Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+                    return Ok(false);
+                }
                 Err(cause) => return Err(cause),
             }
         }
-        if bytes.is_empty() && self.size == size_before { Ok(()) } else { self.file.sync() }
+        Ok(true)
     }
 
     /// Replaces the file with one of just these records, if the disk has room for it.

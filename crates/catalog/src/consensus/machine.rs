@@ -12,17 +12,15 @@ use openraft::{
     type_config::alias::{SnapshotOf, StoredMembershipOf},
 };
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 
+pub(super) use super::snapshot_file::NAME;
+use super::snapshot_file::Saved;
 use crate::{
     codec::{decode, encode},
-    files,
     raft::{Entry, Meta, Position, Types},
     state::{Applied, State},
     timeouts,
 };
-
-pub(super) const NAME: &str = "snapshot";
 
 pub(super) type Snapshot = SnapshotOf<Types, Bytes>;
 
@@ -46,12 +44,6 @@ impl Metadata {
             }
         }
     }
-}
-
-#[derive(Serialize, Deserialize)]
-struct Saved {
-    meta: Meta,
-    state: Bytes,
 }
 
 impl Saved {
@@ -80,7 +72,7 @@ pub(crate) struct Machine {
 impl Machine {
     pub async fn open(platform: &Platform, checks_invariants: bool) -> Result<Self> {
         let disk = platform.disk.clone();
-        let load = move || match files::load::<Saved>(&*disk, NAME)? {
+        let load = move || match Saved::load(&*disk)? {
             Some(saved) => saved.metadata().map(|metadata| (metadata, saved.state.len() as u64)),
             None => Ok(Default::default()),
         };
@@ -125,10 +117,7 @@ impl Machine {
         if meta.last_log_id >= saved.position {
             let disk = self.platform.disk.clone();
             let now = OnDisk { position: meta.last_log_id, bytes: state.len() as u64 };
-            self.platform
-                .workers
-                .io(move || files::save(&*disk, NAME, &Saved { meta, state }))
-                .await?;
+            self.platform.workers.io(move || Saved { meta, state }.save(&*disk)).await?;
             *saved = now;
         }
         Ok(())
@@ -184,7 +173,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let (_saved, disk) = (self.saved.lock().await, self.platform.disk.clone());
-        let saved = self.platform.workers.io(move || files::load::<Saved>(&*disk, NAME)).await;
+        let saved = self.platform.workers.io(move || Saved::load(&*disk)).await;
         Ok(saved
             .map_err(io::Error::other)?
             .map(|saved| Snapshot { meta: saved.meta, snapshot: saved.state }))

@@ -12,6 +12,7 @@ mod network;
 mod rebuild;
 mod restart;
 mod seat;
+mod snapshot_file;
 mod survey;
 #[cfg(test)]
 mod tests;

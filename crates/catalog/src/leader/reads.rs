@@ -1,13 +1,13 @@
 //! The leader's answer to each read.
 
 use bytes::Bytes;
-use halocline_core::{Digest, NodeId, Result};
+use halocline_core::{Digest, NodeId, Result, panics};
 
 use super::service::Service;
 use crate::{
-    Listing, ShareList, SharedVersion, UsageListing,
+    Listing, ShareList, SharedVersion, UsageListing, Version,
     codec::encode,
-    model::PAGE_VERSIONS,
+    model::{PAGE_SHARES, PAGE_VERSIONS},
     state::State,
     wire::read::{
         FoundNode, Query, Read, SiteFacts, TokenUpdate, {self},
@@ -22,10 +22,16 @@ fn reply<R: Read>(read: R, answer: impl FnOnce(R) -> Result<R::Reply>) -> Result
 impl Service {
     /// Answers from this voter's state. The caller must have confirmed that this node still leads.
     pub fn read(&self, from: NodeId, query: Query) -> Result<Bytes> {
+        panics::contain_step(|| self.answer_read(from, query))?
+    }
+
+    fn answer_read(&self, from: NodeId, query: Query) -> Result<Bytes> {
         let metadata = self.voter.metadata();
         let (state, clock_ms) = (&metadata.state, self.clock_ms());
         match query {
-            Query::Open(it) => reply(it, |it| state.open(&it.name, it.number).cloned()),
+            Query::Open(it) => {
+                reply(it, |it| state.open(&it.name, it.number).map(Version::to_send))
+            }
             Query::List(it) => reply(it, |it| Ok(Listing::first_of(state.list(&it.after)))),
             Query::Versions(it) => {
                 reply(it, |it| Ok(Listing::first_of(state.versions(&it.name, it.after))))
@@ -54,12 +60,13 @@ impl Service {
             Query::Tokens(it) => {
                 reply(it, |it| Ok(tokens(state, it.known, self.link.config.admin_token_hash)))
             }
-            Query::Shares(it) => {
-                reply(it, |it| Ok(ShareList { clock_ms, shares: state.find_shares(&it.filter) }))
-            }
+            Query::Shares(it) => reply(it, |it| {
+                let shares = state.shares_after(&it.filter, it.after).take(PAGE_SHARES).collect();
+                Ok(ShareList { clock_ms, shares })
+            }),
             Query::Shared(it) => reply(it, |it| {
                 let (user, version) = state.shared(it.key, clock_ms)?;
-                Ok(SharedVersion { user: user.into(), version: version.clone() })
+                Ok(SharedVersion { user: user.into(), version: version.to_send() })
             }),
 
             Query::Usage(it) => reply(it, |_| Ok(state.usage(self.disks(state).known))),

@@ -4,17 +4,22 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{NodeId, Peer, Result, ensure};
+use halocline_platform::MESSAGE_BYTES;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{dates::Dates, liveness::Liveness};
+use super::{
+    dates::Dates,
+    door::{Door, disks_full},
+    liveness::Liveness,
+};
 use crate::{
     Outcome,
     codec::encode,
     consensus::{Metadata, Voter},
     link::Link,
-    state::{AccessChange, Applied, Change, Command, State},
+    state::{AccessChange, Applied, Burden, Change, Command, RULES, State},
     wire::{LeaderRequest, Refusal, Roster, WrittenAndRead, read::Query},
 };
 
@@ -28,6 +33,7 @@ pub(super) struct Service {
     pub dates: Mutex<Dates>,
     /// When Raft last confirmed that this node leads.
     pub leased: Mutex<Instant>,
+    pub door: Door,
     /// When this term began.
     began: Instant,
     /// The catalog's clock at that time.
@@ -49,6 +55,7 @@ impl Service {
             liveness,
             dates: Mutex::default(),
             leased: Mutex::new(began),
+            door: Door::default(),
             began,
             first_clock_ms,
         }
@@ -95,6 +102,13 @@ impl Service {
             }
         };
         self.link.note_commit(self.voter.metadata().applied);
+        // A message has room for what goes around the answer too.
+        let bytes = answer.as_ref().map_or(0, Bytes::len);
+        ensure!(
+            bytes + 1024 <= MESSAGE_BYTES,
+            Internal,
+            "the catalog's answer of {bytes} bytes is too large to send"
+        );
         answer
     }
 
@@ -107,11 +121,18 @@ impl Service {
         if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.metadata()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
-        if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
-            let metadata = self.voter.metadata();
-            self.check_voters(&metadata)?;
-            self.check_room(&metadata)?;
+        let mut burden = self.voter.metadata().state.burden(&change);
+        if matches!(burden, Burden::Answered(_)) {
+            self.confirm(ReadPolicy::ReadIndex).await?;
+            burden = self.voter.metadata().state.burden(&change);
         }
+        if let Burden::Answered(answer) = burden {
+            return Ok(answer?);
+        }
+        if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
+            self.check_voters(&self.voter.metadata())?;
+        }
+        let _turn = self.let_in(&change, burden).await?;
         if let Change::Submit(submit) = &mut change {
             let disks = self.disks(&self.voter.metadata().state);
             submit.disks = disks.is_whole.then_some(disks.known);
@@ -136,6 +157,7 @@ impl Service {
         let command = Command {
             wall_ms: self.link.platform.host.now_ms(),
             clock_ms: self.clock_ms(),
+            rules: RULES,
             change,
         };
         let written = self.voter.raft.client_write(command).await;
@@ -172,12 +194,7 @@ impl Service {
         let low_on_space = voters
             .iter()
             .filter(|&&id| liveness.live(id).is_some_and(|heartbeat| heartbeat.low_on_space));
-        ensure!(
-            2 * low_on_space.count() < voters.len(),
-            Full,
-            "the catalog's disks are full; free space with `halocline rm --purge`"
-        );
-        Ok(())
+        if 2 * low_on_space.count() < voters.len() { Ok(()) } else { Err(disks_full()) }
     }
 
     pub fn roster(&self, state: &State, since: u64) -> Roster {

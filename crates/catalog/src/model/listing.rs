@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, JobState, Version};
 
 pub(crate) const PAGE_VERSIONS: usize = 1000;
-/// The most bytes of descriptions in a page. No other part of a version can be long.
-const PAGE_TEXT_BYTES: usize = 1 << 20;
+pub(crate) const PAGE_SHARES: usize = 4096;
+/// A page ends with the record that takes it past this weight.
+const PAGE_BYTES: u64 = 2 << 20;
+/// A page of jobs also ends once its records weighed this much before they were abridged.
+const PAGE_WHOLE_BYTES: u64 = 64 << 20;
 
 /// One page of a list.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,13 +25,13 @@ pub struct Listing {
 
 impl Listing {
     pub(crate) fn first_of<'a>(all: impl Iterator<Item = &'a Version>) -> Self {
-        let (mut page, mut text_bytes) = (Self::default(), 0);
+        let (mut page, mut bytes) = (Self::default(), 0);
         for version in all {
-            if page.versions.len() == PAGE_VERSIONS || text_bytes >= PAGE_TEXT_BYTES {
+            if page.versions.len() == PAGE_VERSIONS || bytes >= PAGE_BYTES {
                 return Self { has_more: true, ..page };
             }
-            text_bytes += version.description.len();
-            page.versions.push(version.clone());
+            bytes += version.weight();
+            page.versions.push(version.to_send());
         }
         page
     }
@@ -47,14 +50,31 @@ pub struct JobFilter {
     pub state: Option<String>,
 }
 
+/// One page of a list of jobs. Their records are abridged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct JobListing {
+    pub jobs: Vec<Job>,
+    pub has_more: bool,
+}
+
 impl JobFilter {
-    pub(crate) fn apply<'a>(&self, jobs: impl Iterator<Item = &'a Arc<Job>>) -> Vec<Arc<Job>> {
+    pub(crate) fn apply<'a>(&self, jobs: impl Iterator<Item = &'a Arc<Job>>) -> JobListing {
         let passes = |job: &&Arc<Job>| {
             self.before.is_none_or(|before| job.id.0 < before)
                 && self.user.as_ref().is_none_or(|user| job.submission.user == *user)
                 && self.state.as_ref().is_none_or(|state| job.state.name() == state)
         };
-        jobs.filter(passes).take(self.limit).cloned().collect()
+        let (mut page, mut bytes, mut whole_bytes) = (JobListing::default(), 0, 0);
+        for whole in jobs.filter(passes).take(self.limit) {
+            if bytes >= PAGE_BYTES || whole_bytes >= PAGE_WHOLE_BYTES {
+                return JobListing { has_more: true, ..page };
+            }
+            let mut job = Job::clone(whole);
+            job.abridge();
+            (bytes, whole_bytes) = (bytes + job.weight(), whole_bytes + whole.weight());
+            page.jobs.push(job);
+        }
+        page
     }
 }
 

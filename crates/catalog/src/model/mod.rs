@@ -1,5 +1,6 @@
 //! The records that the catalog keeps and hands out. They are the public types of the crate.
 
+mod abridge;
 mod access;
 mod jobs;
 mod listing;

@@ -29,6 +29,12 @@ pub fn period_text(period: Duration) -> String {
     }
 }
 
+/// Reads a period with its units, such as `90m` or `1d 12h`.
+pub fn parse_period(text: &str) -> Option<Duration> {
+    // The library panics if the parts add up to exactly one second more than it can hold.
+    halocline_core::panics::survive(|| humantime::parse_duration(text)).ok()?.ok()
+}
+
 /// The administrator's rules. The rules about time apply only to arrays that are computed from
 /// others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

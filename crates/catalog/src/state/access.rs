@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Unbounded},
     sync::Arc,
 };
 
@@ -50,6 +51,22 @@ pub(crate) enum AccessChange {
 }
 
 impl Access {
+    /// Whether a change would end a token or a share.
+    pub fn revokes(&self, change: &AccessChange) -> bool {
+        match change {
+            AccessChange::RevokeTokens { hashes, .. } => !hashes.is_subset(&self.revoked),
+            AccessChange::RevokeShares(keys) => {
+                keys.iter().any(|key| self.shares.contains_key(key))
+            }
+            AccessChange::Expire { .. } => true,
+            AccessChange::AddToken { .. } | AccessChange::Share(_) => false,
+        }
+    }
+
+    pub fn record_count(&self) -> usize {
+        self.tokens.len() + self.revoked.len() + self.shares.len()
+    }
+
     pub fn apply(&mut self, change: AccessChange, clock_ms: u64, wall_ms: u64) -> Result<()> {
         let current = ShareKey { expires_ms: clock_ms + 1, id: 0 };
         self.shares = self.shares.split_off(&current);
@@ -153,6 +170,11 @@ impl State {
         self.access.tokens.values().any(|token| token.user.name == user)
     }
 
+    pub(super) fn is_admin(&self, user: &str) -> bool {
+        let mut tokens = self.access.tokens.values();
+        user == FIRST_USER || tokens.any(|token| token.user.admin && token.user.name == user)
+    }
+
     pub fn token_stamp(&self) -> u64 {
         self.access.stamp
     }
@@ -171,10 +193,15 @@ impl State {
         self.access.tokens(first).map(Arc::unwrap_or_clone).collect()
     }
 
-    /// The shares on record that a filter picks. The caller must remove the expired ones first.
-    pub fn find_shares(&self, filter: &ShareFilter) -> Vec<Share> {
-        let picked = self.access.shares.values().filter(|share| filter.picks(share));
-        picked.map(|share| Share::clone(share)).collect()
+    /// The shares on record that a filter picks, after this one. The caller must remove the expired
+    /// ones first.
+    pub fn shares_after(
+        &self,
+        filter: &ShareFilter,
+        after: Option<ShareKey>,
+    ) -> impl Iterator<Item = Share> {
+        let later = self.access.shares.range((after.map_or(Unbounded, Excluded), Unbounded));
+        later.filter(|(_, share)| filter.picks(share)).map(|(_, share)| Share::clone(share))
     }
 
     /// A share's user and version. The caller must remove the share first if it has expired.

@@ -14,6 +14,10 @@ use crate::{Act, Acted, Pruned, PrunedName, Pruning, Scope, Ttl, User, Version};
 /// The names that the answer to a pruning lists.
 const LISTED: usize = 100;
 
+pub(super) fn request(user: &User, request_id: &str, act: &Act) -> Digest {
+    Digest::of_value(&(&user.name, request_id, act))
+}
+
 impl State {
     /// Carries out an act, or gives a repeated request its first answer. Refusals are remembered
     /// too. Otherwise a late repeat of a refused removal could remove an array that has been made
@@ -26,12 +30,16 @@ impl State {
         wall_ms: u64,
     ) -> Result<Acted> {
         ensure!(!request_id.is_empty(), Invalid, "a change needs a request id");
-        let request = Digest::of_value(&(&user.name, request_id, &act));
+        let request = request(user, request_id, &act);
         if let Some(answer) = self.acts.get(request) {
             return answer.clone();
         }
         let answer = self.act(user, act, wall_ms);
-        self.acts.insert(request, answer.clone());
+        let mut kept = answer.clone();
+        if let (Ok(Acted::Restored(version)), 1..) = (&mut kept, self.rules) {
+            version.abridge();
+        }
+        self.acts.insert(request, kept);
         answer
     }
 
@@ -60,7 +68,14 @@ impl State {
         Ok(Acted::Done)
     }
 
-    fn remove(&mut self, user: &User, name: &str, purge: bool, wall_ms: u64) -> Result<()> {
+    /// The running jobs that a removal would stop and the work that it would drop, unless it is
+    /// refused.
+    pub(super) fn removable(
+        &self,
+        user: &User,
+        name: &str,
+        purge: bool,
+    ) -> Result<[Vec<JobId>; 2]> {
         self.check_owner(user, name)?;
         // Removing a name stops everybody's jobs for it only if the name has an owner, or the user
         // is an administrator.
@@ -76,7 +91,11 @@ impl State {
         if !(self.current(name).is_some() || purge && is_kept) {
             return Err(missing(name));
         }
+        Ok([writers, work])
+    }
 
+    fn remove(&mut self, user: &User, name: &str, purge: bool, wall_ms: u64) -> Result<()> {
+        let [writers, work] = self.removable(user, name, purge)?;
         self.withdraw(name);
         for &job in &writers {
             self.fail(job, error!(Conflict, "{name:?} was removed while the job ran"), wall_ms);

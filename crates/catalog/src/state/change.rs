@@ -205,13 +205,16 @@ impl Write for AccessChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PutLabels {
     pub piece: Bytes,
+    /// Whose share of the catalog it counts in. It is empty for nobody's.
+    #[serde(default)]
+    pub user: String,
 }
 
 impl Write for PutLabels {
     type Reply = ();
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
-        state.labels.put(self.piece, state.clock_ms);
+        state.labels.put(self.piece, self.user, state.clock_ms);
         Ok(())
     }
 }

@@ -16,8 +16,15 @@ pub(crate) struct Command {
     /// advances it with a monotonic clock, so a machine with a wrong date never expires anything
     /// early.
     pub clock_ms: u64,
+    /// The [`RULES`] of the leader's release.
+    #[serde(default)]
+    pub rules: u32,
     pub change: Change,
 }
+
+/// Rises when a command is to be applied differently. An entry replays under the rules that it was
+/// accepted under, or history would change. Releases before 0.3.0 wrote none, which reads as 0.
+pub(crate) const RULES: u32 = 1;
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

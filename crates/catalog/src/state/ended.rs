@@ -6,12 +6,11 @@ use halocline_core::{JobId, Op, error};
 use serde::{Deserialize, Serialize};
 
 use super::{HISTORY, State};
-use crate::codec::encode;
+use crate::{Acted, codec::encoded_len};
 
 /// A record above this size, as when a plan carries its own arrays, is *large*.
 const USUAL_BYTES: usize = 16 << 10;
-/// The total size of the large records that are kept. A new large record evicts only other large
-/// ones.
+/// The total size of the large records that are kept whole. Older ones are abridged.
 const LARGE_BYTES: usize = 64 << 20;
 
 /// Both lists are oldest first.
@@ -31,7 +30,7 @@ impl State {
                 formula.operators = Vec::new();
             }
         }
-        let (bytes, ended) = (encode(&self.jobs[&id]).len(), &mut self.ended);
+        let (bytes, ended) = (encoded_len(&self.jobs[&id]) as usize, &mut self.ended);
         ended.all.push_back(id);
         if bytes > USUAL_BYTES {
             ended.large.push_back((id, bytes));
@@ -43,19 +42,36 @@ impl State {
             self.forget(oldest);
         }
         while let Some(&(oldest, bytes)) = self.ended.large.front()
-            && oldest != id
+            && (oldest != id || self.rules > 0)
             && (self.ended.large_bytes > LARGE_BYTES || !self.jobs.contains_key(&oldest))
         {
             self.ended.large.pop_front();
             self.ended.large_bytes -= bytes;
-            // The record is dropped early, so a refusal takes its place, to keep a repeat of its
-            // request from starting another job.
-            if let Some(job) = self.jobs.get(&oldest) {
+            if self.rules > 0 && self.jobs.contains_key(&oldest) {
+                self.job_mut(oldest).abridge();
+            } else if let Some(job) = self.jobs.get(&oldest) {
+                // Earlier releases dropped the record, and put a refusal in its place.
                 let gone =
                     error!(Gone, "the request made job {oldest}, whose record has been dropped");
                 self.refusals.insert(job.submission.request(), gone);
                 self.forget(oldest);
             }
+        }
+    }
+
+    /// Shortens the answers that earlier releases kept whole, whatever their size.
+    pub(super) fn shorten_old_answers(&mut self) {
+        for answer in self.acts.answers_mut() {
+            match answer {
+                Ok(Acted::Restored(version)) => version.abridge(),
+                Ok(_) => {}
+                Err(error) => *error = error.clone().reworded(str::to_owned),
+            }
+        }
+        self.refusals.answers_mut().for_each(|it| *it = it.clone().reworded(str::to_owned));
+        if let Some((id, bytes)) = self.ended.large.pop_back_if(|(_, bytes)| *bytes > LARGE_BYTES) {
+            self.ended.large_bytes -= bytes;
+            self.job_mut(id).abridge();
         }
     }
 

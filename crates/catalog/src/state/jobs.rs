@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, room::Reservation};
 use crate::{Directives, Disks, Input, Job, JobState, LabelsRef, Stats, Submission, User};
 
-const MOST_RUNNING: usize = 10_000;
+const MOST_RUNNING: usize = halocline_core::limits::RUNNING_JOBS;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Running {
@@ -92,13 +92,13 @@ impl Submission {
     }
 }
 
-fn request(user: &str, request_id: &str) -> Digest {
+pub(super) fn request(user: &str, request_id: &str) -> Digest {
     Digest::of_value(&(user, request_id))
 }
 
 impl State {
     /// How a request was first answered, if it has been.
-    fn outcome(&self, request: Digest) -> Option<Result<Arc<Job>>> {
+    pub(super) fn outcome(&self, request: Digest) -> Option<Result<Arc<Job>>> {
         let job = self.submissions.get(&request).map(|id| Ok(self.jobs[id].clone()));
         job.or_else(|| self.refusals.get(request).cloned().map(Err))
     }
@@ -187,11 +187,17 @@ impl State {
         self.job(id).cloned()
     }
 
-    pub(super) fn cancel(&mut self, id: JobId, user: &User, wall_ms: u64) -> Result<Arc<Job>> {
+    /// A job's record, if this user may cancel it.
+    pub(super) fn cancellable(&self, id: JobId, user: &User) -> Result<&Arc<Job>> {
         let job = self.job(id)?;
         if self.owner(&job.submission.output) != Some(&user.name) {
             job.check_user(user)?;
         }
+        Ok(job)
+    }
+
+    pub(super) fn cancel(&mut self, id: JobId, user: &User, wall_ms: u64) -> Result<Arc<Job>> {
+        self.cancellable(id, user)?;
         if self.running.contains_key(&id) {
             self.end(id, JobState::Cancelled, wall_ms);
         }

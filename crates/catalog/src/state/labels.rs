@@ -20,14 +20,22 @@ pub(super) struct Pieces {
 struct Piece {
     bytes: Bytes,
     references: u64,
+    /// Who first stored it.
+    #[serde(default)]
+    user: String,
 }
 
 impl Pieces {
-    pub fn put(&mut self, bytes: Bytes, clock_ms: u64) {
+    pub fn put(&mut self, bytes: Bytes, user: String, clock_ms: u64) {
         let hash = Digest::of(&bytes);
-        if self.pieces.entry(hash).or_insert(Piece { bytes, references: 0 }).references == 0 {
+        if self.pieces.entry(hash).or_insert(Piece { bytes, references: 0, user }).references == 0 {
             self.unused.insert(hash, clock_ms);
         }
+    }
+
+    /// Each piece's user and size.
+    pub fn sizes(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.pieces.values().map(|piece| (&*piece.user, piece.bytes.len() as u64))
     }
 
     pub fn check(&self, labels: &LabelsRef) -> Result<()> {

@@ -10,6 +10,8 @@
 mod access;
 mod acts;
 mod backlog;
+mod burden;
+mod census;
 pub(crate) mod change;
 mod command;
 mod commit;
@@ -43,8 +45,10 @@ use std::{
 };
 
 pub(crate) use access::AccessChange;
+pub(crate) use burden::Burden;
+pub(crate) use census::Census;
 pub(crate) use change::{Change, Write};
-pub(crate) use command::{Applied, Command};
+pub(crate) use command::{Applied, Command, RULES};
 use halocline_core::{Digest, Error, JobId, NodeId, Result, StageId};
 pub(crate) use moves::Step;
 pub(crate) use nodes::RosterUpdate;
@@ -64,6 +68,8 @@ pub(crate) struct State {
     copies: u32,
     /// See [`Command::clock_ms`].
     clock_ms: u64,
+    /// The newest [`Command::rules`] so far.
+    rules: u32,
     holdings_clock: u64,
     access: access::Access,
     recovered: recovery::Recovered,
@@ -119,7 +125,14 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn apply(&mut self, Command { wall_ms, clock_ms, change }: Command) -> Result<Applied> {
+    pub fn apply(
+        &mut self,
+        Command { wall_ms, clock_ms, rules, change }: Command,
+    ) -> Result<Applied> {
+        if self.rules == 0 && rules > 0 {
+            self.shorten_old_answers();
+        }
+        self.rules = self.rules.max(rules);
         self.clock_ms = self.clock_ms.max(clock_ms);
         change.apply(self, wall_ms)
     }

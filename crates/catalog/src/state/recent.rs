@@ -24,6 +24,10 @@ impl<T> Recent<T> {
         self.answers.get(&request)
     }
 
+    pub fn answers_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.answers.values_mut()
+    }
+
     pub fn insert(&mut self, request: Digest, answer: T) {
         self.answers.insert(request, answer);
         self.oldest_first.push_back(request);

@@ -37,8 +37,10 @@ impl State {
         let uploads = uploads
             .map(|(&job, running)| (running.since_ms + timeouts::UPLOAD_MS, Kept::Upload(job)));
         let labels = self.labels.unused.iter();
-        let labels = labels
-            .map(|(&hash, since_ms)| (since_ms + timeouts::UNUSED_LABELS_MS, Kept::Labels(hash)));
+        let period_ms =
+            if self.rules == 0 { timeouts::HOUR_MS } else { timeouts::UNUSED_LABELS_MS };
+        let labels =
+            labels.map(move |(&hash, since_ms)| (since_ms + period_ms, Kept::Labels(hash)));
         let lost = self.recovered.lost_jobs.iter();
         let lost =
             lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));

@@ -66,7 +66,7 @@ async fn large_labels_reach_a_new_voter_in_a_snapshot_and_the_log_is_compacted()
     let text: String = (0..1_000_000).map(|number| number.to_string()).collect();
     labels.attrs.insert("history".into(), text.into());
     let pieces = labels.pieces(&submission.program.output).unwrap();
-    submission.labels.pieces = rig.node(0).put_labels(pieces, &[]).await.unwrap();
+    submission.labels.pieces = rig.node(0).put_labels("ann", pieces, &[]).await.unwrap();
     let job = rig.node(0).submit(submission).await.unwrap();
     for count in 0..100 {
         rig.add_user(&format!("user {count}"), false).await.unwrap();
@@ -111,7 +111,7 @@ async fn on_full_disks_jobs_are_refused_but_restarts_elections_and_removals_work
     };
     set_capacity(&rig, Some(0));
     let refusal = until("a refusal", async || {
-        rig.node(0).put_labels(vec![vec![7; 100_000].into()], &[]).await.err()
+        rig.node(0).put_labels("ann", vec![vec![7; 100_000].into()], &[]).await.err()
     })
     .await;
     assert_eq!(refusal.kind, ErrorKind::Full);

@@ -75,8 +75,8 @@ reads! {
 
     /// A job's record.
     Job { id: JobId } -> Arc<crate::Job>, Linearizable;
-    /// The latest jobs that pass a filter.
-    Jobs { filter: JobFilter } -> Vec<Arc<crate::Job>>, Linearizable;
+    /// A page of the latest jobs that pass a filter.
+    Jobs { filter: JobFilter } -> crate::JobListing, Linearizable;
     /// The name of the user who submitted a job.
     Submitter { job: JobId } -> String, Immutable;
 
@@ -99,8 +99,8 @@ reads! {
 
     /// The tokens, for a caller whose copy of them has this stamp.
     Tokens { known: u64 } -> TokenUpdate, Linearizable;
-    /// The shares that a filter picks.
-    Shares { filter: ShareFilter } -> ShareList, Linearizable;
+    /// A page of the shares that a filter picks, after this one.
+    Shares { filter: ShareFilter, after: Option<ShareKey> } -> ShareList, Linearizable;
     /// What a share gives access to.
     Shared { key: ShareKey } -> SharedVersion, Linearizable;
 

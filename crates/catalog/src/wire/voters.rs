@@ -23,10 +23,14 @@ pub(crate) enum Message {
     Survey {
         fence: Option<u64>,
     },
+    /// The leader asks for room in the log for this many bytes. A full disk answers `Full`.
+    MakeRoom {
+        bytes: u64,
+    },
 }
 
 impl Message {
-    /// The generation of its sender, unless it only asks for a report.
+    /// The generation of its sender, unless it only asks for a report or for room.
     pub fn generation(&self) -> Option<u64> {
         let term = match self {
             Self::Append(append) => append.vote.leader_id.term,
@@ -34,6 +38,7 @@ impl Message {
             Self::Snapshot(part) => part.vote.leader_id.term,
             Self::Transfer(ask) => ask.from_leader().leader_id.term,
             Self::Survey { fence } => (*fence)?,
+            Self::MakeRoom { .. } => return None,
         };
         Some(generation_of(term))
     }

@@ -34,7 +34,7 @@ impl Coordinator {
         let program = Program::edit(op, written, schema.clone());
         let (layout, placement) = self.place(user, &program, Some(&base), reuse).await?;
         let labels = match labels {
-            Some(labels) => self.store_labels(&labels, &schema, &base.labels.pieces).await?,
+            Some(labels) => self.store_labels(user, &labels, &schema, &base.labels.pieces).await?,
             None => base.labels.clone(),
         };
         let input = Input::Edit { base: Box::new(base), placement };

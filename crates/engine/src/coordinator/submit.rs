@@ -97,7 +97,7 @@ impl Coordinator {
                 let home = &sources[last.expect("a derived array has a formula").grid];
                 let labels = match labels {
                     Some(it) => {
-                        self.store_labels(&it, &program.output, &home.labels.pieces).await?
+                        self.store_labels(&user, &it, &program.output, &home.labels.pieces).await?
                     }
                     None => home.labels.clone(),
                 };
@@ -108,7 +108,7 @@ impl Coordinator {
             Work::Create { op, schema, labels } | Work::Replace { op, schema, labels, .. } => {
                 let program = Program::create(op, schema.clone());
                 let (layout, placement) = self.place(&user, &program, None, reuse).await?;
-                let labels = self.store_labels(&labels, &schema, &[]).await?;
+                let labels = self.store_labels(&user, &labels, &schema, &[]).await?;
                 (Input::Fresh(placement), program, layout, labels)
             }
             Work::Edit(edit) => self.plan_edit(&user, *edit, reuse).await?,
@@ -145,11 +145,12 @@ impl Coordinator {
     /// Puts an array's labels in the catalog, which already has the `known` pieces.
     pub(super) async fn store_labels(
         &self,
+        user: &str,
         labels: &Labels,
         schema: &Schema,
         known: &[Digest],
     ) -> Result<LabelsRef> {
-        let pieces = self.local.catalog.put_labels(labels.pieces(schema)?, known).await?;
+        let pieces = self.local.catalog.put_labels(user, labels.pieces(schema)?, known).await?;
         Ok(LabelsRef { pieces, region: schema.region.clone() })
     }
 }

@@ -60,11 +60,11 @@ impl Ingest {
     }
 
     /// Stores what [`Outside::intake`](crate::Outside::intake) needs, and gives the operation that
-    /// imports by it. A job must take it up within an hour.
+    /// imports by it. A job must take it up within ten minutes.
     pub async fn plan_import(&self, plan: &[u8]) -> Result<Op> {
         let most = limits::LABEL_BYTES;
         ensure!(plan.len() <= most, Invalid, "its list of files is past {} MiB", most >> 20);
         let pieces = plan.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
-        Ok(Op::Import { plan: self.local.catalog.put_labels(pieces, &[]).await? })
+        Ok(Op::Import { plan: self.local.catalog.put_labels("", pieces, &[]).await? })
     }
 }

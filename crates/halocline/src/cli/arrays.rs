@@ -164,7 +164,10 @@ pub fn origin(origin: &Origin) -> String {
         }
         Origin::Generate { seed, field } if field.is_default() => format!("generate(seed={seed})"),
         Origin::Generate { seed, field } => format!("generate(seed={seed}, field=\"{field}\")"),
-        Origin::Derive { source, version, steps } => {
+        Origin::Derive { source, version, steps_left_out: true, .. } => {
+            format!("{source}@{version}...")
+        }
+        Origin::Derive { source, version, steps, .. } => {
             halocline_planner::describe(source, *version, steps)
         }
     }

@@ -146,6 +146,9 @@ pub enum Origin {
         /// What it did. Each `open` has the version that it read.
         #[schema(value_type = Vec<Object>)]
         steps: Vec<Step>,
+        /// Whether `steps` is empty only because they are too large to show here.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        steps_left_out: bool,
     },
 }
 

@@ -29,9 +29,10 @@ fn a_repeated_submit_or_commit_changes_nothing() {
 }
 
 #[test]
-fn large_records_push_out_only_each_other_and_their_requests_stay_answered() {
+fn under_the_first_rules_large_records_push_each_other_out() {
     let mut state = State::with_nodes(3);
     let source = state.create("a", &[[1, 2, 3]]);
+    state.rules = 0;
     let large = |id: u8| Submission {
         description: " ".repeat(8 << 20),
         ..derivation(&id.to_string(), &source, "b")

@@ -1,3 +1,4 @@
+mod bounds;
 mod holdings;
 mod jobs;
 mod lives;
@@ -60,8 +61,12 @@ impl State {
 
     fn run(&mut self, change: impl Into<Change>) -> Result<Applied> {
         *self = decode(&encode(self)).unwrap();
-        let result =
-            self.apply(Command { wall_ms: 7, clock_ms: self.clock_ms, change: change.into() });
+        let result = self.apply(Command {
+            wall_ms: 7,
+            clock_ms: self.clock_ms,
+            rules: super::RULES,
+            change: change.into(),
+        });
         self.assert_invariants();
         result
     }

@@ -62,7 +62,7 @@ fn labels_last_as_long_as_some_job_or_version_has_them() {
     let (mut submission, hash) = (creation("x", "a"), Digest::of(b"piece"));
     submission.labels.pieces = vec![hash, hash];
     assert_eq!(kind(state.start(submission.clone())), Some(Gone));
-    state.run(change::PutLabels { piece: "piece".into() }).unwrap();
+    state.run(change::PutLabels { piece: "piece".into(), user: "ann".into() }).unwrap();
     let job = state.start(submission).unwrap();
     state.pass_hours(2);
     let source = committed(state.commit_on(&job, &[[1, 2, 3]]));

@@ -49,7 +49,12 @@ impl History {
 
     fn try_run(&mut self, change: impl Into<Change>) -> Result<Applied> {
         let clock_ms = 1000 * self.log.len() as u64;
-        let command = Command { wall_ms: (1 << 40) + clock_ms, clock_ms, change: change.into() };
+        let command = Command {
+            wall_ms: (1 << 40) + clock_ms,
+            clock_ms,
+            rules: crate::state::RULES,
+            change: change.into(),
+        };
         self.log.push(command.clone());
         self.state.apply(command)
     }
@@ -105,8 +110,8 @@ impl History {
     }
 
     fn run_jobs(&mut self) -> Version {
-        self.run(change::PutLabels { piece: PIECE });
-        self.run(change::PutLabels { piece: Bytes::from_static(b"unused") });
+        self.run(change::PutLabels { piece: PIECE, user: "ann".into() });
+        self.run(change::PutLabels { piece: Bytes::from_static(b"unused"), user: "ann".into() });
         let mut first = upload("first", "sst");
         first.input = Input::Fresh(placement());
         first.labels.pieces = vec![Digest::of(&PIECE)];

@@ -1,0 +1,108 @@
+//! The bounds on the catalog's records, and on each user's share of them.
+
+use halocline_core::{ErrorKind::*, error, limits};
+
+use super::*;
+use crate::{
+    JobFilter, Listing,
+    codec::encoded_len,
+    state::Census,
+    tests::fixtures::{derivation, upload},
+};
+
+#[test]
+fn a_large_record_is_abridged_and_keeps_its_outcome_and_its_work() {
+    let mut state = State::with_nodes(3);
+    let source = state.create("a", &[[1, 2, 3]]);
+    let large = |id: u8| Submission {
+        description: " ".repeat(8 << 20),
+        ..derivation(&id.to_string(), &source, "b")
+    };
+    let mut run = |id| {
+        let job = state.submit(large(id), FIRST_NODE, None, 0).unwrap();
+        state.cancel(job.id, &user("ann"), 0).unwrap().id
+    };
+    let ids = Vec::from_iter((0..20).map(&mut run));
+    assert_eq!(run(0), ids[0]);
+    assert!(ids.iter().all(|&id| state.job(id).unwrap().state == JobState::Cancelled));
+    assert!(ids.iter().all(|id| state.reusable.contains_key(id)));
+    assert_eq!(state.job(ids[19]).unwrap().submission.description.len(), 8 << 20);
+    assert!(encoded_len(&state) < 65 << 20);
+}
+
+#[test]
+fn what_an_earlier_release_kept_whole_is_shortened_and_can_be_sent() {
+    let mut state = State::with_nodes(3);
+    state.rules = 0;
+    let import = Submission { description: "/".repeat(50 << 20), ..creation("import", "a") };
+    let id = state.submit(import, FIRST_NODE, None, 0).unwrap().id;
+    state.finish(id, 1, commit([state.receipts(&[1, 2, 3])]), Stats::default(), 0).unwrap();
+    let mut refusal = error!(Invalid, "");
+    refusal.message = "x".repeat(20 << 20);
+    state.refuse("ann", "refused", refusal).unwrap_err();
+
+    state.pass_hours(1);
+    assert!(encoded_len(state.job(id).unwrap()) < 1 << 20);
+    assert!(state.refuse("ann", "refused", error!(Invalid, "")).unwrap_err().message.len() < 5000);
+    assert!(encoded_len(&Listing::first_of(state.list(""))) < 17 << 20);
+    assert_eq!(state.open("a", None).unwrap().description.len(), 50 << 20);
+}
+
+#[test]
+fn pages_are_bounded_whatever_their_records_hold() {
+    let mut state = State::with_nodes(3);
+    let mut version = state.create("a", &[[1, 2, 3]]);
+    version.labels.pieces = vec![Digest::default(); 5000];
+    let page = Listing::first_of(std::iter::repeat_n(&version, 1000));
+    assert!(page.has_more && encoded_len(&page) < 8 << 20);
+
+    for id in 0..100 {
+        let job = Submission { description: " ".repeat(1 << 20), ..creation(&id.to_string(), "b") };
+        state.submit(job, FIRST_NODE, None, 0).unwrap();
+    }
+    let page = JobFilter { limit: 1000, ..JobFilter::default() }.apply(state.jobs());
+    assert!(page.has_more && encoded_len(&page) < 4 << 20);
+}
+
+#[test]
+fn a_user_gets_half_of_the_running_jobs_that_the_others_leave() {
+    let mut state = State::with_nodes(3);
+    let mut fill = |who: &str| {
+        let mut started = 0;
+        while state.check_running_share(who).is_ok() {
+            state.submit(by(who, upload(&started.to_string(), who)), FIRST_NODE, None, 0).unwrap();
+            started += 1;
+        }
+        started
+    };
+    assert_eq!(
+        ["ann", "bob", "ann"].map(&mut fill),
+        [limits::RUNNING_JOBS / 2, limits::RUNNING_JOBS / 4, 0]
+    );
+}
+
+#[test]
+fn a_user_gets_half_of_the_bytes_that_the_others_leave_and_little_more_than_their_quota() {
+    let (mut state, mut census) = (State::with_users(), Census::default());
+    let mut fill = |who: &str, limit| {
+        let mut pieces = 0_u32;
+        census.count(&state);
+        while census.admit(&state, &user(who), 1 << 16, limit).is_ok() {
+            let piece = [who.as_bytes(), &pieces.to_le_bytes(), &[0; 1 << 16]].concat();
+            state.labels.put(piece.into(), who.into(), 0);
+            pieces += 1;
+        }
+        pieces
+    };
+    let limit = (64 << 16) + 8192;
+    assert_eq!(
+        ["ann", "bob", "ann", "admin", "cat"].map(|who| fill(who, limit)),
+        [32, 16, 0, 16, 0]
+    );
+
+    state.pass_hours(1);
+    state.set_quota("ann".into(), Some(Some(1 << 20))).unwrap();
+    census.count(&state);
+    assert_eq!(kind(census.admit(&state, &user("ann"), 258 << 20, u64::MAX)), Some(Full));
+    assert_eq!(kind(census.admit(&state, &user("ann"), 257 << 20, u64::MAX)), None);
+}
