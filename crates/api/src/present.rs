@@ -175,13 +175,13 @@ mod tests {
             json!({"kind": "derive", "source": source, "version": 3, "steps": steps}).to_string()
         };
         let outline = json!({"kind": "derive", "source": source, "version": 3, "steps": [], "steps_left_out": true});
-        assert_eq!(shown(clip(derive(json!(long)), 1000)), outline);
+        assert_eq!(shown(clip(derive(json!(long)), 1000, "\0")), outline);
         assert_eq!(shown(derive((0..122).fold(json!(1), |it, _| json!([it])))), outline);
         assert_eq!(shown(derive(json!(vec![[1]; 200])))["steps"][0]["attrs"]["a"][199], json!([1]));
 
         let import =
             |sources| json!({"kind": "import", "sources": sources, "files": 7, "variable": "v"});
-        assert_eq!(shown(clip(import(vec![&long]).to_string(), 1000)), import(Vec::new()));
+        assert_eq!(shown(clip(import(vec![&long]).to_string(), 1000, "\0")), import(Vec::new()));
     }
 
     #[test]

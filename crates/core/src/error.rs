@@ -59,7 +59,7 @@ impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self {
             kind,
-            message: clip(message.into(), MESSAGE_TEXT_BYTES),
+            message: clip(message.into(), MESSAGE_TEXT_BYTES, " ... "),
             is_final: false,
             source: None,
         }
@@ -74,7 +74,7 @@ impl Error {
     /// This error with another message, which usually quotes the old one and says where it arose.
     #[must_use]
     pub fn reworded(self, reword: impl FnOnce(&str) -> String) -> Self {
-        Self { message: clip(reword(&self.message), MESSAGE_TEXT_BYTES), ..self }
+        Self { message: clip(reword(&self.message), MESSAGE_TEXT_BYTES, " ... "), ..self }
     }
 
     /// This error, marked as not [retryable](Self::is_retryable) whatever its kind. Use it when a
@@ -104,16 +104,15 @@ impl Error {
     }
 }
 
-/// Leaves out the middle of a text that has more than `most` bytes. A message's start gives the
-/// cause, and its end the remedy.
-pub fn clip(text: String, most: usize) -> String {
-    const GAP: &str = " ... ";
+/// Puts `gap` in place of the middle of a text that has more than `most` bytes. A message's start
+/// gives the cause, and its end the remedy.
+pub fn clip(text: String, most: usize, gap: &str) -> String {
     if text.len() <= most {
         return text;
     }
-    let half = (most - GAP.len()) / 2;
+    let half = (most - gap.len()) / 2;
     let head = &text[..text.floor_char_boundary(half)];
-    [head, GAP, &text[text.ceil_char_boundary(text.len() - half)..]].concat()
+    [head, gap, &text[text.ceil_char_boundary(text.len() - half)..]].concat()
 }
 
 /// The source is left out, so that an error equals its copy on another node.

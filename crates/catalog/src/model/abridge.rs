@@ -13,8 +13,9 @@ const ABRIDGED_BOXES: usize = 256;
 /// About what a record takes, apart from the parts that can be long.
 const RECORD_BYTES: usize = 1024;
 
+/// No JSON has a null character, so what is left can never be taken for a whole description.
 fn shorten(text: &mut String, most: usize) {
-    *text = clip(std::mem::take(text), most);
+    *text = clip(std::mem::take(text), most, "\0");
 }
 
 impl Version {

@@ -1,10 +1,11 @@
 //! A bug that every node meets at the same step of a job.
 
+use fastrand::Rng;
 use halocline_catalog::JobState;
 use halocline_core::{ErrorKind, panics};
-use halocline_sim::{Cluster, Setup};
+use halocline_sim::{Client, Cluster, Setup, repaired};
 
-use crate::{SECOND, chain, derive, on_reached, play};
+use crate::{SECOND, chain, committed, derive, noise, on_reached};
 
 #[test]
 fn a_panic_fails_its_job_and_stops_no_node() {
@@ -12,7 +13,11 @@ fn a_panic_fails_its_job_and_stops_no_node() {
         ["shard.before_receipt", "replica.before_report", "job.report_heard", "job.before_commit"];
     for (seed, target) in (0..).zip(steps) {
         let cluster = Cluster::new(Setup::new(seed));
-        play(&cluster, async |client, source| {
+        let client = &Client::new(&cluster, Rng::with_seed(1));
+        // There is no audit, since that allows no job to fail in this way.
+        cluster.run(async {
+            repaired(client).await;
+            let (source, _) = committed(client, client.upload("a", noise(2)).await).await;
             on_reached(&cluster, move |_, step| assert!(step != target, "a bug at {step}"));
             let job = client.derive(&source, &chain(), "b").await.unwrap();
             let ended = loop {
