@@ -33,8 +33,9 @@ pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;
 pub use stencil::{Scratch, stencil};
 
-/// Part of every reuse key. Raise it when any kernel's cells or faces change.
-pub const VERSION: u32 = 1;
+/// Part of every reuse key. Raise it when any kernel's cells or faces change, or when work that an
+/// earlier release has kept may be wrong.
+pub const VERSION: u32 = 2;
 
 #[cfg(target_endian = "big")]
 compile_error!("cells are cast from little-endian bytes, so a little-endian CPU is needed");

@@ -16,11 +16,37 @@ fn array(rng: &mut Rng, dtype: &str, cells: impl FnOnce(&mut Rng, &[u64]) -> Vec
         2 => vec![rng.u64(1..60), rng.u64(1..14)],
         _ => vec![rng.u64(1..20), rng.u64(1..8), rng.u64(1..8)],
     };
-    let chunks: Vec<_> =
-        shape.iter().map(|&len| rng.u64(1..=len).div_ceil(rng.u64(1..8))).collect();
+    let chunks = chunks(rng, &shape);
     let bytes = cells(rng, &shape);
     let array = Array::from_bytes(&DIMS[..shape.len()], dtype, &shape, &chunks, bytes);
     plans::labelled(array.expect("it is consistent"))
+}
+
+fn chunks(rng: &mut Rng, shape: &[u64]) -> Vec<u64> {
+    shape.iter().map(|&len| rng.u64(1..=len).div_ceil(rng.u64(1..8))).collect()
+}
+
+/// The same cells in other chunks.
+pub fn rechunked(rng: &mut Rng, array: Array) -> Array {
+    recut(rng, &array, array.shape[0])
+}
+
+/// At least the first `steps` of an array, in other chunks along time.
+pub fn recut(rng: &mut Rng, whole: &Array, steps: u64) -> Array {
+    let all = Region::of_shape(&whole.shape);
+    let part = all.with(0, 0..rng.u64(steps..=whole.shape[0]));
+    let (shape, mut cut) = (part.shape(), whole.chunks.clone());
+    cut[0] = chunks(rng, &shape)[0];
+    let bytes = cells(whole, &all, &part);
+    let array = Array::from_bytes(&whole.dims, &whole.dtype.name(), &shape, &cut, bytes);
+    plans::labelled(array.expect("it is consistent"))
+}
+
+/// A plan that computes nothing: it selects the first half of the last dimension.
+pub fn band(source: &Array) -> Value {
+    let last = source.dims.len() - 1;
+    let range = json!({"start": 0, "stop": source.shape[last].div_ceil(2)});
+    json!([{"op": "isel", "ranges": {&source.dims[last]: range}}])
 }
 
 /// Cells whose sums depend on their order, or may overflow.

@@ -33,6 +33,7 @@ async fn act(client: &Client<'_>, rng: &mut Rng) {
             client.cluster.sleep(Duration::from_millis(rng.u64(..3000))).await;
             client.read(&version, &arrays::part(rng, &version.schema.region)).await;
         }
+        (3, _) => relayouts(client, rng, name, output).await,
         (16.., Some(source)) if source.schema.dropped == 0 => {
             nights(client, rng, source, output).await;
         }
@@ -84,6 +85,25 @@ async fn nights(client: &Client<'_>, rng: &mut Rng, mut source: Version, output:
         {
             follow(client, rng, job).await;
         }
+    }
+}
+
+/// Stores the same cells a few times, with other chunks and lengths and so in other bricks, and runs
+/// the same steps on each version.
+async fn relayouts(client: &Client<'_>, rng: &mut Rng, name: &str, output: &str) {
+    let whole = arrays::noise(rng);
+    let mut stored = arrays::recut(rng, &whole, 1);
+    let steps = if rng.bool() { arrays::steps(rng, &stored) } else { arrays::band(&stored) };
+    for _ in 0..3 {
+        let upload = client.upload(name, stored.clone()).await;
+        let Some(source) = follow(client, rng, upload).await else { return };
+        if let Some(job) = client.derive(&source, &steps, output).await {
+            follow(client, rng, job).await;
+        }
+        // A step that wraps round needs the whole axis, which a selection would no longer have.
+        let may_grow = !steps.to_string().contains("periodic");
+        let grown = arrays::recut(rng, &whole, stored.shape[0]);
+        stored = if may_grow { grown } else { arrays::rechunked(rng, stored) };
     }
 }
 

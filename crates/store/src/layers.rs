@@ -12,7 +12,7 @@ use std::io;
 use halocline_core::{Counter, Digest, Result, ShardId, ensure};
 
 use crate::{
-    Brick, Buffer, Draft, Entry, Packer, Store,
+    Brick, Buffer, Contents, Draft, Entry, Packer, Store,
     shards::{folder, path},
 };
 
@@ -31,6 +31,12 @@ impl Draft {
     /// Takes over tiles of an earlier brick. Call it before adding any others.
     /// Those in a file that is known to be damaged are read, checked and copied, and not shared.
     pub async fn inherit(&mut self, Inheritance { brick, tiles }: Inheritance) -> Result<()> {
+        let (ours, theirs) = (&self.index().contents, brick.contents());
+        ensure!(
+            tiles.iter().all(|position| is_same_tile(ours, theirs, position)),
+            Internal,
+            "a brick was about to take over a tile of other cells"
+        );
         let mut live = vec![0; brick.layers().count()];
         tiles.iter().for_each(|position| live[brick.extent(position).file] += 1);
         let merged = files_to_merge(&live, self.index().extents.len() - tiles.len());
@@ -65,6 +71,15 @@ impl Draft {
         }
         Ok(())
     }
+}
+
+/// Whether both bricks have a tile at this position, and it covers the same cells in each.
+fn is_same_tile(ours: &Contents, theirs: &Contents, position: &[u64]) -> bool {
+    let tile = |Contents { dtype, tiling, .. }: &Contents| {
+        let has_it = tiling.positions().contains(&position.iter().map(|&at| at..at + 1).collect());
+        has_it.then(|| (*dtype, tiling.tile(position)))
+    };
+    tile(ours).is_some_and(|ours| Some(ours) == tile(theirs))
 }
 
 /// Copies tiles of an earlier brick into a new one, and checks each.

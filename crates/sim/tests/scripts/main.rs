@@ -4,6 +4,7 @@ mod crashes;
 mod crowds;
 mod disks;
 mod imports;
+mod layouts;
 mod links;
 mod messages;
 mod miscalculation;

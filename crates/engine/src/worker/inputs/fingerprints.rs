@@ -50,8 +50,11 @@ impl BrickFingerprints {
     pub fn output_slab_keys(&self, inputs: &BrickInputs) -> Vec<Digest> {
         let plan = &inputs.plan;
         let cells = plan.stage().cells_of(inputs.brick);
-        let (across, root) = (cells.with(plan.time_axis(), 0..0), self.of(plan.root()));
-        let key = |times| Digest::of_value(&(&across, times, root.within(times)));
+        let root = self.of(plan.root());
+        let key = |times: &Range<u64>| {
+            let slab = cells.with(plan.time_axis(), times.clone());
+            plan.stage().cache_key(&slab, &("output slab", root.within(times)))
+        };
         slab_times(inputs, &cells).iter().map(key).collect()
     }
 

@@ -5,12 +5,9 @@ mod formula;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub use formula::FormulaPlan;
-use halocline_core::{Action, BrickId, Digest, Field, Layout, Op, Region, Stage};
+use halocline_core::{Action, BrickId, Digest, Layout, Region, Stage};
 use halocline_store::Key;
 use serde::Serialize;
-
-/// The number that stands for [`Op::Generate`] when it is hashed.
-const GENERATE_TAG: u32 = 2;
 
 /// What every kind of stage has: an output on a grid, and keys for its bricks.
 pub struct StagePlan {
@@ -55,30 +52,20 @@ impl StagePlan {
         shards
     }
 
-    /// The cache key of some cells that are made from `inputs`.
+    /// The cache key of some cells that are made from `inputs`. Every key under which a brick, a
+    /// slab or a total is stored must come from here.
     ///
     /// Stored work is found by its key, so changing what is hashed here, or in which order, loses
     /// all earlier work. Leaving out anything that the cells depend on gives wrong results.
     pub fn cache_key(&self, cells: &Region, inputs: &impl Serialize) -> Digest {
         let grid = (&self.layout.cuts, self.layout.time_axis);
-        self.in_epoch(Digest::of_value(&(halocline_kernels::VERSION, grid, cells, inputs)))
+        Digest::of_value(&(halocline_kernels::VERSION, self.epoch, grid, cells, inputs))
     }
 
     /// The cache key of a brick of a stage that generates its cells.
     pub fn generated_key(&self, brick: BrickId) -> Digest {
-        let (cells, shape) = (self.cells_of(brick), self.stage.output.shape());
-        match &self.stage.op {
-            // These keys were released before the operation had a field, so they leave it out.
-            Op::Generate { seed, time_axis, field: Field::Simple } => {
-                self.cache_key(&cells, &(GENERATE_TAG, seed, time_axis, shape))
-            }
-            op => self.cache_key(&cells, &(op, shape)),
-        }
-    }
-
-    /// Makes a key find only the work of this job's epoch. The first epoch's keys are unchanged.
-    pub fn in_epoch(&self, key: Digest) -> Digest {
-        if self.epoch == 0 { key } else { Digest::of_value(&(key, self.epoch)) }
+        let Stage { op, output, dtype, .. } = &self.stage;
+        self.cache_key(&self.cells_of(brick), &("generated", op, output.shape(), dtype))
     }
 
     /// The number that this brick has in every run of the same steps on an array of the same name.
