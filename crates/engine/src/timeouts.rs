@@ -59,7 +59,7 @@ pub const REPORT_HOLD: Duration = millis(300);
 pub const STAFFING_PERIOD: Duration = millis(100);
 /// A task that has failed is tried again after this long.
 pub const TASK_RETRY: Duration = seconds(1);
-/// A stage fails once nothing but retries has happened for this long.
+/// Once nothing but retries has happened for this long, a stage starts no more, and fails with the last.
 pub const STAGE_STUCK: Duration = seconds(8);
 /// How long the catalog must have been up before a replica's absence can fail a job.
 pub const REJOIN: Duration = seconds(6);

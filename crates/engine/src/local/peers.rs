@@ -16,7 +16,8 @@ use crate::{
     wire::{Call, Message, Ping},
 };
 
-/// How often a call is sent to a live peer that leaves it unanswered.
+/// How often a call is sent to a live peer that leaves it unanswered. One that
+/// [awaits work](Message::awaits_work) has no such limit.
 const SENDS: usize = 7;
 
 #[derive(Clone)]
@@ -107,13 +108,14 @@ impl Peers {
         account: Option<&Account>,
     ) -> Result<C::Reply> {
         let resending = async {
-            let mut sent = FuturesUnordered::new();
-            for round in 0..SENDS {
+            let is_patient = Into::<Message>::into(call.clone()).awaits_work();
+            let (mut sent, mut interval) = (FuturesUnordered::new(), timeouts::RESEND_AFTER);
+            while is_patient || sent.len() < SENDS {
                 sent.push(self.send(peer, call.clone(), account));
                 tokio::select! {
                     biased;
                     Some(reply) = sent.next() => return reply,
-                    () = self.wait(timeouts::RESEND_AFTER * (1 << round)) => {}
+                    () = self.wait(interval) => interval *= 2,
                 }
             }
             Err(error!(

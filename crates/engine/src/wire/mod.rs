@@ -55,6 +55,21 @@ macro_rules! calls {
     };
 }
 
+impl Message {
+    /// Whether the answer is computed or read in full first, which may rightly take any time.
+    pub fn awaits_work(&self) -> bool {
+        matches!(
+            self,
+            Self::GetPartial(_)
+                | Self::GetHalo(_)
+                | Self::GetOpinion(_)
+                | Self::ForwardQuestion(_)
+                | Self::GetImported(_)
+                | Self::Check(_)
+        )
+    }
+}
+
 calls! {
     Control Ping {} -> ();
 

@@ -9,6 +9,7 @@ mod links;
 mod messages;
 mod miscalculation;
 mod moves;
+mod patience;
 mod repairs;
 mod retries;
 mod rot;

@@ -353,6 +353,10 @@ impl Tally {
 }
 
 impl Attempt {
+    fn is_working(&self) -> bool {
+        self.state == TaskState::Working
+    }
+
     fn sealed(&self) -> Option<&Sealed> {
         match &self.state {
             TaskState::Sealed(sealed) => Some(sealed),

@@ -19,19 +19,27 @@ impl Tally {
     /// Finds nodes for shards that are short of them. Gives the nodes whose tasks have changed.
     pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
         self.note_missed(members);
-        let changed = self.staff(self.open.clone(), members, now);
-        let is_first_try = |(_, attempt): (_, &Attempt)| {
-            attempt.state == TaskState::Working && attempt.failure.is_none()
-        };
-        if self.open.iter().any(|&index| self.live(index).any(is_first_try)) {
+        let is_first_try = |attempt: &Attempt| attempt.is_working() && attempt.failure.is_none();
+        if self.open_attempts().any(is_first_try) {
             self.last_progress = now;
         }
-        match self.open.first() {
-            Some(_) if now - self.last_progress > timeouts::STAGE_STUCK => {
-                Err(self.stuck(self.cause()))
-            }
-            _ => Ok(changed),
+        let changed = self.staff(self.open.clone(), members, now);
+        // A retry may need as long as a first try, so those that are under way are left to end.
+        let has_ended = !self.open_attempts().any(Attempt::is_working);
+        if has_ended && self.stands_still(now) && !self.open.is_empty() {
+            return Err(self.stuck(self.cause()));
         }
+        Ok(changed)
+    }
+
+    /// What the live nodes are doing about the shards that are short of receipts.
+    fn open_attempts(&self) -> impl Iterator<Item = &Attempt> {
+        self.open.iter().flat_map(|&index| self.live(index)).map(|(_, attempt)| attempt)
+    }
+
+    /// Whether nothing but retries has happened for so long that no more are started.
+    fn stands_still(&self, now: Instant) -> bool {
+        now - self.last_progress > timeouts::STAGE_STUCK
     }
 
     /// The same for one node's shards, so that news of it is acted on at once.
@@ -64,7 +72,7 @@ impl Tally {
         };
         let hopeful = self
             .live(index)
-            .filter(|(_, attempt)| attempt.state == TaskState::Working && !is_slow(attempt))
+            .filter(|(_, attempt)| attempt.is_working() && !is_slow(attempt))
             .count();
         let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
         let task = match self.holders(index).next() {
@@ -98,7 +106,8 @@ impl Tally {
                 }) => {
                     let is_repeat =
                         is_copy(tried) == is_copy(&task) || error.kind == ErrorKind::Full;
-                    (!is_repeat || now - *since >= timeouts::TASK_RETRY).then_some(is_repeat)?
+                    let is_due = now - *since >= timeouts::TASK_RETRY && !self.stands_still(now);
+                    (!is_repeat || is_due).then_some(is_repeat)?
                 }
                 Some(_) => return None,
             };

@@ -4,7 +4,7 @@ use halocline_catalog::Member;
 use halocline_core::{Digest, error};
 
 use super::*;
-use crate::timeouts::{SLOW_TASK, STAGE_STUCK};
+use crate::timeouts::{SLOW_TASK, STAGE_STUCK, TASK_RETRY};
 
 fn peer(id: u64) -> Peer {
     Peer { id: NodeId(id), addr: format!("n{id}:1") }
@@ -95,6 +95,19 @@ fn two_replicas_that_differ_are_a_tie_once_the_third_has_failed() {
     assert_eq!(tally.holders_at_end(), None);
     tally.hear(2, TaskState::Failed { error: error!(Corrupt, "rot"), unfinished: Vec::new() });
     assert!(matches!(tally.finished(), Err(Halt::Tied(_))));
+}
+
+#[test]
+fn a_stage_outlasts_a_long_retry_and_fails_with_it() {
+    let mut tally = tally(Instant::now());
+    let failed =
+        || TaskState::Failed { error: error!(Unavailable, "down"), unfinished: Vec::new() };
+    (0..3).for_each(|id| tally.hear(id, failed()));
+    let [retried] = tally.staffed(&[], TASK_RETRY)[..] else { panic!() };
+    assert!(tally.staffed(&[], 100 * STAGE_STUCK).is_empty());
+    tally.hear(retried, failed());
+    let end = tally.reinforce(&members(&[]), tally.started + 101 * STAGE_STUCK);
+    assert!(matches!(end, Err(Halt::Stuck { .. })));
 }
 
 #[test]
