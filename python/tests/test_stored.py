@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import halocline
-from stored_cluster import ARCHIVES, running
+from stored_cluster import ARCHIVES, NODES, running
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.iterdir()))
@@ -18,6 +18,9 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
         tar.extractall(tmp_path, filter="data")
     expected = {path.stem: xr.load_dataarray(path) for path in tmp_path.glob("*.nc")}
     tokens = json.loads((tmp_path / "tokens.json").read_text())
+    # Each release refuses a folder whose mark has a later format than its own.
+    marks = {path: json.loads(path.read_text()) for path in tmp_path.glob("lab/*/format.json")}
+    assert len(marks) == NODES
     with running(tmp_path / "lab") as cluster:
         ana = halocline.connect(cluster.dir, token=tokens["ana"])
         assert sorted(ana) == sorted(array for array in expected if "@" not in array)
@@ -36,4 +39,6 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
         total = ana.put("sst", night, append_dim="time").cumsum("time", missing="zero")
         longer = xr.concat([expected["sst"], night], "time")
         xr.testing.assert_equal(total.submit("heat").result().to_xarray(), longer.cumsum("time"))
+    for path, old in marks.items():
+        assert json.loads(path.read_text())["formats"]["catalog"] > old["formats"]["catalog"]
     assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))

@@ -13,8 +13,9 @@ use crate::codec::{decode, encode};
 pub(crate) const FOLDER: &str = "catalog";
 
 const MAGIC: &[u8; 12] = b"halocline/ct";
-/// The version of every file that this crate writes.
-pub const FORMAT: u32 = 1;
+/// The version of every file that this crate writes. It rises whenever an earlier release would
+/// read a record or replay an entry differently. Every earlier version can still be read.
+pub const FORMAT: u32 = 2;
 
 pub(crate) fn header() -> Vec<u8> {
     [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat()
@@ -47,9 +48,9 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     let format = bytes.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
     let format = u32::from_le_bytes(*format.ok_or_else(|| damaged(name))?);
     ensure!(
-        format == FORMAT,
+        (1..=FORMAT).contains(&format),
         Corrupt,
-        "{} has format {format}, and this release reads only format {FORMAT}; \
+        "{} has format {format}, and this release reads formats up to {FORMAT}; \
          run the release that wrote it",
         path(name)
     );

@@ -26,32 +26,54 @@ struct Marks {
     formats: BTreeMap<String, u32>,
 }
 
-/// Refuses a folder that this release cannot read, and marks a new one. The caller has locked it.
+/// Refuses a folder that this release cannot read, or that holds something else. Any other is
+/// marked with this release's formats, so that earlier releases refuse it from now on. The caller
+/// has locked it.
 pub(super) fn check(dir: &Path) -> Result<()> {
     let path = dir.join(FILE);
     let name = path.display();
-    let bytes = match fs::read(&path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
-            return mark(dir).with_context(|| format!("cannot write {name}"));
-        }
-        read => read.with_context(|| format!("cannot read {name}"))?,
-    };
-    let Ok(Marks { release, formats }) = serde_json::from_slice(&bytes) else {
+    let is_current = match fs::read(&path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => check_empty(dir).map(|()| false),
+        read => check_marks(dir, &read.with_context(|| format!("cannot read {name}"))?),
+    }?;
+    if is_current { Ok(()) } else { mark(dir).with_context(|| format!("cannot write {name}")) }
+}
+
+/// A node deletes whatever it finds in its folder and has no use for, so it starts only in a folder
+/// that is marked or empty.
+fn check_empty(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        // A new file system has the first. Hidden names include the draft of an interrupted mark.
+        ensure!(
+            name == "lost+found" || name.starts_with('.'),
+            "{} holds {name:?} and no {FILE}, so it is not a node's folder; give --dir an empty \
+             one, or if it is a node's, copy {FILE} from a node of the same release",
+            dir.display()
+        );
+    }
+    Ok(())
+}
+
+/// Whether the marks are those that this release writes. Fails unless it can read their formats.
+fn check_marks(dir: &Path, marks: &[u8]) -> Result<bool> {
+    let Ok(Marks { release, formats }) = serde_json::from_slice(marks) else {
         bail!(
-            "{name} is damaged, or in an unknown format; copy it from a node of the same release"
+            "{} is damaged, or in an unknown format; copy it from a node of the same release",
+            dir.join(FILE).display()
         );
     };
-    for (part, found) in formats {
-        let known = FORMATS.iter().find(|(name, _)| *name == part).map(|&(_, number)| number);
+    for (part, found) in &formats {
+        let known = FORMATS.iter().find(|(name, _)| name == part).map(|&(_, number)| number);
         ensure!(
-            known == Some(found),
+            known.is_some_and(|newest| (1..=newest).contains(found)),
             "{} holds {part} format {found}, from halocline {release}, and halocline {RELEASE} {}; \
              run {release} or later",
             dir.display(),
             known.map_or("does not know that".into(), |number| format!("reads format {number}")),
         );
     }
-    Ok(())
+    Ok(FORMATS.iter().all(|(part, number)| formats.get(*part) == Some(number)))
 }
 
 fn mark(dir: &Path) -> io::Result<()> {
@@ -67,4 +89,25 @@ fn mark(dir: &Path) -> io::Result<()> {
 pub(crate) fn version() -> String {
     let formats = FORMATS.map(|(part, number)| format!("{part} format {number}")).join(", ");
     format!("{RELEASE} (protocol {}, {formats})", halocline_transport::PROTOCOL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_holds_other_things_is_refused_and_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        for name in ["lost+found", "catalog"] {
+            fs::create_dir(dir.path().join(name)).unwrap();
+        }
+        let refusal = check(dir.path()).unwrap_err().to_string();
+        assert!(refusal.contains("holds \"catalog\""), "{refusal}");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+
+        fs::remove_dir(dir.path().join("catalog")).unwrap();
+        check(dir.path()).unwrap();
+        fs::create_dir(dir.path().join("catalog")).unwrap();
+        check(dir.path()).unwrap();
+    }
 }

@@ -105,8 +105,8 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let (catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
-    keep_private(&options.dir);
     format::check(&options.dir)?;
+    keep_private(&options.dir);
     let socket = listen(&options.listen).await.with_context(|| {
         format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
     })?;
