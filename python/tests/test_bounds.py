@@ -29,7 +29,7 @@ def test_the_map_of_a_stage_on_another_grid_has_that_grid(own_cluster: Cluster) 
     sst = client.generate("sst", {"time": 2, "lat": 1500, "lon": 1500})
     depth = client.generate("depth", {"lat": 1500, "lon": 1500})
     job = (sst * depth.smooth(("lat", "lon"), passes=1024)).submit("weighted")
-    seen = []
+    seen: list[tuple[list[str], int]] = []
     while len(seen) < 3:
         bricks = http.ok("GET", f"/v1/jobs/{job.id}/bricks")
         assert bricks["state"] == "running"
@@ -61,7 +61,7 @@ def test_jobs_with_large_plans_are_listed_and_keep_their_outcomes(own_cluster: C
 
 
 def test_text_and_nesting_past_their_limits_are_refused_briefly(own_cluster: Cluster) -> None:
-    client, long = halocline.connect(own_cluster.dir), "\x7f" * (17 << 20)
+    client, long = halocline.connect(own_cluster.dir), "x" * (17 << 20)
     client.generate("sst", {"time": 4})
     job = {"source": "sst", "output": "out"}
     refused: list[tuple[str, dict[str, Any], str]] = [

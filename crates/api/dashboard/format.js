@@ -54,7 +54,11 @@ export function summary(origin) {
       const steps = origin.steps.map(({ op, dim }) =>
         typeof dim === "string" ? `${op}(${dim})` : op,
       );
-      return [`${origin.source}@${origin.version}`, ...steps, ...(origin.steps_left_out ? ["…"] : [])].join(" → ");
+      return [
+        `${origin.source}@${origin.version}`,
+        ...steps,
+        ...(origin.steps_left_out ? ["…"] : []),
+      ].join(" → ");
     }
     case "import":
       return `import of ${counted(origin.files, "file")}`;

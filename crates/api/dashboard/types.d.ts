@@ -51,7 +51,13 @@ type Origin =
   | { kind: "generate"; seed: number }
   | { kind: "import"; files: number }
   | { kind: "edit"; version: number }
-  | { kind: "derive"; source: string; version: number; steps: { op: string; dim?: unknown }[]; steps_left_out?: boolean };
+  | {
+      kind: "derive";
+      source: string;
+      version: number;
+      steps: { op: string; dim?: unknown }[];
+      steps_left_out?: boolean;
+    };
 
 interface ArrayInfo {
   name: string;
