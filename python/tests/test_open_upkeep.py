@@ -6,11 +6,14 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
+import xarray as xr
 
+import halocline
 from conftest import Cluster
 
 GUIDE = Path(__file__).resolve().parents[2] / "docs" / "operating.md"
@@ -79,3 +82,36 @@ def test_the_guides_prune_drops_removed_arrays(own_cluster: Cluster) -> None:
     own_cluster.run("prune", *flags.split())
     if own_cluster.run("info", "sst@1", check=False).returncode == 0:
         pytest.fail("the removed array is still kept")
+
+
+@pytest.mark.xfail(
+    reason="a voter opens the backup's log beside a later snapshot, and goes on from the snapshot",
+    raises=pytest.fail.Exception,
+    strict=False,
+)
+def test_a_backup_that_is_put_over_the_folders_is_restored_or_refused(
+    own_cluster: Cluster, tmp_path: Path
+) -> None:
+    folders = [Path(node["dir"]) for node in own_cluster.file["nodes"]]
+    own_cluster.run("generate", "sst", "--shape", "time=4,lat=8,lon=8")
+    own_cluster.run("down")
+    for folder in folders:
+        shutil.copytree(folder, tmp_path / folder.name)
+
+    own_cluster.run("up")
+    own_cluster.run("rm", "sst", "--purge")
+    with halocline.connect(own_cluster.dir) as client:
+        # This lengthens the log until each voter writes its first snapshot.
+        client.put("filler", xr.DataArray([0], attrs={"filler": "x" * (5 << 20)}))
+    deadline = time.monotonic() + 60
+    while not all((folder / "catalog" / "snapshot").exists() for folder in folders):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    own_cluster.run("down")
+
+    for folder in folders:
+        shutil.copytree(tmp_path / folder.name, folder, dirs_exist_ok=True)
+    own_cluster.run("up", check=False)
+    is_restored = own_cluster.run("recover", "--restored", check=False).returncode == 0
+    if is_restored and own_cluster.run("info", "sst", check=False).returncode != 0:
+        pytest.fail("the restore succeeded, but the backup's array is missing")
