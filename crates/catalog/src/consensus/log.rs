@@ -35,6 +35,7 @@ const QUEUED_WRITES: usize = 256;
 const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every record is an entry")]
 enum Record {
     Vote(Vote),
     Entry(Entry),
