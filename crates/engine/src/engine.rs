@@ -117,6 +117,11 @@ impl Engine {
         &self.witnesses
     }
 
+    /// The node's `--memory`.
+    pub fn memory_bytes(&self) -> u64 {
+        self.local.settings.memory_bytes
+    }
+
     /// Waits for room for a client's upload or read.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         self.local.memory.clients.reserve(bytes).await

@@ -83,7 +83,7 @@ async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
         Some(ZarrItem::Cells(region)) => region,
     };
     let schema = &version.schema;
-    let room = api.engine.reserve(region.cells() * schema.dtype.size() as u64).await;
+    let room = api.room.for_client(&user, region.cells() * schema.dtype.size() as u64).await;
     let cells = api.engine.reader().read(&user, &version, &schema.stored(&region)).await?;
     Ok(Some(room.attach(blocking(move || view.pad(&region, cells)).await)))
 }

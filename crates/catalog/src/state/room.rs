@@ -18,7 +18,7 @@ const USUAL_RATIO: f64 = 0.5;
 /// The room that a running job has been promised.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Reservation {
-    bytes: u64,
+    pub bytes: u64,
     /// The [`capacity`](State::capacity) when it began.
     capacity: u64,
 }
