@@ -1,13 +1,20 @@
 """Requests and crowds that must neither stop a node nor shut other users out."""
 
 import base64
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from http.client import HTTPConnection
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import halocline
-from conftest import Cluster
+from conftest import Cluster, started
 from support import fresh
 from test_http import Http
 
@@ -18,6 +25,12 @@ def nodes_of(cluster: Cluster) -> list[Http]:
 
 def assert_all_up(cluster: Cluster) -> None:
     assert [node("GET", "/v1/health")[0] for node in nodes_of(cluster)] == [200] * 5
+
+
+def peak_mib(cluster: Cluster) -> int:
+    """The most memory that any node has had."""
+    texts = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.file["nodes"]]
+    return max(int(text.split("VmHWM:")[1].split()[0]) for text in texts) >> 10
 
 
 def nested(depth: int) -> Any:
@@ -64,12 +77,16 @@ def test_text_and_nesting_past_their_limits_are_refused_briefly(own_cluster: Clu
     client, long = halocline.connect(own_cluster.dir), "x" * (17 << 20)
     client.generate("sst", {"time": 4})
     job = {"source": "sst", "output": "out"}
+    upload = {"output": "out", "dims": ["x"], "shape": [1], "dtype": "uint8"}
     refused: list[tuple[str, dict[str, Any], str]] = [
         ("arrays/sst/ttl", {"ttl": f"{2**64 - 1}s 1000ms"}, "a ttl is never"),
-        ("uploads", {"output": long, "dims": ["x"], "shape": [1], "dtype": "uint8"}, "200 bytes"),
+        ("uploads", upload | {"output": long}, "200 bytes"),
         ("imports", {"output": "out", "sources": ["file://" + "/" * 5000]}, "4096 bytes"),
         ("jobs", job | {"steps": [{"op": "cumsum", "dim": long[: 1 << 18]}]}, "no dimension"),
         ("jobs", job | {"steps": [{"op": "assign_attrs", "attrs": {"a": nested(122)}}]}, "nested"),
+        ("uploads", upload | {"labels": {"attrs": {"a": [0] * 300_000}}}, "limit of 262144"),
+        ("uploads", upload | {"output": ".result-" + "0" * 24}, "may not start"),
+        ("jobs", job | {"steps": [], "output": ".result-" + "0" * 24}, "may not start"),
     ]
     for node in nodes_of(own_cluster):
         for path, body, cause in refused:
@@ -97,3 +114,49 @@ def test_an_append_across_time_may_be_far_longer_than_the_array(own_cluster: Clu
     grown = client.put("a", cells[:, 1:], dims=dims, append_dim="point")
     np.testing.assert_array_equal(grown.read(), cells)
     assert_all_up(own_cluster)
+
+
+def test_crowds_and_large_labels_stay_near_the_memory_limit(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--memory", "512MiB", "--threads", 1) as cluster:
+        client, nodes = halocline.connect(cluster.dir), nodes_of(cluster)
+        grid, random = (1200, 1600), np.random.default_rng(0).random
+        coords = {name: (("y", "x"), random(grid)) for name in ["lat", "lon"]}
+        client.put("sst", xr.DataArray(np.zeros(grid, "f4"), coords, ["y", "x"]))
+        steps: list[Any] = [{"op": "assign_attrs", "attrs": {"table": [0] * 60_000}}]
+        steps += [{"op": "assign_attrs", "attrs": {"note": note}} for note in range(255)]
+        plan = {"source": "sst", "steps": steps}
+        calls: list[tuple[str, str, Any]] = [("GET", "/v1/arrays/sst", None)] * 60
+        calls += [("POST", "/v1/plan", plan)] * 3
+        with ThreadPoolExecutor(len(calls)) as pool:
+            for node in nodes[3:]:
+                for answer in [pool.submit(node.ok, *call) for call in calls]:
+                    answer.result()
+        assert peak_mib(cluster) < 768
+
+
+def test_one_users_stalled_uploads_leave_room_for_anothers_reads(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--memory", "512MiB") as cluster, ExitStack() as links:
+        client, size = halocline.connect(cluster.dir), 64 << 20
+        client.put("small", np.arange(4, dtype="u1"), dims=["x"])
+        address, sender = cluster.file["url"].removeprefix("http://"), client.create_token("sender")
+        head = "PUT /v1/uploads/1/parts/0 HTTP/1.1\r\nHost: node\r\n"
+        head += f"Authorization: Bearer {sender}\r\nContent-Length: {size}\r\n\r\n"
+        admitted = threading.Semaphore(0)
+
+        def send_most(link: socket.socket) -> None:
+            with suppress(OSError):
+                link.sendall(head.encode() + bytes(size - 1))
+                admitted.release()
+
+        host, port = address.split(":")
+        for _ in range(8):
+            link = links.enter_context(socket.create_connection((host, int(port))))
+            links.callback(link.shutdown, socket.SHUT_RDWR)
+            threading.Thread(target=send_most, args=[link]).start()
+        assert admitted.acquire(timeout=50)
+        assert admitted.acquire(timeout=50)
+        reader = HTTPConnection(address, timeout=50)
+        links.callback(reader.close)
+        token = {"Authorization": f"Bearer {cluster.file['token']}"}
+        reader.request("GET", "/v1/arrays/small/cells?version=1", headers=token)
+        assert reader.getresponse().read() == bytes(range(4))

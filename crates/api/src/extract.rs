@@ -57,7 +57,7 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
 }
 
 /// A JSON body of at most `LIMIT` bytes, with its room in the budget. No body reads as `{}`.
-pub struct Payload<T, const LIMIT: u64 = { 1 << 20 }>(pub T, pub Option<Reservation>);
+pub struct Payload<T, const LIMIT: u64 = { 1 << 20 }>(pub T, pub Reservation);
 
 impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
     for Payload<T, LIMIT>
@@ -74,7 +74,7 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
 pub struct Verbatim<T, const LIMIT: u64> {
     pub value: T,
     pub json: Bytes,
-    pub room: Option<Reservation>,
+    pub room: Reservation,
 }
 
 impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
@@ -83,18 +83,23 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
     type Rejection = Failure;
 
     async fn from_request(request: Request, api: &Api) -> Reply<Self> {
-        let (bytes, room) = body::receive(&api.engine, request.into_body(), LIMIT).await?;
+        let user =
+            request.extensions().get::<User>().map(|user| user.name.clone()).unwrap_or_default();
+        let (bytes, room) = body::receive(api, &user, request.into_body(), LIMIT).await?;
+        let is_small = room.is_none();
+        let room = room.unwrap_or_default().and(api.room.own.for_parsing(&bytes).await);
         let json = if bytes.is_empty() { Bytes::from_static(b"{}") } else { bytes.into() };
         let text = json.clone();
-        let value =
-            if room.is_some() { blocking(move || parse(&text)).await } else { parse(&text) };
+        let value = if is_small { parse(&text) } else { blocking(move || parse(&text)).await };
         Ok(Self { value: value?, json, room })
     }
 }
 
 fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
-    let value =
-        axum::Json::from_bytes(json).map_err(|cause| error!(Invalid, "{}", cause.body_text()))?;
-    check_unique_keys(json).map_err(|cause| error!(Invalid, "in the request's body, {cause}"))?;
-    Ok(value.0)
+    // The parser says better where the syntax is wrong.
+    if let Some(cause) = check_unique_keys(json).err().filter(serde_json::Error::is_data) {
+        return Err(error!(Invalid, "in the request's body, {cause}"));
+    }
+    let value = axum::Json::from_bytes(json);
+    Ok(value.map_err(|cause| error!(Invalid, "{}", cause.body_text()))?.0)
 }

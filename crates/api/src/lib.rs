@@ -15,6 +15,7 @@ mod monitor;
 mod picture;
 mod present;
 mod rate;
+mod room;
 mod routes;
 mod server;
 mod sessions;
@@ -40,6 +41,7 @@ struct Api {
     secrets: Arc<Secrets>,
     sessions: Arc<sessions::Sessions>,
     rates: Arc<rate::Rates>,
+    room: Arc<room::Room>,
     views: Arc<routes::zarr::Views>,
     requests: Arc<monitor::Requests>,
 }

@@ -14,7 +14,7 @@ use hyper_util::{
 use tokio::{io, select, sync::Semaphore, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::{Api, rate::Rates, routes, sessions::Sessions};
+use crate::{Api, rate::Rates, room::Room, routes, sessions::Sessions};
 
 /// Open connections. Further ones wait.
 const CONNECTIONS: usize = 8192;
@@ -36,7 +36,8 @@ pub async fn serve(
     let (views, requests) = Default::default();
     let rates = Arc::new(Rates::new(request_rate));
     let sessions = Arc::new(Sessions::new(&secrets.new_token()));
-    let api = Api { engine, gateway, secrets, sessions, rates, views, requests };
+    let room = Arc::new(Room::new(engine.clone()));
+    let api = Api { engine, gateway, secrets, sessions, rates, room, views, requests };
     routes::witness::serve(api.clone());
     let router = routes::router(api);
     let slots = Arc::new(Semaphore::new(CONNECTIONS));

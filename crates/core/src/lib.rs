@@ -33,6 +33,7 @@ mod schema;
 mod stencil;
 mod step;
 mod tree;
+mod weight;
 
 pub use canvas::Canvas;
 pub use counters::{Combine, Counter, Counters};
@@ -60,3 +61,4 @@ pub use step::{
     WrittenCoord,
 };
 pub use tree::{Column, Subtree};
+pub use weight::attrs_bytes;

@@ -19,6 +19,12 @@ pub const URL_BYTES: usize = 4096;
 /// Arrays and objects around any value in a request's JSON. Replies put a few more around it, and
 /// parsers stop at 128.
 pub const JSON_DEPTH: usize = 120;
+/// Values in a request's JSON. Each takes far more memory than its text.
+pub const JSON_VALUES: usize = 1 << 22;
+/// Those of them that are in attributes, together with the keys of all its objects.
+pub const ATTRIBUTE_VALUES: usize = 1 << 18;
+/// Bytes of changed labels that a plan's steps keep for later steps.
+pub const KEPT_LABEL_BYTES: u64 = 128 << 20;
 /// Steps in one request.
 pub const STEPS: usize = 256;
 /// Stored arrays that one request reads.

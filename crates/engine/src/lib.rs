@@ -38,7 +38,7 @@ pub use coordinator::{Coordinator, Edit, Request, Work};
 pub use engine::Engine;
 pub use halocline_protocol::unpack_pieces;
 pub use ingest::{Ingest, Part};
-pub use local::{Reservation, Settings, TILES_BYTES};
+pub use local::{Budget, Reservation, Settings, TILES_BYTES};
 pub use outside::{Intake, Outside, Reading};
 pub use probe::Probe;
 pub use reader::Reader;

@@ -1,9 +1,10 @@
 //! Coordinates and attributes, as steps select, drop and merge them. Values are copied only when read.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use halocline_core::{
-    Attrs, Coord, CoordValues, Labels, Region, Result, Schema, drop_ranges, ensure, error,
+    Attrs, Coord, CoordValues, Labels, Region, Result, Schema, attrs_bytes, drop_ranges, ensure,
+    error,
 };
 use halocline_formats::{label, positions};
 
@@ -101,6 +102,15 @@ impl Described {
         Ok(labels)
     }
 
+    /// The memory of the parts whose addresses are not in `counted`, which they are then added to.
+    pub fn unshared_bytes(&self, counted: &mut BTreeSet<usize>) -> u64 {
+        let is_new = counted.insert(Arc::as_ptr(&self.attrs).addr());
+        let coords =
+            self.coords.iter().filter(|view| counted.insert(Arc::as_ptr(&view.coord).addr()));
+        coords.map(|view| view.coord.memory_bytes()).sum::<u64>()
+            + if is_new { attrs_bytes(&self.attrs) } else { 0 }
+    }
+
     /// As they are to be stored.
     pub fn written(&self) -> Labels {
         Labels {
@@ -127,6 +137,13 @@ impl Described {
     /// Renames coordinates, and the dimensions that they still have.
     pub fn rename(&mut self, renamed: impl Fn(&String) -> String) {
         for view in &mut self.coords {
+            let is_same = |name: &String| renamed(name) == *name;
+            if is_same(&view.coord.name)
+                && view.dims == view.coord.dims
+                && view.dims.iter().all(is_same)
+            {
+                continue;
+            }
             let axes =
                 view.coord.dims.iter().enumerate().filter(|(_, dim)| view.dims.contains(dim));
             let shape: Vec<_> = axes.map(|(axis, _)| view.part.len(axis)).collect();

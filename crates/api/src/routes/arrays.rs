@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream;
 use halocline_catalog::{Act, User, Version};
 use halocline_core::{CoordValues, Region, Result, ensure, limits};
+use halocline_engine::Reservation;
 use halocline_formats::{Ticks, is_time};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -18,6 +19,7 @@ use crate::{
     failure::Reply,
     model::{ArrayInfo, Coord, Labels, Ranges, Verification},
     present,
+    room::FREE_BYTES,
 };
 
 /// The memory that a read of tiles needs for each, besides its cells.
@@ -35,13 +37,24 @@ pub struct Which {
     responses((status = OK, body = ArrayInfo)))]
 pub async fn info(
     State(api): State<Api>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
-) -> Reply<Json<ArrayInfo>> {
+) -> Reply<impl IntoResponse> {
     let version = api.catalog().open(&name, which.version).await?;
-    let stored = api.catalog().labels(&version.labels).await?;
+    let attrs_bytes =
+        |stored: &halocline_core::Labels| 2 * halocline_core::attrs_bytes(&stored.attrs);
+    let (mut stored, mut room) =
+        (api.catalog().labels(&version.labels).await?, Reservation::default());
+    // Opening an array is the first step of all else, so it queues only for unusual attributes.
+    if attrs_bytes(&stored) > FREE_BYTES {
+        drop(stored);
+        (stored, room) = api.room.with_labels(&user.name, &version, attrs_bytes).await?;
+    }
     let attrs = Some(present::attrs(&version, &stored)?);
-    Ok(Json(ArrayInfo { attrs, ..present::array(&version)? }))
+    let json = serde_json::to_vec(&ArrayInfo { attrs, ..present::array(&version)? });
+    let json = json.expect("plain data always serialises");
+    Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -59,14 +72,16 @@ pub struct WhichLabels {
     responses((status = OK, body = Labels)))]
 pub async fn labels(
     State(api): State<Api>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     Query(which): Query<WhichLabels>,
 ) -> Reply<impl IntoResponse> {
     let version = api.catalog().open(&name, which.version).await?;
-    let stored = api.catalog().labels(&version.labels).await?;
     // The values are held as base64, and again in the JSON text.
-    let dates = if which.dates { date_bytes(&stored) } else { 0 };
-    let room = api.engine.reserve(3 * present::label_bytes(&stored) + dates).await;
+    let bytes = |stored: &halocline_core::Labels| {
+        3 * stored.memory_bytes() + if which.dates { date_bytes(stored) } else { 0 }
+    };
+    let (stored, room) = api.room.with_labels(&user.name, &version, bytes).await?;
     let json = blocking(move || -> Result<_> {
         let labels = present::labels(&version, &stored)?;
         let labels = if which.dates { with_dates(labels) } else { labels.into() };
@@ -142,7 +157,7 @@ pub async fn cells(
     let (api, user, read) = (&api, &user, &read);
     let cells = |version: Version| async move {
         let (region, bytes) = read.limited(&version)?;
-        let room = api.engine.reserve(bytes).await;
+        let room = api.room.for_client(&user.name, bytes).await;
         Ok(room.attach(api.engine.reader().read(&user.name, &version, &region).await?))
     };
     Ok(while_opening(api, (&name, read.version), cells).await?)
@@ -162,7 +177,7 @@ pub async fn tiles(
         let (region, bytes) = read.limited(&version)?;
         let sides = region.shape().into_iter().zip(&version.layout.cuts);
         let count: u64 = sides.map(|(len, cut)| len.min(len / cut.tile + 2)).product();
-        let room = api.engine.reserve(bytes + count * PIECE_BYTES).await;
+        let room = api.room.for_client(&user.name, bytes + count * PIECE_BYTES).await;
         let mut runs = api.engine.reader().read_pieces(&user.name, &version, &region).await?;
         let last = runs.pop().expect("a box has cells");
         runs.push(room.attach(last));

@@ -2,12 +2,17 @@
 
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::User;
-use halocline_core::{Result, check_name, ensure, limits};
+use halocline_core::{Result, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::Question;
 use halocline_outside::Import;
 
-use super::{edit, jobs::Wait, space::ttl_if_given, submit::Order};
+use super::{
+    edit,
+    jobs::Wait,
+    space::ttl_if_given,
+    submit::{Order, check_output},
+};
 use crate::{
     Api, blocking,
     extract::{LARGE_JSON, Payload, Query},
@@ -30,7 +35,7 @@ pub async fn import(
 ) -> Reply<Json<Job>> {
     drop(room);
     let (request_id, output) = (request.request_id.clone(), request.output.clone());
-    check_name(&output)?;
+    check_output(&output)?;
     request.sources.iter().try_for_each(|source| check_url(source))?;
     let dims = [&request.concat_dim, &request.append_dim].into_iter().flatten();
     let most = limits::URL_BYTES;

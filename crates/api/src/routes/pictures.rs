@@ -133,11 +133,12 @@ impl Subject<'_> {
         ensure!(region.cells() > 0, Invalid, "box {ranges} is empty");
         let grid = Grid::choose(&version.schema, &version.layout, region, self.wish, self.size)?;
 
-        let stored = api.catalog().labels(&version.labels).await?;
         let count: u64 = grid.picks.iter().map(|picks| picks.len() as u64).product();
         let image_bytes = 4 * self.size.min(LARGEST_SIZE).pow(2);
-        let bytes = count * BYTES_A_CELL + image_bytes + present::label_bytes(&stored);
-        let room = api.engine.reserve(bytes).await;
+        let bytes = |stored: &halocline_core::Labels| {
+            count * BYTES_A_CELL + image_bytes + stored.memory_bytes()
+        };
+        let (stored, room) = api.room.with_labels(&user.name, &version, bytes).await?;
         let cells =
             api.engine.reader().sample(&user.name, &version, &grid.stored(&version.schema)).await?;
         let drawing = blocking(move || {

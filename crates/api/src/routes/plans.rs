@@ -7,6 +7,7 @@ use halocline_catalog::Version;
 use halocline_core::{
     Digest, ErrorKind, Labels, Region, Result, Step, drop_ranges, ensure, error, limits,
 };
+use halocline_engine::Reservation;
 use halocline_planner::{Calculation, Source};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -19,6 +20,7 @@ use crate::{
     failure::Reply,
     model::{Plan, Planned},
     present,
+    room::Workspace,
 };
 
 /// Room for the arrays that may come with a plan, in base64.
@@ -33,6 +35,8 @@ pub struct Prepared {
     /// Its steps, with a version in each `open`.
     pub steps: Vec<Step>,
     pub calculation: Calculation,
+    /// The room for its labels. Keep it for as long as the calculation.
+    pub room: Reservation,
     sources: Vec<Source>,
 }
 
@@ -58,7 +62,7 @@ pub async fn prepare(api: &Api, plan: &Plan, json: Bytes) -> Result<Prepared> {
     let confirmed = async |opened: Vec<Version>| {
         let pins = opened.iter().map(Pin::of).collect();
         let task = Task::Plan { json: json.clone(), pins, detail: None };
-        task.confirm(api, prepare_on(api, plan, opened, false)).await
+        task.confirm(api, prepare_on(api, &api.room.own, plan, opened, false)).await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -98,7 +102,7 @@ pub async fn repeat(
     let plan = Plan { source, version, steps };
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
-    let (prepared, hash) = prepare_on(api, &plan, opened, with_labels).await?;
+    let (prepared, hash) = prepare_on(api, &api.room.witness, &plan, opened, with_labels).await?;
     match detail {
         None => Ok(hash),
         Some(detail) => Ok(answer(prepared, detail).await?.1),
@@ -109,6 +113,7 @@ pub async fn repeat(
 /// from the result.
 async fn prepare_on(
     api: &Api,
+    workspace: &Workspace,
     plan: &Plan,
     opened: Vec<Version>,
     with_labels: bool,
@@ -127,13 +132,15 @@ async fn prepare_on(
         }
     }
     let with_labels = with_labels || halocline_planner::needs_labels(&steps);
+    let room =
+        workspace.for_planning(&api.engine, if with_labels { &versions } else { &[] }).await?;
     let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
     let plan = move || {
         let calculation = halocline_planner::plan(&sources, &steps, copies)?;
         let Calculation { formulas, output, labels, .. } = &calculation;
         let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
-        Ok((Prepared { versions, steps, calculation, sources }, hash))
+        Ok((Prepared { versions, steps, calculation, room, sources }, hash))
     };
     if is_quick { plan() } else { blocking(plan).await }
 }
@@ -196,12 +203,12 @@ impl Prepared {
     }
 }
 
-/// The answer to `POST /v1/plan`, and its hash.
-async fn answer(prepared: Prepared, detail: Detail) -> Result<(Planned, Digest)> {
+/// The answer to `POST /v1/plan` with its room, and its hash.
+async fn answer(prepared: Prepared, detail: Detail) -> Result<((Planned, Reservation), Digest)> {
     blocking(move || {
         let planned = prepared.answer(&detail)?;
         let hash = hash_as_json(&planned);
-        Ok((planned, hash))
+        Ok(((planned, prepared.room), hash))
     })
     .await
 }
@@ -223,7 +230,7 @@ pub struct Detail {
 pub async fn plan(
     State(api): State<Api>,
     Query(detail): Query<Detail>,
-    Verbatim { value: plan, json, room }: Verbatim<Plan, PLAN_JSON>,
+    Verbatim { value: plan, json, room: _room }: Verbatim<Plan, PLAN_JSON>,
 ) -> Reply<Json<Planned>> {
     let labels = detail.labels;
     ensure!(labels || !detail.dates, Invalid, "dates are a part of labels; add labels=true");
@@ -232,14 +239,8 @@ pub async fn plan(
     let task =
         Task::Plan { json, pins: opened.iter().map(Pin::of).collect(), detail: Some(detail) };
     let own = async {
-        let (prepared, _) = prepare_on(&api, &plan, opened, labels).await?;
-        drop(room);
-        let stored = prepared.sources.iter().filter_map(|source| source.labels.as_ref());
-        let bytes: u64 = stored.map(|(stored, _)| present::label_bytes(stored)).sum();
-        // The values are held as they are, and again as base64.
-        let room = if labels { Some(api.engine.reserve(3 * bytes).await) } else { None };
-        let (planned, hash) = answer(prepared, detail).await?;
-        Ok(((planned, room), hash))
+        let (prepared, _) = prepare_on(&api, &api.room.own, &plan, opened, labels).await?;
+        answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;
     Ok(Json(planned))

@@ -5,9 +5,9 @@ use bytes::Bytes;
 use halocline_catalog::{self as catalog, Ttl, User};
 use halocline_core::{
     DType, Digest, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error,
-    limits, unnamed,
+    is_unnamed, limits, unnamed,
 };
-use halocline_engine::{Request, Work};
+use halocline_engine::{Request, Reservation, Work};
 use halocline_planner::Calculation;
 
 use super::{
@@ -56,6 +56,12 @@ impl Order {
     }
 }
 
+/// Refuses a name that a user may not give to an array.
+pub fn check_output(name: &str) -> Result<()> {
+    ensure!(!is_unnamed(name), Invalid, "name {name:?} may not start with .");
+    check_name(name)
+}
+
 pub fn check_request_id(id: &str) -> Result<()> {
     let longest = limits::NAME_BYTES;
     ensure!((1..=longest).contains(&id.len()), Invalid, "a request_id has 1 to {longest} bytes");
@@ -80,13 +86,21 @@ pub fn new_schema(
     Schema::new(dims, dtype, shape, chunks)
 }
 
-/// `plan` was parsed from `json`. With `is_named` false, the result must be small.
-async fn derived(api: &Api, plan: Plan, json: Bytes, is_named: bool) -> Result<(Origin, Work)> {
+/// `plan` was parsed from `json`. With `is_named` false, the result must be small. The room
+/// that its labels take is added to `room`.
+async fn derived(
+    api: &Api,
+    plan: Plan,
+    json: Bytes,
+    is_named: bool,
+    room: &mut Reservation,
+) -> Result<(Origin, Work)> {
     let prepared = prepare(api, &plan, json).await?;
     if !is_named {
         prepared.check_small()?;
     }
-    let Prepared { versions, steps, calculation, .. } = prepared;
+    let Prepared { versions, steps, calculation, room: planning, .. } = prepared;
+    *room = std::mem::take(room).and(planning);
     let Calculation { formulas, output, labels, .. } = calculation;
     let program = Program { stages: formulas.into_iter().map(Into::into).collect(), output };
     let origin = Origin::Derive {
@@ -122,11 +136,13 @@ pub async fn submit(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Query(wait): Query<Wait>,
-    Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
+    Verbatim { value: submit, json, mut room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
     let Submit { request_id, source, version, steps, output, reuse, ttl } = submit;
     let ttl = ttl_if_given(ttl)?;
-    let prepared = derived(&api, Plan { source, version, steps }, json, output.is_some()).await;
+    output.as_deref().map(check_output).transpose()?;
+    let prepared =
+        derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let job = Order { user, request_id, output, reuse, ttl }.place(&api, prepared).await?;
     drop(room);
@@ -140,14 +156,16 @@ pub async fn generate(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Query(wait): Query<Wait>,
-    Payload(generate, _): Payload<Generate>,
+    Payload(generate, room): Payload<Generate>,
 ) -> Reply<Json<Job>> {
     let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl } = generate;
     let ttl = ttl_if_given(ttl)?;
+    check_output(&output)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
     let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
     let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
+    drop(room);
     wait.on_new(&api, job).await
 }
 
@@ -164,13 +182,14 @@ pub async fn resubmit(
     let first = api.catalog().job(JobId(id)).await?;
     first.check_user(&user)?;
     let first = first.submission;
+    let mut room = api.room.own.for_parsing(first.description.as_bytes()).await;
     let prepared = match present::origin(&first.description)? {
         Origin::Derive { steps_left_out: true, .. } => {
             Err(error!(Gone, "the steps of job {id} were too large to keep; submit its plan again"))
         }
         Origin::Derive { source, version, steps, .. } => {
             let plan = Plan { source, version: Some(version), steps };
-            derived(&api, plan, first.description.into(), true).await
+            derived(&api, plan, first.description.into(), true, &mut room).await
         }
         Origin::Generate { seed, field } => {
             generated(&api, first.program.output, field, seed).await
@@ -184,5 +203,7 @@ pub async fn resubmit(
         }
     };
     let order = Order { user, request_id, output: first.output, reuse, ttl: first.ttl };
-    wait.on_new(&api, order.place(&api, prepared).await?).await
+    let job = order.place(&api, prepared).await?;
+    drop(room);
+    wait.on_new(&api, job).await
 }

@@ -3,7 +3,7 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, User};
 use halocline_core::{
-    Attrs, BrickId, Digest, JobId, Op, Packing, Result, check_name, ensure, error, limits, panics,
+    Attrs, BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits, panics,
 };
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use super::{
     edit,
     jobs::Wait,
     space::ttl_if_given,
-    submit::{Order, new_schema},
+    submit::{Order, check_output, new_schema},
     witness::{Task, hash_as_json},
 };
 use crate::{
@@ -49,7 +49,7 @@ pub async fn create_upload(
         overwrite,
         ttl,
     } = upload;
-    check_name(&output)?;
+    check_output(&output)?;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let (texts, hash, labels) = blocking(move || -> Result<_> {
@@ -147,7 +147,7 @@ pub async fn put_part(
 ) -> Reply<Json<PartReceipt>> {
     let (job, part, packings) = (JobId(id), BrickId(part), form.packings()?);
     let limit = if form.tiles { TILES_BYTES } else { limits::BRICK_BYTES };
-    let (body, _room) = body::receive(&api.engine, body, limit).await?;
+    let (body, _room) = body::receive(&api, &user.name, body, limit).await?;
     api.catalog().check_user(job, &user).await?;
     let hash = match form.tiles {
         true => api.engine.ingest().upload_tiles(job, part, body.into()).await?,

@@ -24,8 +24,7 @@ const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// How long a witness may take before another is asked too, and how much longer for each KiB.
 const TIMEOUT: Duration = Duration::from_millis(50);
 const TIMEOUT_PER_KIB: Duration = Duration::from_micros(100);
-/// The tasks that a node does for others at once. They cannot wait for its memory budget, which may
-/// be held by requests that are themselves waiting for a witness.
+/// The tasks that a node does for others at once.
 const TASKS_AT_ONCE: usize = 16;
 
 /// One version of an array, so that a commit meanwhile cannot make two nodes differ.
@@ -100,6 +99,7 @@ pub fn serve(api: Api) {
     witnesses.answer_with(move |question| {
         let (api, turns) = (api.clone(), turns.clone());
         async move {
+            let _room = api.room.witness.for_parsing(&question).await;
             let _turn = turns.acquire().await;
             answer(&api, &question).await
         }

@@ -284,7 +284,12 @@ impl Write for Finish {
     type Reply = Verdict;
 
     fn apply(self, state: &mut State, wall_ms: u64) -> Result<Verdict> {
-        state.finish(self.job, self.fence, self.outcome, self.stats, wall_ms)
+        let verdict = state.finish(self.job, self.fence, self.outcome, self.stats, wall_ms)?;
+        // Only now does its record say how much it wrote.
+        if let Verdict::Ended(job) = &verdict {
+            state.trim_kept_work(&job.submission);
+        }
+        Ok(verdict)
     }
 }
 

@@ -2,24 +2,54 @@
 
 use std::time::Duration;
 
-use halocline_core::{Result, ensure, is_unnamed};
+use halocline_core::{Formula, Result, Stage, Stored, ensure, is_unnamed};
 
 use super::State;
-use crate::{Input, Policy, Quota, Submission, Ttl, User, period_text, timeouts};
+use crate::{Input, Policy, Quota, Source, Submission, Ttl, User, period_text, timeouts};
 
 impl Submission {
-    /// Whether it reads the version that it replaces. Its output then inherits that version's
-    /// expiry, and whether it counts as computed.
-    fn is_in_place(&self) -> bool {
-        self.input.versions().any(|(name, ..)| name == self.output)
+    /// The source that is a version of its output, if some formula reads its cells.
+    fn own_source(&self) -> Option<&Source> {
+        let formulas = self.program.stages.iter().filter_map(Stage::formula);
+        let mut read = formulas.flat_map(Formula::reads).filter_map(|stored| match stored {
+            Stored::Source(place) => self.input.sources().get(place),
+            Stored::Stage(_) => None,
+        });
+        read.find(|source| source.name == self.output)
     }
 }
 
 impl State {
+    /// Whether a job reads the version that it replaces. Its output then inherits that version's
+    /// expiry, and whether it counts as computed.
+    fn is_in_place(&self, job: &Submission) -> bool {
+        match job.input {
+            Input::Versions(_) if self.rules > 0 => job.own_source().is_some(),
+            _ => job.input.versions().any(|(name, ..)| name == job.output),
+        }
+    }
+
+    /// Refuses to let a small array pass its freedom from the policy on to a larger one that is
+    /// computed from others. Giving that a ttl instead could lose the small one's cells.
+    pub(super) fn check_spread(&self, job: &Submission) -> Result<()> {
+        let is_bound = self.rules > 0 && self.longest_ttl(&job.by(), true) != Ttl::Never;
+        let has_others = job.input.sources().iter().any(|source| source.name != job.output);
+        let is_larger = |own: &Source| job.program.output.region.cells() > own.region.cells();
+        ensure!(
+            !(is_bound && has_others && job.own_source().is_some_and(is_larger))
+                || self.is_computed(job),
+            Denied,
+            "the policy limits how long computed arrays stay, and this would make {:?} a larger array that \
+             is computed from others; write to another name",
+            job.output
+        );
+        Ok(())
+    }
+
     /// Whether a job's output counts as computed, and so falls under the policy. An array that
     /// cannot be made again from others does not.
     pub(super) fn is_computed(&self, job: &Submission) -> bool {
-        match self.current(&job.output).filter(|_| job.is_in_place()) {
+        match self.current(&job.output).filter(|_| self.is_in_place(job)) {
             Some((_, entry)) => entry.is_computed,
             None => matches!(job.input, Input::Versions(_)),
         }
@@ -59,7 +89,7 @@ impl State {
     }
 
     pub(super) fn deadline_of(&self, job: &Submission) -> Option<u64> {
-        match job.ttl.is_none() && job.is_in_place() {
+        match job.ttl.is_none() && self.is_in_place(job) {
             true => self.names[&job.output].expires_ms,
             false => self.deadline(&job.by(), &job.output, job.ttl, self.is_computed(job)),
         }

@@ -156,6 +156,7 @@ impl State {
         ensure!(!submission.program.stages.is_empty(), Internal, "a job needs a stage");
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_ttl(&submission.by(), submission.ttl, self.is_computed(submission))?;
+        self.check_spread(submission)?;
         self.check_active(node)?;
         ensure!(
             self.running.len() < MOST_RUNNING,
@@ -245,6 +246,7 @@ impl State {
             self.holdings_clock += 1;
         }
         self.file(id);
+        self.trim_kept_work(&job.submission);
     }
 
     pub(super) fn job_mut(&mut self, id: JobId) -> &mut Job {

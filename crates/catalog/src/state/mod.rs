@@ -21,6 +21,7 @@ mod expiry;
 mod holdings;
 mod invariants;
 mod jobs;
+mod kept;
 mod labels;
 mod moves;
 mod names;

@@ -3,7 +3,7 @@
 //! | What is read | How old it may be | How the leader is spared |
 //! |---|---|---|
 //! | A name, a share, the clock | Linearizable | Concurrent callers share a request |
-//! | Labels, a job's submitter, a version that was opened before | Immutable | A cache |
+//! | Labels, a job's submitter, a version that was opened before | Immutable | A cache, and for labels shared requests |
 //! | Where shards are, for a reader | Stale by a bounded time | A cache, and shared requests |
 //! | Tokens | Stale by a lease, which a revocation outwaits | A copy that heartbeats confirm |
 //! | Members | As of the last heartbeat, so only a hint | A copy that heartbeats update |
@@ -22,7 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};
 pub(crate) use members::Members;
 use tokens::Tokens;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     LabelsRef, Located, Member, ShareKey, SharedVersion, Version,
@@ -35,6 +35,10 @@ use crate::{
 
 /// How many pieces of labels are read or written at a time.
 pub(crate) const PIECES_AT_ONCE: usize = 4;
+/// The pieces of labels that are loaded at a time. The largest labels have about this many.
+const LOADING_PIECES: usize = 256;
+/// Labels of so few pieces do not wait for others.
+const FEW_PIECES: usize = 8;
 const CACHED_JOBS: usize = 1000;
 const CACHED_VERSIONS: usize = 256;
 const CACHED_SHARDS: usize = 20_000;
@@ -51,6 +55,9 @@ pub(crate) struct View {
 
     opens: Coalescer<Digest, Version>,
     locates: Coalescer<Digest, Located>,
+    label_reads: Coalescer<Digest, Arc<Labels>>,
+    /// A permit for each piece of labels that is being fetched and decoded.
+    loading: Semaphore,
     share_reads: Coalescer<ShareKey, SharedVersion>,
     clock_reads: Coalescer<(), u64>,
     token_reads: Coalescer<(), ()>,
@@ -69,6 +76,8 @@ impl View {
             versions: Cache::new(Consistency::Immutable, CACHED_VERSIONS),
             opens: Coalescer::default(),
             locates: Coalescer::default(),
+            label_reads: Coalescer::default(),
+            loading: Semaphore::new(LOADING_PIECES),
             share_reads: Coalescer::default(),
             clock_reads: Coalescer::default(),
             token_reads: Coalescer::default(),
@@ -127,10 +136,19 @@ impl View {
         if let Some(labels) = self.labels.get(key) {
             return Ok(labels);
         }
-        let bytes = self.pieces(&labels.pieces).await?;
-        let labels = Arc::new(Labels::decode(&bytes)?);
-        self.labels.insert(key, labels.clone(), bytes.len().max(size_of::<Labels>()));
-        Ok(labels)
+        let load = async {
+            if let Some(labels) = self.labels.get(key) {
+                return Ok(labels);
+            }
+            let count = labels.pieces.len().min(LOADING_PIECES).saturating_sub(FEW_PIECES);
+            let _turn = self.loading.acquire_many(count as u32).await;
+            let labels = Arc::new(Labels::decode(&self.pieces(&labels.pieces).await?)?);
+            let weight =
+                (labels.memory_bytes() as usize).clamp(size_of::<Labels>(), limits::LABEL_BYTES);
+            self.labels.insert(key, labels.clone(), weight);
+            Ok(labels)
+        };
+        self.label_reads.share(key, load).await
     }
 
     /// Fetches pieces of labels, checks each against its hash, and joins them.

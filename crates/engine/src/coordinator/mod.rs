@@ -3,7 +3,7 @@
 //! | Step | Module |
 //! |---|---|
 //! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`place`] |
-//! | Run its stages in turn, and commit | [`job`] |
+//! | Wait for its turn, run its stages, and commit | [`turns`], [`job`] |
 //! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
@@ -28,6 +28,7 @@ mod stage;
 mod submit;
 mod tally;
 mod timing;
+mod turns;
 mod watch;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -44,6 +45,7 @@ use tokio::time::sleep;
 use self::{
     job::{Ending, JobDriver},
     observers::{JobHandle, Observers},
+    turns::Turns,
 };
 use crate::{local::LocalNode, timeouts};
 
@@ -53,12 +55,13 @@ pub struct Coordinator {
     local: LocalNode,
     /// The jobs that it is driving now.
     jobs: Arc<Mutex<BTreeMap<JobId, JobHandle>>>,
+    turns: Arc<Turns>,
 }
 
 impl Coordinator {
     /// Starts to take over the jobs that the catalog hands to this node.
     pub(crate) fn start(local: LocalNode) -> Self {
-        let coordinator = Self { local, jobs: Arc::default() };
+        let coordinator = Self { local, jobs: Arc::default(), turns: Arc::default() };
         tokio::spawn(coordinator.clone().take_over_jobs());
         coordinator
     }
@@ -83,8 +86,10 @@ impl Coordinator {
         let (id, fence) = (job.id, job.fence);
         let output = &job.submission.program.output;
         let chunks = output.chunks_of(&output.region);
+        let turn = self.turns.wait_for(&job.submission.user, &job.submission.program);
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
         let driving = async {
+            let _turn = turn.await;
             match panics::contain(driver.run()).await {
                 Ok(ending) => ending,
                 Err(bug) => self.give_up(id, fence, bug, chunks).await,

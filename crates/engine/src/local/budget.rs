@@ -6,8 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::OptionFuture};
-use halocline_platform::{Account, Activity};
+use futures::FutureExt;
+use halocline_platform::{Account, Activity, Priority};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::timeout,
@@ -18,9 +18,17 @@ const UNIT_BYTES: u64 = 4096;
 pub const DEPTHS: usize = 16;
 
 /// Memory that is set aside until this is dropped.
-pub struct Reservation(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
+#[derive(Default)]
+pub struct Reservation(Vec<OwnedSemaphorePermit>);
 
 impl Reservation {
+    /// Both together.
+    #[must_use]
+    pub fn and(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
+    }
+
     /// Bytes that give this room back when the last of them has been sent.
     pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
         Bytes::from_owner(Held { bytes: bytes.into(), _guard: self })
@@ -53,11 +61,13 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// A budget of which nothing is taken.
     pub fn new(bytes: u64) -> Self {
         let units = (bytes / UNIT_BYTES).clamp(1, 1 << 28) as u32;
         Self { units, free: Arc::new(Semaphore::new(units as usize)) }
     }
 
+    /// Its size.
     pub fn bytes(&self) -> u64 {
         u64::from(self.units) * UNIT_BYTES
     }
@@ -65,25 +75,52 @@ impl Budget {
     /// Waits for room. A request for more than there is gets all of it.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         let units = bytes.div_ceil(UNIT_BYTES).min(self.units.into()) as u32;
-        Reservation(
-            self.free.clone().acquire_many_owned(units).await.expect("a budget is never closed"),
-        )
+        let permit = self.free.clone().acquire_many_owned(units).await;
+        Reservation(vec![permit.expect("a budget is never closed")])
+    }
+}
+
+/// A budget of which large work leaves a quarter, so that small jobs and repair never queue behind it.
+pub struct SharedBudget {
+    all: Budget,
+    large: Budget,
+}
+
+impl SharedBudget {
+    fn new(bytes: u64) -> Self {
+        Self { all: Budget::new(bytes), large: Budget::new(bytes / 4 * 3) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.all.bytes()
+    }
+
+    /// Waits for room for a small job or for no job. What would not fit in the quarter is large work.
+    pub async fn reserve(&self, bytes: u64) -> Reservation {
+        self.reserve_for(Priority::Small, bytes).await
+    }
+
+    /// Waits for room for a job's work.
+    pub async fn reserve_for(&self, priority: Priority, bytes: u64) -> Reservation {
+        if priority.is_small() && bytes <= self.all.bytes() - self.large.bytes() {
+            return self.all.reserve(bytes).await;
+        }
+        let bytes = bytes.min(self.large.bytes());
+        self.large.reserve(bytes).await.and(self.all.reserve(bytes).await)
     }
 }
 
 pub struct Memory {
-    /// Bodies of uploads and reads.
+    /// Bodies of uploads and reads. One user may hold two thirds of it.
     pub clients: Budget,
     /// Carries and halos that wait for their brick's turn.
-    pub inputs: Budget,
+    pub inputs: SharedBudget,
     /// The same for summaries, by the depth of exchanges below them. Each waits only for lower ones.
-    pub summary_inputs: [Budget; DEPTHS],
+    pub summary_inputs: [SharedBudget; DEPTHS],
     /// The same for summaries that check another node's, which may be holding up those above.
-    pub witness_inputs: [Budget; DEPTHS],
+    pub witness_inputs: [SharedBudget; DEPTHS],
     /// Bricks being read and written.
-    buffers: Budget,
-    /// The part of `buffers` that large jobs may hold, so that small ones need not queue behind them.
-    large_buffers: Budget,
+    buffers: SharedBudget,
     /// Cells being packed for other nodes, or on their way.
     pub replies: Budget,
     /// Totals, carries and rims that others may ask for again.
@@ -92,35 +129,46 @@ pub struct Memory {
 
 impl Memory {
     pub fn divide(bytes: u64) -> Self {
-        let sixteenths = |count: u64| Budget::new(bytes / 16 * count);
+        let sixteenths = |count: u64| bytes / 16 * count;
         Self {
-            clients: sixteenths(4),
-            inputs: sixteenths(3),
-            summary_inputs: [(); DEPTHS].map(|()| sixteenths(2)),
-            witness_inputs: [(); DEPTHS].map(|()| sixteenths(1)),
-            buffers: sixteenths(5),
-            large_buffers: Budget::new(bytes / 64 * 15),
-            replies: sixteenths(1),
+            clients: Budget::new(sixteenths(6)),
+            inputs: SharedBudget::new(sixteenths(3)),
+            summary_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(2))),
+            witness_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(1))),
+            buffers: SharedBudget::new(sixteenths(5)),
+            replies: Budget::new(sixteenths(1)),
             memo_bytes: bytes / 16 * 3,
         }
     }
 
     /// The most that large jobs may hold for reading and writing bricks.
     pub fn large_bytes(&self) -> u64 {
-        self.large_buffers.bytes()
+        self.buffers.large.bytes()
     }
 
     /// Waits for room to read or write a brick.
     pub async fn buffers(&self, bytes: u64, account: &Account) -> impl Send + use<> {
         let _waiting = account.lap(Activity::Reserve);
-        let large = (!account.priority().is_small()).then(|| self.large_buffers.reserve(bytes));
-        (OptionFuture::from(large).await, self.buffers.reserve(bytes).await)
+        self.buffers.reserve_for(account.priority(), bytes).await
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn small_work_does_not_queue_behind_large_work() {
+        let memory = Arc::new(Memory::divide(512 << 20));
+        let _held = memory.inputs.reserve_for(Priority::Large, 1 << 30).await;
+        for (priority, bytes) in [(Priority::Large, 1), (Priority::Small, 64 << 20)] {
+            let memory = memory.clone();
+            let waiting =
+                tokio::spawn(async move { memory.inputs.reserve_for(priority, bytes).await });
+            assert!(timeout(Duration::from_secs(1), waiting).await.is_err());
+        }
+        assert!(timeout(Duration::from_secs(1), memory.inputs.reserve(16 << 20)).await.is_ok());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn bytes_that_are_never_sent_give_their_room_back_in_time() {

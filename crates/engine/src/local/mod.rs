@@ -10,7 +10,7 @@ mod tiles;
 use std::{ops::Deref, sync::Arc};
 
 pub use bricks::{PRODUCER_BYTES, Producer, STEP_TILES, TileByTile};
-pub use budget::{Budget, DEPTHS, Memory, Reservation};
+pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};

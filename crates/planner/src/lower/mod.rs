@@ -11,8 +11,10 @@ mod select;
 mod variance;
 mod windows;
 
+use std::collections::BTreeSet;
+
 use halocline_core::{
-    Action, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, error,
+    Action, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, ensure, error, limits,
 };
 
 use self::broadcast::Argument;
@@ -38,12 +40,43 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
     let opened: Vec<_> = sources.iter().enumerate().map(read).collect::<Result<_>>()?;
     let mut current = opened[0].clone();
     let mut lowering = Lowering { graph, sources, opened, results: Vec::new(), values_bytes: 0 };
+    let (used, mut counted) =
+        (BTreeSet::from_iter(steps.iter().flat_map(used_by)), BTreeSet::new());
+    lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
+    let mut kept_bytes = 0;
     for (place, step) in steps.iter().enumerate() {
         lowering.graph.step = place;
         current = lowering.step(current, step)?;
-        lowering.results.push(current.clone());
+        let kept = used.contains(&place).then(|| current.clone());
+        kept_bytes += kept.as_ref().map_or(0, |it| it.labels.unshared_bytes(&mut counted));
+        ensure!(
+            kept_bytes <= limits::KEPT_LABEL_BYTES,
+            Invalid,
+            "the steps keep over {} MiB of changed coordinates and attributes for later steps; drop the large ones first",
+            limits::KEPT_LABEL_BYTES >> 20
+        );
+        lowering.results.push(kept);
     }
     Ok((lowering.graph, current))
+}
+
+/// The steps whose results a step names.
+fn used_by(step: &Step) -> Vec<usize> {
+    let operands = match step {
+        Step::Recall { step } => return vec![*step],
+        Step::Cumsum { reset: other, .. } | Step::Shift { fill_value: other, .. } => {
+            [other.as_ref(), None]
+        }
+        Step::Where { cond, other } => [Some(cond), other.as_ref()],
+        Step::Fillna { value, .. } => [Some(value), None],
+        Step::Clip { min, max } => [min.as_ref(), max.as_ref()],
+        _ => [BinaryOp::of(step).map(|(_, with)| &with.other), None],
+    };
+    let place = |operand: &Operand| match operand {
+        Operand::Step { step } => Some(*step),
+        Operand::Literal(_) => None,
+    };
+    operands.into_iter().flatten().filter_map(place).collect()
 }
 
 struct Lowering<'a> {
@@ -51,8 +84,8 @@ struct Lowering<'a> {
     sources: &'a [Source],
     /// Each source, as a value.
     opened: Vec<Value>,
-    /// Each step's so far.
-    results: Vec<Value>,
+    /// Each step's so far, if another step uses it. Each may have its own copy of the labels.
+    results: Vec<Option<Value>>,
     values_bytes: usize,
 }
 
@@ -130,7 +163,7 @@ impl Lowering<'_> {
     }
 
     fn result(&self, step: usize) -> Result<Value> {
-        self.results.get(step).cloned().ok_or_else(|| {
+        self.results.get(step).cloned().flatten().ok_or_else(|| {
             let own = self.results.len();
             error!(Invalid, "step {own} uses step {step}, but can use only earlier ones")
         })

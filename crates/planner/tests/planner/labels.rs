@@ -104,3 +104,15 @@ fn groups_follow_the_calendar() {
     assert_eq!(sizes("standard", "2000-01-01", DAYS, "dayofyear")[364..], [10, 3]);
     assert_eq!(sizes("all_leap", "2001-01-01", 366, "day")[28..], [12, 11, 7]);
 }
+
+#[test]
+fn only_the_labels_that_later_steps_use_are_kept_and_they_are_limited() {
+    let table = json!({"op": "assign_attrs", "attrs": {"table": vec![0; 60_000]}});
+    let note = |number: usize| json!({"op": "assign_attrs", "attrs": {"note": number}});
+    let notes = || [table.clone()].into_iter().chain((1..100).map(note));
+    assert_eq!(labels(notes().collect()).unwrap().attrs["note"], 99);
+
+    let recalls = (0..100).map(|step| json!({"op": "recall", "step": step}));
+    let refusal = planned(&sea(), &notes().chain(recalls).collect()).unwrap_err();
+    assert!(refusal.message.contains("128 MiB of changed"), "{refusal}");
+}

@@ -1,10 +1,10 @@
 //! The bounds on the catalog's records, and on each user's share of them.
 
-use halocline_core::{ErrorKind::*, error, limits};
+use halocline_core::{ErrorKind::*, Region, error, limits};
 
 use super::*;
 use crate::{
-    JobFilter, Listing,
+    Input, JobFilter, Listing, Source, Ttl,
     codec::encoded_len,
     state::Census,
     tests::fixtures::{derivation, upload},
@@ -105,4 +105,39 @@ fn a_user_gets_half_of_the_bytes_that_the_others_leave_and_little_more_than_thei
     census.count(&state);
     assert_eq!(kind(census.admit(&state, &user("ann"), 258 << 20, u64::MAX)), Some(Full));
     assert_eq!(kind(census.admit(&state, &user("ann"), 257 << 20, u64::MAX)), None);
+}
+
+#[test]
+fn kept_work_gives_way_to_the_quota_the_oldest_first() {
+    let mut state = State::with_users();
+    let source = state.create("a", &[[1, 2, 3]]);
+    state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    let mut run = |id: u8| {
+        let job = state.start(derivation(&id.to_string(), &source, "b")).unwrap();
+        state.run(change::Cancel { job: job.id, user: user("ann") }).unwrap();
+        job.id
+    };
+    let jobs = Vec::from_iter((0..6).map(&mut run));
+    assert!(state.reusable.keys().eq(&jobs[4..]), "{:?}", state.reusable);
+}
+
+#[test]
+fn a_source_that_is_unused_or_small_does_not_free_an_output_from_the_policy() {
+    let mut state = State::with_users();
+    let [own, other] = ["own", "other"].map(|name| state.create(name, &[[1, 2, 3]]));
+    let max_ttl = Some(Ttl::Ms(HOUR_MS));
+    state.ask("admin", Act::SetPolicy { default_ttl: None, max_ttl, default_quota: None }).unwrap();
+    let for_ever = |id: &str, sources: [Source; 2]| Submission {
+        input: Input::Versions(sources.into()),
+        ttl: Some(Ttl::Never),
+        ..derivation(id, &own, "own")
+    };
+    let [own_source, other] = [own.clone(), other].map(Source::from);
+    let small = Source { region: Region::of_shape(&[1]), ..own_source.clone() };
+    assert_eq!(
+        kind(state.start(for_ever("unused", [other.clone(), own_source.clone()]))),
+        Some(Denied)
+    );
+    assert_eq!(kind(state.start(for_ever("small", [small, other.clone()]))), Some(Denied));
+    assert_eq!(kind(state.start(for_ever("in place", [own_source, other]))), None);
 }

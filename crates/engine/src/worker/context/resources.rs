@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     crosscheck::Role,
-    local::{Budget, DEPTHS, LocalNode, Reservation},
+    local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
     wire::{RunId, Spec},
 };
 
@@ -38,7 +38,7 @@ impl Resources {
         let account =
             |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
-        let half = |all: &Budget| Budget::new(all.bytes() / 2);
+        let half = |all: &SharedBudget| Budget::new(all.bytes() / 2);
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
@@ -83,19 +83,20 @@ impl Resources {
 
     /// Waits for room for what one of the output's bricks gets from other nodes.
     pub async fn reserve_inputs(&self, bytes: u64) -> [Reservation; 2] {
-        [self.inputs.reserve(bytes).await, self.local.memory.inputs.reserve(bytes).await]
+        let (all, priority) = (&self.local.memory.inputs, self.output_account.priority());
+        [self.inputs.reserve(bytes).await, all.reserve_for(priority, bytes).await]
     }
 
     /// The same for a summary with this many exchanges below it. Each depth has a budget of its
     /// own, so a summary never holds memory that those which it waits for will need.
     pub async fn reserve_summary(&self, depth: usize, bytes: u64, role: Role) -> Vec<Reservation> {
-        let memory = &self.local.memory;
+        let (memory, priority) = (&self.local.memory, self.output_account.priority());
         match role {
             Role::Author => vec![
                 self.summary_inputs[depth].reserve(bytes).await,
-                memory.summary_inputs[depth].reserve(bytes).await,
+                memory.summary_inputs[depth].reserve_for(priority, bytes).await,
             ],
-            Role::Witness => vec![memory.witness_inputs[depth].reserve(bytes).await],
+            Role::Witness => vec![memory.witness_inputs[depth].reserve_for(priority, bytes).await],
         }
     }
 

@@ -1,0 +1,16 @@
+# `--memory` was no bound
+
+**Found** by the tester of the guards and by reviewers. Sixty analysts who opened one array took a node to 3 GiB, a plan of 180 KB took 1
+GiB on each of several nodes, and so did large attributes or 3,000 jobs at once.
+
+**Cause.** Budgets covered cells and bodies, but not what a body becomes when it is parsed, nor labels, nor running jobs. Each reader of
+labels fetched its own copy, and the planner kept a copy of the attributes for every step.
+
+**Fix.** Readers share one fetch of labels, and few are loaded at a time. A request waits for room for its parsed form and for the labels
+that it plans with, and a witness does the same from budgets of its own (`api/src/room.rs`). The values in a request's JSON are counted
+before it is parsed. The planner keeps only the results that later steps name. A node drives 32 small and 32 large jobs of one user at a
+time.
+
+**Test.** `test_crowds_and_large_labels_stay_near_the_memory_limit`, and the unit tests of `json.rs`, `turns.rs` and the planner's labels.
+
+**Cost.** A request may have 262,144 values in its attributes. Plans with large labels or values run a few at a time on each node.
