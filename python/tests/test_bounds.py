@@ -160,3 +160,21 @@ def test_one_users_stalled_uploads_leave_room_for_anothers_reads(tmp_path: Path)
         token = {"Authorization": f"Bearer {cluster.file['token']}"}
         reader.request("GET", "/v1/arrays/small/cells?version=1", headers=token)
         assert reader.getresponse().read() == bytes(range(4))
+
+
+def test_an_upload_that_a_job_reads_as_a_table_is_still_changed_in_place(
+    own_cluster: Cluster,
+) -> None:
+    admin = halocline.connect(own_cluster.dir)
+    admin.set_policy(default_ttl="1h", max_ttl="1d")
+    ann = halocline.connect(own_cluster.dir, token=admin.create_token("ann"))
+    model = ann.put("model", np.ones((4, 6)), dims=["y", "x"])
+    seen = ann.put("seen", np.ones((6, 4)), dims=["x", "y"])
+    (model + seen).submit("seen").result()
+    assert (
+        nodes_of(own_cluster)[0].ok("GET", "/v1/arrays/seen/usage").get("expires_in_seconds")
+        is None
+    )
+    point = ann.put("point", np.ones(6), dims=["x"])
+    with pytest.raises(halocline.Denied, match="larger array"):
+        (model + point).submit("point")
