@@ -139,8 +139,8 @@ def shift(array: Array, step: Json) -> Cells:
 
 
 def diff(array: Array, step: Json) -> Array:
-    for turn in range(step.get("n", 1)):
-        kept = {"stop": -1} if turn == 0 and step.get("label") == "lower" else {"start": 1}
+    for _ in range(step.get("n", 1)):
+        kept = {"stop": -1} if step.get("label") == "lower" else {"start": 1}
         frame = select(array, {"op": "isel", "ranges": {step["dim"]: kept}})
         array = replace(frame, cells=np.diff(array.cells, axis=array.axis(step["dim"])))
     return array

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from ._session import Session, route
+from ._session import Session, request_id, route
 
 Records = list[dict[str, Any]]
 
@@ -15,7 +15,8 @@ class AccessCalls:
     def create_token(self, user: str, admin: bool = False) -> str:
         """A new token for `user`. It needs an administrator's token."""
         request = {"user": user, "admin": admin}
-        return str(self._session.call("POST", route("tokens"), request)["token"])
+        target = route("tokens", request_id=request_id())
+        return str(self._session.call("POST", target, request)["token"])
 
     def tokens(self, user: str | None = None) -> Records:
         """Each working token's `id`, `user`, `admin` and `created_ms`."""
@@ -23,7 +24,8 @@ class AccessCalls:
 
     def revoke_tokens(self, token_id: str | None = None, *, user: str | None = None) -> Records:
         """Ends a token, or all of a user's, and their URLs. It returns once no node takes them."""
-        return list(self._session.call("DELETE", route("tokens", id=token_id, user=user)))
+        target = route("tokens", id=token_id, user=user, request_id=request_id())
+        return list(self._session.call("DELETE", target))
 
     def urls(
         self, *, name: str | None = None, version: int | None = None, user: str | None = None
@@ -40,7 +42,9 @@ class AccessCalls:
         user: str | None = None,
     ) -> Records:
         """Ends a Zarr URL, given as itself or its id, or all of an array, a version or a user."""
-        target = route("urls", id=url, name=name, version=version, user=user)
+        target = route(
+            "urls", id=url, name=name, version=version, user=user, request_id=request_id()
+        )
         return list(self._session.call("DELETE", target))
 
     def ca_pem(self) -> str:

@@ -2,7 +2,7 @@
 
 import json
 import operator
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal
 
 from ._native import library
@@ -46,5 +46,9 @@ def _range(dim: str, part: object, size: int) -> list[int]:
 
 def edit(session: Session, name: str, source: Source) -> Json:
     """Uploads until no other writer has moved the array meanwhile. Returns the job's record."""
-    record = library().until_unmoved(lambda: json.dumps(upload(session, name, source)))
-    return dict(json.loads(record))
+    return until_unmoved(lambda: upload(session, name, source))
+
+
+def until_unmoved(write: Callable[[], Json]) -> Json:
+    """Calls `write`, which gives an ended job's record, until that did not end in a conflict."""
+    return dict(json.loads(library().until_unmoved(lambda: json.dumps(write()))))

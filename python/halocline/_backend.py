@@ -59,8 +59,11 @@ class Backend(BackendEntrypoint):
             if not is_default:
                 # xarray is given the cluster's dates as plain numbers, and not the stored units.
                 numbers = {k: as_numbers(it.variable, str(k)) for k, it in array.coords.items()}
-                stored = array.assign_coords(numbers).to_dataset()
-                array = xr.decode_cf(stored, use_cftime=use_cftime, **times)[array.name]  # type: ignore[arg-type]
+                # What the cluster finds no dates in stays numbers, so xarray must not see it.
+                undated = {k: it.variable for k, it in array.coords.items() if _is_undated(it)}
+                stored = array.assign_coords(numbers).drop_vars(list(undated)).to_dataset()
+                decoded = xr.decode_cf(stored, mask_and_scale=False, use_cftime=use_cftime, **times)  # type: ignore[arg-type]
+                array = decoded[array.name].assign_coords(undated)
 
             def pinned(it: Variable) -> Variable:
                 return _Pinned(it.dims, it._data, it.attrs, it.encoding | source)
@@ -78,6 +81,11 @@ class Backend(BackendEntrypoint):
         merged = merged if decode_coords else merged.reset_coords()
         dropped = [drop_variables] if isinstance(drop_variables, str) else drop_variables or []
         return merged.drop_vars(list(dropped), errors="ignore")
+
+
+def _is_undated(coord: xr.DataArray) -> bool:
+    """Whether it is numbers that count from some origin."""
+    return coord.dtype.kind in "iuf" and "since" in str(coord.attrs.get("units")).lower()
 
 
 class _Pinned(Variable):

@@ -6,12 +6,13 @@ import math
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
+from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._graph import Step
+from ._graph import EXPECT, Step
 from ._lacking import Familiar
 from ._session import Session
 from .errors import Invalid
@@ -42,6 +43,10 @@ class Builder(Familiar, ABC):
     def _then(self, op: str, /, **arguments: object) -> Plan:
         return self._plan(self._step.then(op, arguments))
 
+    def _expecting(self, **facts: object) -> Plan:
+        """The same plan. Once saved, it refuses to run unless its `dtype` or `sizes` are these."""
+        return self._plan(Step(EXPECT, facts, self._step, self._step.text))
+
     def _operand(self, value: Any) -> object:
         """A step, or else a number that takes its type from the array that it meets."""
         if isinstance(value, Builder):
@@ -60,7 +65,7 @@ def is_array_like(value: object) -> bool:
 
 def values(given: Any) -> Step:
     """The step that carries a small DataArray, or a NumPy scalar, in the plan."""
-    from ._labels import inline  # noqa: PLC0415 - xarray is slow to import.
+    from ._labels import inline, labelled  # noqa: PLC0415 - xarray is slow to import.
 
     xarray = sys.modules["xarray"]
     if not isinstance(given, xarray.DataArray | xarray.Variable) and np.ndim(given):
@@ -68,7 +73,7 @@ def values(given: Any) -> Step:
             "arrays are matched by dimension name, and these values have none; "
             'use xarray.DataArray(values, dims="depth")'
         )
-    array = xarray.DataArray(given)
+    array = labelled(given)
     sizes = ", ".join(f"{dim}: {length}" for dim, length in array.sizes.items())
     arguments = inline(array)
     return Step("values", arguments, text=f"<{sizes}>" if sizes else str(array.values))
@@ -79,6 +84,13 @@ def names(dims: str | Iterable[str]) -> list[str]:
     if isinstance(dims, Mapping) or not isinstance(dims, Iterable):
         raise Invalid(f"give a name or a list of names, not {dims!r:.60}")
     return [dims] if isinstance(dims, str) else list(dims)
+
+
+def in_cells(what: str, count: object) -> object:
+    """A number of cells, which a duration must not be taken for."""
+    if isinstance(count, str | timedelta | np.timedelta64):
+        raise Invalid(f"{what} is a number of cells, not a duration such as {count!r:.40}")
+    return count
 
 
 def one_name(dims: str | Iterable[str], call: str) -> str:

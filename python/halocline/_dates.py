@@ -31,6 +31,9 @@ def dated(coord: Json, shape: list[int]) -> Variable:
             values[is_there] = cftime.num2date(counts[is_there], units, dates["calendar"])
     del attrs["units"]
     encoding = {"units": dates["units"]}
+    if coord["dims"] not in ([], [coord["name"]]):
+        # Dask may hold it, and xarray then writes its units only along with a type.
+        encoding["dtype"] = "float64" if coord["dtype"].startswith("float") else "int64"
     if attrs.pop("calendar", None):
         encoding["calendar"] = dates["calendar"]
     return xr.Variable(coord["dims"], values.reshape(shape), attrs, encoding)

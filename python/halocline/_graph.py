@@ -11,6 +11,8 @@ from .errors import Invalid
 
 #: A longer description loses its start.
 LETTERS = 400
+#: The step that says what later ones rely on. Only a saved plan has it, as only its arrays change.
+EXPECT = "expect"
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -41,11 +43,11 @@ class Step:
         return [it for it in (*self.arguments.values(), self.subject) if isinstance(it, Step)]
 
     def chain(self) -> list[Step]:
-        """From its first subject, which has none, to itself."""
+        """From its first subject, which has none, to itself, without the steps that only expect."""
         steps = [self]
         while steps[-1].subject:
             steps.append(steps[-1].subject)
-        return steps[::-1]
+        return [step for step in reversed(steps) if step.op != EXPECT]
 
     def walk(self) -> Iterator[Step]:
         """Every step that it needs, once, after that step's inputs."""
@@ -78,6 +80,9 @@ def request(last: Step, follow: bool = False) -> Json:
     first: dict[str, Step] = {}
     same: dict[Step | None, Step] = {}
     for step in steps:
+        if step.op == EXPECT and not follow:
+            same[step] = same[step.subject]
+            continue
         form = {"op": step.op, **step.arguments}
         if follow and step.stored and not step.is_numbered:
             del form["version"]

@@ -66,7 +66,8 @@ class Indexing(Builder):
         dims = [it for it in sizes if sizes[it] == 1] if dim is None else names(dim)
         if longer := [it for it in dims if sizes.get(it, 1) > 1]:
             raise Invalid(f"cannot squeeze {longer[0]!r}, which has {sizes[longer[0]]} cells")
-        return self.isel(dict.fromkeys(dims, 0), drop=drop)
+        ones = self._expecting(sizes=dict.fromkeys(dims, 1))
+        return ones.isel(dict.fromkeys(dims, 0), drop=drop)
 
     def _counts(self, indexers: Indexers, more: Mapping[str, int]) -> dict[str, int]:
         counts = {**(indexers or {}), **more} or dict.fromkeys(self._itself.dims, 5)

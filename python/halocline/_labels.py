@@ -21,6 +21,15 @@ from .errors import Invalid
 INLINE_BYTES = 1 << 20
 
 
+def labelled(given: Any) -> xr.DataArray:
+    """A Variable or a scalar as a DataArray. Its encoding says how to read its attributes."""
+    if isinstance(given, xr.DataArray):
+        return given
+    array = xr.DataArray(given)
+    array.encoding = getattr(given, "encoding", {})
+    return array
+
+
 def source_of(array: xr.DataArray, valid_range: bool = True) -> Source:
     """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
     variable, marks = unpacked(array.variable), Marks(array.variable, valid_range)

@@ -35,7 +35,9 @@ def data_array(session: Session, array: Json, key: Key, decode_times: bool = Tru
     sizes = dict(zip(array["dims"], array["shape"], strict=True))
     coords = {coord["name"]: decode_coord(coord, sizes, decode_times) for coord in labels["coords"]}
     cells: Any = indexing.LazilyIndexedArray(_Cells(session, array))
-    variable = xr.Variable(array["dims"], indexing.CopyOnWriteArray(cells))
+    # As for a file, cells that have been read whole are kept, so that writing to them holds.
+    cells = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(cells))
+    variable = xr.Variable(array["dims"], cells)
     whole = xr.DataArray(variable, coords, name=array["name"], attrs=labels["attrs"])
     part = whole.isel(
         {dim: slice(at.start, at.stop) if isinstance(at, range) else at for dim, at in key.items()}

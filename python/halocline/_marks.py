@@ -49,7 +49,7 @@ class Marks:
     def __init__(self, variable: Variable, valid_range: bool = True) -> None:
         """Takes the variable as it was given, before `unpacked`."""
         self._stored = stored = Storage(variable)
-        self._fills = [] if stored.is_raw else stored.fills()
+        self._fills = [] if stored.is_raw else stored.missed_fills()
         self._limits = stored.limits() if valid_range else None
         self._default = stored.integer_fill() if valid_range else None
         if stored.lacks_fill and stored.dtype.kind == "f" and stored.dtype.itemsize > 2:

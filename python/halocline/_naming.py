@@ -11,6 +11,7 @@ from ._builder import Builder, names
 from .errors import Invalid
 
 if TYPE_CHECKING:
+    from ._types import Variable
     from .plan import Plan
 
 
@@ -37,15 +38,34 @@ class Naming(Builder):
         """Adds or replaces coordinates, as in `lon=sst.lon - 180`. They go with the plan."""
         import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
 
-        plan = self._itself
+        old = self._itself
+        new: dict[str, Variable] = {}
+        # The labels that the array must have before its coordinates are replaced, and after.
+        before: dict[str, Variable] = {}
+        after: list[tuple[str, Variable]] = []
         for name, given in {**(coords or {}), **more}.items():
             value = given(self) if callable(given) else given
-            value = value.variable if isinstance(value, xr.DataArray) else value
-            coord = xr.Dataset(coords={name: value})[name].variable
-            # A result has the coordinates of all its operands.
-            carrier = xr.DataArray(np.ones(coord.shape, bool), {name: coord}, coord.dims)
-            plan = plan.drop_vars(name, errors="ignore")
-            plan = plan.where(carrier, plan)
+            value = value.compute() if isinstance(value, Builder) else value
+            is_labelled = isinstance(value, xr.DataArray)
+            coord = xr.Dataset(coords={name: value.variable if is_labelled else value})[name]
+            if name in old.dims and coord.dims != (name,):
+                raise Invalid(f"the coordinate {name!r} must run along that dimension alone")
+            new[name] = coord.variable
+            for dim in map(str, coord.dims):
+                own = old[dim].variable if dim in old.coords else None
+                theirs = value[dim].variable if is_labelled and dim in value.coords else None
+                # A value that was made from today's labels is of no use to a run that has others.
+                if own is not None and (callable(given) if theirs is None else own.equals(theirs)):
+                    before[dim] = own
+                elif theirs is not None and dim != name:
+                    after.append((dim, theirs))
+        plan = old
+        for dim, index in before.items():
+            plan = _meeting(plan, dim, index)
+        for name, variable in new.items():
+            plan = _meeting(plan.drop_vars(name, errors="ignore"), name, variable)
+        for dim, index in after:
+            plan = _meeting(plan, dim, index)
         return plan
 
     def drop_vars(
@@ -57,3 +77,12 @@ class Naming(Builder):
         given = names(coords.keys() if isinstance(coords, Mapping) else coords)
         dropped = [it for it in given if errors == "raise" or it in self._itself.coords]
         return self._then("drop_vars", names=dropped) if dropped else self._itself
+
+
+def _meeting(plan: Plan, name: str, coord: Variable) -> Plan:
+    """The plan with this coordinate. If it labels a dimension, any that the plan has must agree."""
+    import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+    # A result has the coordinates of all its operands.
+    carrier = xr.DataArray(np.ones(coord.shape, bool), {name: coord.copy()}, coord.dims)
+    return plan.where(carrier, plan)

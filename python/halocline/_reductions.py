@@ -93,8 +93,10 @@ class Reductions(Familiar, ABC):
 
     def _fold(self, op: str, dim: Dims, skipna: bool | None, **arguments: object) -> Plan:
         result = self._reduce(op, dim, **arguments)
-        if skipna is None or skipna or result.dtype.kind != "f":
+        if skipna is None or skipna:
             return result
+        if result.dtype.kind != "f":
+            return result._expecting(dtype=result.dtype.name)
         return result.where(self._mapped(lambda x: x.notnull()).min(dim))
 
 

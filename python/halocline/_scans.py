@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Literal
 
 from numpy.typing import DTypeLike
 
-from ._builder import Builder, Operand, one_name, type_name
+from ._builder import Builder, Operand, in_cells, one_name, type_name
 from ._rolling import Cumulative
 from ._select import label
 from .errors import Invalid
@@ -64,11 +64,11 @@ class Scans(Builder):
 
     def ffill(self, dim: str, limit: int | None = None) -> Plan:
         """Fills each missing cell with the nearest earlier value, at most `limit` cells away."""
-        return self._then("ffill", dim=dim, limit=limit)
+        return self._then("ffill", dim=dim, limit=in_cells("limit", limit))
 
     def bfill(self, dim: str, limit: int | None = None) -> Plan:
         """Fills each missing cell with the nearest later value, at most `limit` cells away."""
-        return self._then("bfill", dim=dim, limit=limit)
+        return self._then("bfill", dim=dim, limit=in_cells("limit", limit))
 
     def interpolate_na(
         self,

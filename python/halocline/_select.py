@@ -91,14 +91,14 @@ def _written(value: Any) -> object:
         case np.datetime64() | np.timedelta64() if np.isnat(value):
             return MISSING
         case datetime.timedelta() | np.timedelta64():
-            return f"{np.timedelta64(value).astype('m8[ns]').astype(int)}ns"
+            return f"{_nanoseconds(np.timedelta64(value))}ns"
         case np.datetime64():
             whole, fraction = str(value + np.timedelta64(0, "us")).partition(".")[::2]
             return f"{whole}.{fraction:0<9}"
         case _ if hasattr(value, "microsecond"):
             return value.isoformat(timespec="microseconds") + "000"
         case datetime.date():
-            return value.isoformat()
+            return f"{value.isoformat()}T00:00:00.000000000"
         case bool() | np.bool_():
             return int(value)
         case int() | np.integer() if abs(int(value)) > EXACT_INTEGERS:
@@ -107,6 +107,13 @@ def _written(value: Any) -> object:
             return str(value)
         case _:
             return value
+
+
+def _nanoseconds(period: np.timedelta64) -> int:
+    """NumPy's own conversion overflows at 292 years."""
+    unit, count = np.datetime_data(period.dtype)
+    one = np.array(count, f"m8[{unit}]" if unit != "generic" else "m8").astype("m8[ns]")
+    return int(period.astype("int64")) * int(one.astype("int64"))
 
 
 def _scalar(value: Any) -> Any:

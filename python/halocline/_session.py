@@ -4,9 +4,11 @@ import json
 import math
 import os
 import random
+import threading
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextvars import copy_context
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -15,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._native import library
+from ._patience import until
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -48,12 +51,15 @@ def in_parallel(
     if len(items) == 1:
         return [work(items[0])]
     pool = ThreadPoolExecutor(threads, thread_name_prefix="halocline")
+    has_ended = threading.Event()
     try:
-        futures = [pool.submit(work, item) for item in items]
+        with until(has_ended.is_set):
+            futures = [pool.submit(copy_context().run, work, item) for item in items]
         for future in wait(futures, return_when=FIRST_EXCEPTION).done:
             future.result()
         return [future.result() for future in futures]
     finally:
+        has_ended.set()
         pool.shutdown(cancel_futures=True)
 
 
@@ -116,6 +122,10 @@ class Session:
         request = {"job": upload["job"]["id"], "tiler": upload["tiler"], "part": part}
         request["packings"] = [pair for pair in pairs if all(map(math.isfinite, pair))]
         return self._connected().send_part(_encode(request), _bytes_of(cells))
+
+    def finish_upload(self, job: int, hashes: Sequence[str]) -> Json:
+        """Asks for an upload's commit, and gives the job's record once it has ended."""
+        return dict(json.loads(self._connected().finish_upload(job, hashes)))
 
     def export(self, array: Json, steps: list[Json], path: str, form: str, overwrite: bool) -> None:
         """Exports a selection to a path on this machine, or has the nodes export to a URL."""

@@ -3,6 +3,8 @@
 from datetime import timedelta
 from typing import Any
 
+import numpy as np
+
 from ._session import Json, Session, request_id, route
 from ._strict import Strict
 
@@ -12,6 +14,8 @@ Ttl = str | timedelta | float
 
 def ttl_text(ttl: Ttl | None) -> str | None:
     """The form in which the cluster takes a ttl, and checks it."""
+    if isinstance(ttl, np.timedelta64):
+        ttl = float(ttl / np.timedelta64(1, "s"))
     if isinstance(ttl, timedelta):
         ttl = ttl.total_seconds()
     return ttl if ttl is None or isinstance(ttl, str) else f"{ttl:.3f}s"

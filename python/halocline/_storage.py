@@ -101,6 +101,20 @@ class Storage:
                         fills.add(float(fill))
         return sorted(fill for fill in fills if not math.isnan(fill))
 
+    def missed_fills(self) -> list[float]:
+        """Those of `fills` that xarray's decoding cannot have matched, as it compares exactly.
+
+        It has masked the others already, so a cell that equals one now is a real value.
+        """
+        marks = {name: self._marks.get(name) for name in FILLS}
+        matched = {
+            self._as_stored(float(x)) if name == "_FillValue" and x.dtype.kind != "f" else float(x)
+            for name, mark in marks.items()
+            if not isinstance(mark, str | bytes)
+            for x in numbers_of(mark)
+        }
+        return [fill for fill in self.fills() if fill not in matched]
+
     def integer_fill(self) -> float | None:
         """The default fill of integers that become floats anyway."""
         is_decoded = self._is_packed or bool(self.fills()) or self.limits() is not None

@@ -1,15 +1,15 @@
 """Sending an array part by part, so that only a few parts are in memory at once."""
 
-import math
-import sys
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ._cells import Slicer, stacked
+from ._patience import briefly
 from ._session import Json, Session, request_id, route
 from ._spool import Box, chunk_edges, each_part
 from .errors import HaloclineError, Invalid
@@ -47,10 +47,14 @@ class Source:
             return np.promote_types(dtype, np.float32)
         return dtype
 
+    @cached_property
+    def _slicer(self) -> Slicer:
+        return Slicer(self.cells)
+
     def read(self, box: Box) -> NDArray[Any]:
         """The cells of a box, as they are sent."""
         dtype = self.dtype
-        cells = _plain_cells(self.cells[tuple(slice(a.start, a.stop) for a in box)], dtype)
+        cells = _plain_cells(self._slicer[tuple(slice(a.start, a.stop) for a in box)], dtype)
         if self.marks is None:
             return cells
         cells = self.marks.apply(cells, box)
@@ -66,8 +70,9 @@ class Source:
         """Cells from NumPy, or from anything that looks like it or converts to it."""
         if not isinstance(getattr(values, "dtype", None), np.dtype):
             try:
-                # A list of masked arrays would otherwise lose its masks.
-                values = np.ma.asarray(values)
+                values = stacked(values)
+            except Invalid:
+                raise
             except ValueError as cause:
                 raise Invalid(f"the values are not an array: {cause}") from None
         return cls(values, dims or [f"dim_{axis}" for axis in range(len(values.shape))])
@@ -106,15 +111,31 @@ def upload(session: Session, name: str, source: Source) -> Json:
 
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
-        receipts = {"hashes": each_part(boxes, chunk_edges(source.cells), source.read, dtype, send)}
+        hashes = each_part(boxes, chunk_edges(source.cells), source.read, dtype, send)
         if source.marks:
             source.marks.conclude("give valid_range=False")
-        record: Json = session.call("POST", route("uploads", job, "finish"), receipts, math.inf)
     except BaseException:
-        with suppress(HaloclineError):
-            session.call("POST", route("jobs", job, "cancel"))
+        # An upload that is never finished commits nothing. Cancelling only frees its space.
+        _cancel(session, job)
         raise
-    return record
+    try:
+        return session.finish_upload(job, hashes)
+    except HaloclineError:
+        raise
+    except BaseException as interrupt:
+        if (state := _cancel(session, job)) in ("committed", None):
+            outcome = "has committed" if state else "may have committed"
+            interrupt.add_note(f"Job {job} {outcome}; see client.job({job}) before you repeat it.")
+        raise
+
+
+def _cancel(session: Session, job: int) -> str | None:
+    """Stops an upload unless it has ended, and gives its state if a node answers soon."""
+    try:
+        with briefly():
+            return str(session.call("POST", route("jobs", job, "cancel"))["state"])
+    except HaloclineError:
+        return None
 
 
 def _stored_type(cells: Any) -> np.dtype[Any]:
@@ -133,10 +154,6 @@ def _stored_type(cells: Any) -> np.dtype[Any]:
 
 
 def _plain_cells(cells: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
-    dask = sys.modules.get("dask")
-    if dask and dask.is_dask_collection(cells) and not dask.config.get("scheduler", None):
-        # Dask would start a pool for each of our threads, and each of those hoards freed memory.
-        cells = cells.compute(scheduler="synchronous")
     # A lazy source may decode as it is read, as netCDF4's variables do.
     if not np.can_cast(cells.dtype, dtype) or (np.ma.is_masked(cells) and dtype.kind != "f"):
         raise Invalid(f"the values say that they are {dtype}, but are not; put a DataArray")

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from ._builder import Operand
+from ._graph import Step
 from ._lacking import Familiar
 from ._reductions import Dims
 from ._variance import narrowed, variance
@@ -32,7 +33,7 @@ class Weighted(Familiar):
 
         With integers on both sides it is exact, and an overflow fails the job.
         """
-        if self._dtype.kind != "f":
+        if self._subject.dtype.kind != "f" and self._weight_type.kind != "f":
             return self._exact_products().sum(dim, skipna=skipna)
         products = self._subject.astype(float) * self._weights
         return products.sum(dim, skipna=skipna).astype(self._dtype)
@@ -43,12 +44,8 @@ class Weighted(Familiar):
 
     def mean(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The one total divided by the other, computed in float64."""
-        import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
-
-        weights = self._weights
-        if isinstance(weights, xr.DataArray):
-            # Their units cancel, so they must not dispute the subject's.
-            weights = xr.DataArray(weights.data, weights.coords, weights.dims)
+        # Their units cancel, so they must not dispute the subject's.
+        weights = self._changed_weights(lambda it: it.drop_attrs())
         total = (self._subject.astype(float) * weights).sum(dim, skipna=skipna)
         return narrowed(total / _total(self._counted().astype(float), dim), self._dtype)
 
@@ -69,6 +66,16 @@ class Weighted(Familiar):
         """The type that values and weights have in common."""
         return (self._subject * self._weights).dtype
 
+    @cached_property
+    def _weight_type(self) -> np.dtype[Any]:
+        """The type of the weights, once they are decoded."""
+        return (self._subject.notnull() * self._weights).dtype
+
+    def _changed_weights(self, change: Callable[[Plan], Plan]) -> Operand:
+        """The weights after a further step, unless they are one Python number."""
+        step = self._subject._operand(self._weights)
+        return change(self._subject._plan(step)) if isinstance(step, Step) else self._weights
+
     def _counted(self) -> Plan:
         """Each cell's weight, or 0. Unlike a product, it does not take on the weights' units."""
         return self._subject.notnull().where(self._subject.isnull(), self._weights)
@@ -76,7 +83,9 @@ class Weighted(Familiar):
     def _exact_products(self) -> Plan:
         """The products of integers, in 64 bits. One that does not fit fails the job."""
         wide = "uint64" if self._dtype.kind == "u" else "int64"
-        products = self._subject.astype(wide) * self._weights
+        cells = self._subject._expecting(dtype=self._subject.dtype.name).astype(wide)
+        given = self._weight_type.name
+        products = cells * self._changed_weights(lambda it: it._expecting(dtype=given).astype(wide))
         if self._dtype.itemsize < 8:
             return products
         # A product that has wrapped is a multiple of 2**64 from the true one. No int64 holds that

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ._builder import Builder, Operand, names
+from ._builder import Builder, Operand, in_cells, names
 from ._rolling import Rolling
 from ._strict import flag
 from .errors import Invalid
@@ -47,7 +47,6 @@ class Windows(Builder):
     def rolling(
         self,
         dim: Mapping[str, int] | None = None,
-        /,
         min_periods: int | None = None,
         center: bool | Mapping[str, bool] = False,
         periodic: bool | str | Sequence[str] | Mapping[str, bool] = False,
@@ -63,7 +62,10 @@ class Windows(Builder):
             periodic: The dimensions that wrap round, or True for all, or a mapping by name.
             **window: Each dimension, and the window's width in cells.
         """
-        widths = {**(dim or {}), **window}
+        # A dimension may itself be called "dim".
+        widths = {**(dim or {} if isinstance(dim, Mapping | None) else {"dim": dim}), **window}
+        for width in widths.values():
+            in_cells("a window", width)
         if not widths:
             raise Invalid("rolling needs a dimension and a width, as in time=7")
         wrapping = _chosen("periodic", periodic, widths)

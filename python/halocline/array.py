@@ -7,7 +7,8 @@ from typing import Any
 from ._export import export_by_nodes
 from ._frozen import frozen
 from ._graph import Step
-from ._session import Json, Session, route
+from ._session import Json, Session, request_id, route
+from ._space import Ttl, ttl_text
 from ._strict import INSTEAD
 from .plan import Plan
 
@@ -37,14 +38,19 @@ class Array(Plan):
     def attrs(self) -> dict[str, Any]:
         """Its attributes. To change them, use `assign_attrs`."""
         known = self._source
-        return frozen((known if "attrs" in known else self._call("GET"))["attrs"], INSTEAD["attrs"])
+        if "attrs" not in known:
+            known = self._session.call("GET", route("arrays", self.name, version=self.version))
+        return frozen(known["attrs"], INSTEAD["attrs"])
 
-    def zarr_url(self, expires_in: int | None = None) -> str:
+    def zarr_url(self, expires_in: Ttl | None = None) -> str:
         """A read-only URL of this version for any Zarr client. Whoever has it can read it.
 
-        It lasts `expires_in` seconds: a day unless given, and at most 30 days.
+        It lasts for `expires_in`, which is seconds, a period or text such as `"7d"`: a day unless
+        given, and at most 30 days.
         """
-        path = self._call("POST", "url", body={"expires_in_seconds": expires_in})["path"]
+        query = {"version": self.version, "expires_in": ttl_text(expires_in)}
+        target = route("arrays", self.name, "url", request_id=request_id(), **query)
+        path = self._session.call("POST", target, {})["path"]
         return f"{self._session.url}{path}"
 
     def export(self, url: str) -> None:
@@ -65,7 +71,3 @@ class Array(Plan):
         if any(self.grid_origin):
             grid += f" grid_origin={self.grid_origin}"
         return f"<halocline.Array {self.name}@{self.version} ({sizes}) {self.dtype} {grid}>"
-
-    def _call(self, method: str, *segments: str, body: Json | None = None) -> Any:
-        target = route("arrays", self.name, *segments, version=self.version)
-        return self._session.call(method, target, body)

@@ -6,6 +6,7 @@ import random
 import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -108,7 +109,9 @@ class Client(AccessCalls, Space):
         assume_same: bool = False,
         overwrite: bool = False,
     ) -> Array:
-        """Stores `values` as the next version of `name`. On any error, nothing is stored.
+        """Stores `values` as the next version of `name`.
+
+        After an error nothing is stored, unless the error says that the job may have committed.
 
         Args:
             name: The array's name.
@@ -138,9 +141,10 @@ class Client(AccessCalls, Space):
         xarray = sys.modules.get("xarray")
         if xarray and isinstance(values, xarray.Dataset):
             raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
-        if xarray and isinstance(values, xarray.DataArray):
-            from ._labels import source_of  # noqa: PLC0415 - xarray is slow to import.
+        if xarray and isinstance(values, xarray.DataArray | xarray.Variable):
+            from ._labels import labelled, source_of  # noqa: PLC0415 - xarray is slow to import.
 
+            values = labelled(values)
             source = source_of(values if base is None else aligned(values, base.dims), valid_range)
             if dims is not None and list(dims) != source.dims:
                 raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
@@ -196,7 +200,9 @@ class Client(AccessCalls, Space):
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         options |= {"overwrite": bool(overwrite)}
-        return Job(self._session, start_import(self._session, name, sources, options))
+        start = partial(start_import, self._session, name, sources, options)
+        is_edit = append_dim is not None or region is not None
+        return Job(self._session, start(), start if is_edit else None)
 
     def generate(
         self,

@@ -1,14 +1,18 @@
 """Jobs: watching them, waiting for them and stopping them."""
 
+import itertools
 import math
 import time
 import warnings
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, Literal
 
+from ._append import until_unmoved
 from ._session import Json, Session, request_id, route
 from ._strict import ReadOnly
 from .array import Array
-from .errors import JobCancelled, JobFailed, JobTimeout
+from .errors import HaloclineError, JobCancelled, JobFailed, JobTimeout, Unavailable
 
 POLL_SECONDS = 20.0
 
@@ -18,8 +22,12 @@ State = Literal["running", "committed", "failed", "cancelled"]
 class Job(ReadOnly):
     """A job that the cluster has recorded. It goes on if this process ends."""
 
-    def __init__(self, session: Session, record: Json) -> None:
+    def __init__(
+        self, session: Session, record: Json, again: Callable[[], Json] | None = None
+    ) -> None:
+        """`again` starts the same write as a new job, for when another writer gets in first."""
         self._session = session
+        self._again = again
         self._record = record
 
     @property
@@ -51,25 +59,35 @@ class Job(ReadOnly):
     def result(self, timeout: float | None = None) -> Array:
         """Waits for the version that the job commits.
 
+        An imported append or region that another writer has got ahead of is started again, as a new
+        job, which this object then stands for.
+
         Raises:
             JobFailed: It can no longer commit.
             JobTimeout: It is still running after `timeout` seconds.
         """
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        while True:
-            record = self._refresh(wait=min(max(deadline - time.monotonic(), 0), POLL_SECONDS))
-            match record["state"]:
-                case "committed":
-                    _report_masked(record)
-                    return _announced(Array(self._session, record["result"]))
-                case "cancelled":
-                    raise JobCancelled(f"job {self.id} was cancelled", self.id)
-                case "failed":
-                    boxes = [tuple(range(*axis) for axis in box) for box in record["unfinished"]]
-                    message = f"job {self.id} failed: {record['error']['message']}"
-                    raise JobFailed(message, self.id, boxes)
-            if time.monotonic() >= deadline:
-                raise JobTimeout(f"job {self.id} is still running after {timeout} s")
+        turns = itertools.count()
+
+        def attempt() -> Json:
+            if next(turns) and self._again:
+                self._record = self._again()
+            while (
+                self._refresh(min(max(deadline - time.monotonic(), 0), POLL_SECONDS))["state"]
+                == "running"
+            ):
+                if time.monotonic() >= deadline:
+                    raise JobTimeout(f"job {self.id} is still running after {timeout} s")
+            return self._record
+
+        record = until_unmoved(attempt) if self._again else attempt()
+        if record["state"] == "committed":
+            _report_masked(record)
+            return _announced(Array(self._session, record["result"]))
+        if record["state"] == "cancelled":
+            raise JobCancelled(f"job {self.id} was cancelled", self.id)
+        boxes = [tuple(range(*axis) for axis in box) for box in record["unfinished"]]
+        raise JobFailed(f"job {self.id} failed: {record['error']['message']}", self.id, boxes)
 
     def cancel(self) -> bool:
         """Stops the job. Returns False if it had already committed or failed."""
@@ -95,7 +113,11 @@ class Job(ReadOnly):
     def _refresh(self, wait: float = 0) -> Json:
         record = self._record
         if record["state"] == "running":
-            record = self._record = self._session.call("GET", route("jobs", self.id, wait=wait))
+            try:
+                record = self._record = self._session.call("GET", route("jobs", self.id, wait=wait))
+            except Unavailable as cause:
+                advice = f"Job {self.id} may still commit; see client.job({self.id})"
+                raise Unavailable(f"{cause}. {advice}") from None
         return record
 
 
@@ -116,7 +138,11 @@ def _report_masked(record: Json) -> None:
 
 def _announced(array: Array) -> Array:
     """Warns of what an import has left out."""
-    if array.made_by["kind"] == "import" and (names := array.attrs.get("coordinates_left_out")):
+    names = None
+    # The job has committed, so a failure to look at its attributes must not say otherwise.
+    with suppress(HaloclineError):
+        names = array.made_by["kind"] == "import" and array.attrs.get("coordinates_left_out")
+    if names:
         warnings.warn(
             f"the coordinates {names} are too large to keep with the array; "
             "import each as an array of its own, with variable=",

@@ -15,6 +15,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _graph, _html, _read, _select
 from ._builder import Operand
+from ._conversion import check_not_for_xarray, check_small
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
@@ -23,6 +24,7 @@ from ._graph import Step
 from ._indexing import Indexing, by_name
 from ._integrals import Integrals
 from ._naming import Naming
+from ._patience import briefly
 from ._reductions import Dims, GroupBy, Reductions, listed
 from ._saving import replace_file, warn_of_fixed_times
 from ._scans import Scans
@@ -145,12 +147,13 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     def compute(self) -> xr.DataArray:
         """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""
         if not self._operation:
+            check_small(self.nbytes)
             return self.to_xarray().load()
         job = self._submit()
         try:
             result = job.result().to_xarray().load()
         finally:
-            with suppress(HaloclineError):
+            with suppress(HaloclineError), briefly():
                 job._discard()
         result.name, result.encoding = self._source["name"], {}
         return result
@@ -160,7 +163,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     @property
     def values(self) -> NDArray[Any]:
         """The cells, as a read-only NumPy array. A plan that does more than select is computed."""
-        cells = self.compute().values if self._operation else self.read()
+        cells = self.compute().values if self._operation else np.asarray(self)
         # In xarray, writing to these changes the array. Here that would be lost without a word.
         cells.flags.writeable = False
         return cells
@@ -222,6 +225,10 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         self._check_readable()
         export_here(self._session, self._source, self._key(), path, "netcdf", overwrite)
 
+    def __getstate__(self) -> dict[str, Any]:
+        # Pickling would thaw `attrs`, which would then take changes that no job sees.
+        return {name: it for name, it in vars(self).items() if name != "attrs"}
+
     def __float__(self) -> float:
         return float(self.item())
 
@@ -239,6 +246,9 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
                 f"NumPy or xarray asked for cells, and {op} has not run; use compute() first, "
                 "or for xarray.where use halocline.where"
             )
+        if self.ndim:
+            check_not_for_xarray()
+        check_small(self.nbytes)
         return np.asarray(self.read(), dtype)
 
     def __getitem__(self, key: Any) -> Any:

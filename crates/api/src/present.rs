@@ -69,6 +69,7 @@ pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     attrs.shift_remove(Labels::SOURCE_VARIABLE);
     // Release 0.1.0 stored a file's valid range as it was, even in packed units.
     Labels::drop_valid_range(&mut attrs);
+    Labels::drop_packing(&mut attrs);
     if matches!(origin(&version.description)?, Origin::Derive { .. } | Origin::Edit { .. }) {
         drop_ranges(&mut attrs);
         history::record(version, &mut attrs);

@@ -16,7 +16,7 @@ impl Client {
 
     /// Makes a token of either kind. It needs an administrator's token.
     pub async fn request_token(&self, request: &TokenRequest) -> Result<Token> {
-        self.json(Call::post(&["tokens"]).json(request)).await
+        self.json(Call::post(&["tokens"]).once().json(request)).await
     }
 
     /// The tokens that work.
@@ -26,7 +26,7 @@ impl Client {
 
     /// Revokes tokens and their URLs, and gives them once no node can accept them.
     pub async fn revoke_tokens(&self, filter: &TokenFilter) -> Result<Vec<TokenInfo>> {
-        self.json(tokens(Method::DELETE, filter)).await
+        self.json(tokens(Method::DELETE, filter).once()).await
     }
 
     /// Rebuilds a catalog whose voters at these addresses or URLs are lost. With none, it only says
@@ -48,7 +48,7 @@ impl Client {
 
     /// Revokes Zarr URLs, and gives them.
     pub async fn revoke_urls(&self, filter: &UrlFilter) -> Result<Vec<UrlInfo>> {
-        self.json(urls(Method::DELETE, filter)).await
+        self.json(urls(Method::DELETE, filter).once()).await
     }
 
     /// A certificate for other programs to trust, which is good only for the nodes' hosts.

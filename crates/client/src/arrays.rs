@@ -3,7 +3,7 @@
 use halocline_core::{Labels, Result, Step, check_name};
 use reqwest::Method;
 
-use super::{Call, Client, request_id};
+use super::{Call, Client};
 use crate::model::{self, ArrayInfo, ArraySchema, Page, Plan, UrlRequest, Verification, ZarrUrl};
 
 impl Client {
@@ -39,7 +39,7 @@ impl Client {
     pub async fn remove(&self, name: &str, purge: bool) -> Result<()> {
         check_name(name)?;
         let call = Call::new(Method::DELETE, &["arrays", name]);
-        self.bytes(call.query("request_id", request_id()).query("purge", purge)).await.map(drop)
+        self.bytes(call.once().query("purge", purge)).await.map(drop)
     }
 
     /// A version's coordinates and attributes.
@@ -54,7 +54,7 @@ impl Client {
 
     /// A read-only Zarr URL for a version.
     pub async fn zarr_url(&self, array: &ArrayInfo, request: &UrlRequest) -> Result<ZarrUrl> {
-        self.json(about(array, Method::POST, "url").json(request)).await
+        self.json(about(array, Method::POST, "url").once().json(request)).await
     }
 
     /// What these steps would make. Nothing runs.

@@ -14,13 +14,11 @@ use reqwest::{Method, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::sleep;
 
-use super::{Client, trust};
+use super::{Client, request_id, trust};
 use crate::model::{Contacts, Health};
 
 /// The time between pings, and half the time that the first may take.
 const PING: Duration = Duration::from_secs(1);
-/// Nodes fail over inside, so this many answers of "unavailable" mean that it really is.
-const REFUSALS: usize = 8;
 /// The longest that any call may take.
 const LONGEST: Duration = Duration::from_hours(24);
 
@@ -70,6 +68,11 @@ impl Call {
         value.into_iter().fold(self, |call, value| call.query(name, value))
     }
 
+    /// Gives it a request id in its query.
+    pub fn once(self) -> Self {
+        self.query("request_id", request_id())
+    }
+
     /// Names the nodes to try first.
     pub fn prefer(self, preferred: Vec<Url>) -> Self {
         Self { preferred, ..self }
@@ -78,6 +81,21 @@ impl Call {
     /// Marks a call that reads a whole array before it answers.
     pub fn long(self) -> Self {
         Self { limit: LONGEST, ..self }
+    }
+
+    /// How to find out whether it took effect, if it is a call that changes something for good.
+    fn way_to_check(&self) -> Option<&'static str> {
+        let path: Vec<_> = self.target.path_segments()?.skip(1).collect();
+        match path[..] {
+            _ if self.method == Method::GET => None,
+            ["jobs" | "generate" | "imports"] | ["jobs", _, "resubmit"] => Some("jobs"),
+            ["arrays", _] | ["arrays", _, "restore"] | ["prune"] => Some("versions NAME"),
+            ["arrays", _, "ttl" | "owner"] | ["quotas" | "policy"] => Some("usage"),
+            ["tokens"] => Some("token ls"),
+            ["urls"] => Some("urls"),
+            ["nodes", ..] => Some("status"),
+            _ => None,
+        }
     }
 
     fn url(&self, node: &Url) -> Url {
@@ -92,8 +110,10 @@ impl Call {
 enum Miss {
     /// The node answered with an error.
     Refused(Error),
-    /// It did not answer, or did not prove that it is one of the cluster's nodes.
+    /// It could not be reached, or did not prove that it is one of the cluster's nodes.
     Silent(Error),
+    /// It may have got the request, and did not answer.
+    Lost(Error),
     /// This user has made too many requests, and should wait so long.
     Limited(Error, Duration),
 }
@@ -125,7 +145,8 @@ impl Client {
     /// Asks the cluster for its live nodes now. That also shows whether the token works.
     pub async fn learn_nodes(&self) -> Result<()> {
         self.nodes.begin_refresh();
-        let Contacts { urls } = parse(&self.fail_over(&Call::get(&["contacts"])).await?)?;
+        let Contacts { urls } =
+            parse(&self.fail_over(&Call::get(&["contacts"]), &mut false).await?)?;
         self.nodes.learn(&urls);
         Ok(())
     }
@@ -140,13 +161,30 @@ impl Client {
             let client = self.clone();
             tokio::spawn(async move { client.learn_nodes().await });
         }
-        self.fail_over(&call).await
+        let mut is_in_doubt = false;
+        self.fail_over(&call, &mut is_in_doubt).await.map_err(|cause| {
+            // Any other refusal is remembered under the request's id, and so is its outcome.
+            let says_nothing = matches!(
+                cause.kind,
+                ErrorKind::Unavailable | ErrorKind::Unauthenticated | ErrorKind::Full
+            );
+            match call.way_to_check().filter(|_| is_in_doubt && says_nothing) {
+                Some(command) => cause.reworded(|it| {
+                    format!(
+                        "{it}. The request may have been committed all the same; \
+                         see `halocline {command}` before you repeat it"
+                    )
+                }),
+                None => cause,
+            }
+        })
     }
 
-    async fn fail_over(&self, call: &Call) -> Result<Bytes> {
+    /// Sets `is_in_doubt` once a node may have acted on the call without saying so.
+    async fn fail_over(&self, call: &Call, is_in_doubt: &mut bool) -> Result<Bytes> {
         let (start, mut first_failure) = (Instant::now(), None);
         let mut stranger = None;
-        let (mut refusals, mut pause) = (Vec::new(), Duration::from_millis(50));
+        let (mut refusal, mut pause) = (None, Duration::from_millis(50));
         loop {
             let node = self.nodes.pick(&call.preferred);
             let failing = first_failure.map_or(Duration::ZERO, |at: Instant| at.elapsed());
@@ -166,6 +204,10 @@ impl Client {
                 Err(Miss::Refused(cause)) if cause.kind != ErrorKind::Unavailable => {
                     return Err(cause);
                 }
+                Err(Miss::Lost(cause)) => {
+                    *is_in_doubt = true;
+                    Some(unanswered(&node, &cause))
+                }
                 Err(Miss::Silent(cause)) if cause.kind == ErrorKind::Unavailable => {
                     Some(unanswered(&node, &cause))
                 }
@@ -175,7 +217,7 @@ impl Client {
                     None
                 }
                 Err(Miss::Refused(cause)) => {
-                    refusals.push(cause);
+                    (refusal, *is_in_doubt) = (Some(cause), true);
                     None
                 }
             };
@@ -183,9 +225,9 @@ impl Client {
             let failing = first_failure.get_or_insert_with(Instant::now).elapsed();
             let is_certain = stranger.is_some() || start.elapsed() < PING;
             let is_down = all_failed && !self.nodes.has_answered() && is_certain;
-            if is_down || refusals.len() == REFUSALS || failing >= self.retry_timeout {
+            if is_down || failing >= self.retry_timeout {
                 // A node's own account says more than another's silence.
-                let cause = refusals.pop().or(stranger).or(silence);
+                let cause = refusal.or(stranger).or(silence);
                 return Err(cause.expect("the last attempt failed"));
             }
             if silence.is_none() || all_failed {
@@ -210,7 +252,7 @@ impl Client {
             answer = exchange => answer,
             cause = stall(&http, node, ping_limit) => Err(cause),
         };
-        let (status, wait, body) = answer.map_err(|cause| Miss::Silent(silence(cause)))?;
+        let (status, wait, body) = answer.map_err(|cause| Miss::Lost(silence(cause)))?;
         self.nodes.answered(node);
         match wait {
             _ if status.is_success() => Ok(body),

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure};
+use halocline_core::{Labels, Region, Result, Schema, copy_cells, ensure, error};
 use reqwest::Method;
 use tokio::task::JoinError;
 
 use super::{Call, Cells, Client, Placing, encode::Encoder, request_id};
 use crate::{
     cores,
-    model::{FinishUpload, Job, NewUpload, Part, PartReceipt, Upload},
+    model::{FinishUpload, Job, JobState, NewUpload, Part, PartReceipt, Upload},
 };
 
 /// The cells that one download keeps in flight.
@@ -133,9 +133,28 @@ impl Client {
             }
         };
         receipts.sort_unstable();
-        let finish = FinishUpload { hashes: receipts.into_iter().map(|(_, hash)| hash).collect() };
-        let call = Call::post(&["uploads", &id.to_string(), "finish"]).json(&finish);
-        self.json(call.long()).await
+        self.finish_upload(id, receipts.into_iter().map(|(_, hash)| hash).collect()).await
+    }
+
+    /// Asks for the commit of an upload whose parts have these hashes, and returns the job once it
+    /// has ended. After an error nothing is stored, unless the error says that it cannot tell.
+    pub async fn finish_upload(&self, id: u64, hashes: Vec<String>) -> Result<Job> {
+        let call = Call::post(&["uploads", &id.to_string(), "finish"]);
+        let cause = match self.json(call.json(&FinishUpload { hashes }).long()).await {
+            Ok(job) => return Ok(job),
+            Err(cause) => cause,
+        };
+        // A cancel settles the matter: it stops the job, or says how that has ended.
+        match self.cancel(id).await {
+            Ok(job) if job.state == JobState::Cancelled => {
+                Err(cause.reworded(|it| format!("{it}. Nothing was stored")))
+            }
+            Ok(job) => Ok(job),
+            Err(_) => Err(error!(
+                Unavailable,
+                "{cause}. Job {id} may have committed; see `halocline job {id}` before you repeat it"
+            )),
+        }
     }
 
     /// Sends the tiles that an upload's [`Tiler`](halocline_protocol::Tiler) has made of a part, and

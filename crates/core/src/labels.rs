@@ -90,6 +90,16 @@ impl Labels {
     pub const VALID_RANGE: [&str; 4] =
         ["valid_range", "valid_min", "valid_max", "unpacked_valid_range"];
 
+    /// The attributes that tell a reader to unpack the values, or to mask some.
+    pub const PACKING: [&str; 5] =
+        ["_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"];
+
+    /// Leaves out fills and packing. An array's cells are decoded already, and a reader who found
+    /// those would decode them again.
+    pub fn drop_packing(attrs: &mut Attrs) {
+        attrs.retain(|name, _| !Self::PACKING.contains(&name.as_str()));
+    }
+
     /// Leaves out a valid range. Like a fill value it describes a file's stored numbers, and a
     /// reader who applied it to the decoded values might mask them all.
     pub fn drop_valid_range(attrs: &mut Attrs) {

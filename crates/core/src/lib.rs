@@ -54,8 +54,8 @@ pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
-    Binary, Cells, IndexRange, Label, LabelRange, Literal, Lookup, Method, Missing, MissingTaps,
-    Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals, Values, Weights,
-    WrittenCoord,
+    Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,
+    MissingTaps, Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals,
+    Values, Weights, WrittenCoord,
 };
 pub use tree::{Column, Subtree};

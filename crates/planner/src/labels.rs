@@ -1,6 +1,6 @@
 //! Coordinates and attributes, as steps select, drop and merge them. Values are copied only when read.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use halocline_core::{
     Attrs, Coord, CoordValues, Labels, Region, Result, Schema, drop_ranges, ensure, error,
@@ -51,12 +51,47 @@ impl View {
             && (Arc::ptr_eq(&self.coord, &other.coord) || self.coord == other.coord)
     }
 
+    /// Whether it has the same dimensions, in any order.
+    fn is_over(&self, dims: &[String]) -> bool {
+        self.dims.len() == dims.len() && dims.iter().all(|dim| self.dims.contains(dim))
+    }
+
+    /// As [`View::read`], with its dimensions in this order.
+    fn read_as(&self, dims: &[String]) -> Coord {
+        let coord = self.read();
+        if coord.dims == dims {
+            return coord;
+        }
+        let place = |list: &[String], dim| list.iter().position(|it| it == dim).expect("it has it");
+        let region = |dims: &[String]| {
+            let lengths =
+                self.coord.dims.iter().enumerate().map(|(i, dim)| (dim, self.part.len(i)));
+            let lengths: BTreeMap<_, _> = lengths.collect();
+            Region::of_shape(&Vec::from_iter(dims.iter().map(|dim| lengths[dim])))
+        };
+        let (own, turned) = (region(&coord.dims), region(dims));
+        let axes: Vec<_> = coord.dims.iter().map(|dim| place(dims, dim)).collect();
+        let order = turned.points().map(|point| {
+            axes.iter().enumerate().fold(0, |at, (i, &axis)| at * own.len(i) + point[axis]) as usize
+        });
+        let values = match &coord.values {
+            CoordValues::Numbers(dtype, bytes) => {
+                let cells = order.flat_map(|at| &bytes[at * dtype.size()..][..dtype.size()]);
+                CoordValues::Numbers(*dtype, cells.copied().collect())
+            }
+            CoordValues::Text(names) => {
+                CoordValues::Text(order.map(|at| names[at].clone()).collect())
+            }
+        };
+        Coord { dims: dims.into(), values, ..coord }
+    }
+
     /// Says how its values differ from those of another with the same dimensions.
     fn check_equal(&self, other: &Self) -> Result<()> {
         if self.is(other) {
             return Ok(());
         }
-        let (a, b) = (self.read(), other.read());
+        let (a, b) = (self.read(), other.read_as(&self.dims));
         let scale =
             |coord: &Coord| ["units", "calendar"].map(|name| coord.attrs.get(name).cloned());
         if a.values == b.values && scale(&a) == scale(&b) {
@@ -207,7 +242,7 @@ impl Described {
                 }
                 Some(own) if view.is_index() => *own = view.clone(),
                 _ if dims.contains(name) && !view.is_index() => {}
-                Some(own) if own.dims == view.dims && own.check_equal(view).is_ok() => {}
+                Some(own) if own.is_over(&view.dims) && own.check_equal(view).is_ok() => {}
                 Some(_) => disputed.push(name),
                 None => self.coords.push(view.clone()),
             }

@@ -138,6 +138,11 @@ impl Client {
         })
     }
 
+    /// Asks for an upload's commit, and gives the job's record once it has ended.
+    fn finish_upload(&self, py: Python<'_>, job: u64, hashes: Vec<String>) -> PyResult<String> {
+        Ok(record(&wait(py, self.client.finish_upload(job, hashes))?))
+    }
+
     /// Exports a selection to a path on this machine, or has the nodes export to a URL.
     fn export(&self, py: Python<'_>, request: &[u8], path: PathBuf) -> PyResult<()> {
         wait(py, async {
@@ -159,8 +164,11 @@ fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
         })?;
         parse::<Job>(record.as_bytes()).map_err(exception)
     };
-    let job = run(py, retry_conflicts(attempt))?;
-    Ok(serde_json::to_string(&job).expect("plain data always serialises"))
+    Ok(record(&run(py, retry_conflicts(attempt))?))
+}
+
+fn record(job: &Job) -> String {
+    serde_json::to_string(job).expect("plain data always serialises")
 }
 
 /// [Runs](run) a call of the client, and raises its error.

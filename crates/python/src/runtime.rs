@@ -18,6 +18,7 @@ const THREADS: usize = 8;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs a future on this thread, without the GIL. A Ctrl-C drops the future, and is raised.
+/// So does the end of the thread's patience, which `halocline._patience` keeps.
 pub fn run<T: Send>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Send) -> PyResult<T> {
     let runtime = runtime(py)?;
     let _inside = runtime.enter();
@@ -27,12 +28,16 @@ pub fn run<T: Send>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Se
             let panicked = || error!(Internal, "the Rust client has panicked; please report it");
             return ended.unwrap_or_else(|_| Err(exception(panicked())));
         }
-        if let Err(interrupt) = py.check_signals() {
+        if let Err(interrupt) = py.check_signals().and_then(|()| check_patience(py)) {
             // Dropping an export waits for its last writes.
             py.detach(|| drop(work));
             return Err(interrupt);
         }
     }
+}
+
+fn check_patience(py: Python<'_>) -> PyResult<()> {
+    py.import("halocline._patience")?.call_method0("check").map(drop)
 }
 
 /// The exception in `halocline.errors` for an error of this kind.

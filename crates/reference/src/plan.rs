@@ -146,8 +146,7 @@ impl<'a> Plan<'a> {
             }
             Step::Diff { dim, n, label } => {
                 let is_lower = label.as_deref() == Some("lower");
-                (0..n.unwrap_or(1))
-                    .try_fold(self.last()?.clone(), |it, turn| it.diff(dim, is_lower && turn == 0))
+                (0..n.unwrap_or(1)).try_fold(self.last()?.clone(), |it, _| it.diff(dim, is_lower))
             }
             Step::Rename { names } => self.last()?.clone().rename(names),
             Step::DropVars { names } => {

@@ -100,6 +100,7 @@ impl<'a> Client<'a> {
             (rng.u8(..4) > 0 || self.always_reuses.get(), rng.u8(..8) == 0)
         };
         let request = Request {
+            body: None,
             request_id: id.clone(),
             user: USER.into(),
             is_admin: false,

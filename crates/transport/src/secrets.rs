@@ -95,6 +95,12 @@ impl Secrets {
         token(&self.ca)
     }
 
+    /// The token for a request, which is the same when the request is repeated on any node.
+    pub fn token_for(&self, request: &[u8]) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.stored.signing_key);
+        token_of(&self.ca, hmac::sign(&key, &[b"halocline token ", request].concat()).as_ref())
+    }
+
     /// A token that only the holder of these keys can work out. It cannot be revoked, and does
     /// nothing but make other tokens, so it is never shown or stored.
     pub fn rescue_token(&self) -> String {

@@ -5,10 +5,14 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::{Extension, Json, extract::State};
-use halocline_catalog::{self as catalog, Share, ShareFilter, ShareKey, ShareList, User};
+use halocline_catalog::{
+    self as catalog, Revocation, Share, ShareFilter, ShareKey, ShareList, User,
+};
 use halocline_core::{Digest, Result, ensure, error};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
 
-use super::{arrays::Which, zarr};
+use super::{submit::check_request_id, zarr};
 use crate::{
     Api,
     extract::{Admin, Path, Payload, Query},
@@ -22,17 +26,43 @@ use crate::{
 const USUAL_LIFE: Duration = Duration::from_hours(24);
 const LONGEST_LIFE: Duration = Duration::from_hours(30 * 24);
 
+/// Names a request, so that a repeat of it gets the first outcome.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Once {
+    /// Any text that has not been used before. Without it, a repeat is a new request.
+    request_id: Option<String>,
+}
+
+/// A hash of a request, if it has an id. `by` is the hash of the caller's token.
+fn identify(by: Digest, id: Option<String>, what: &impl Serialize) -> Result<Option<Digest>> {
+    id.map(|id| check_request_id(&id).map(|()| Digest::of_value(&(by, id, what)))).transpose()
+}
+
+/// What a request picked when it first came, which may be now.
+async fn first_pick(api: &Api, request: Option<Digest>, now: Revocation) -> Result<Revocation> {
+    match request {
+        Some(request) => api.catalog().pick_revoked(request, now).await,
+        None => Ok(now),
+    }
+}
+
 /// Makes a token for a user. For an administrator only.
-#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
+#[utoipa::path(post, path = "/v1/tokens", params(Once), request_body = TokenRequest,
     responses((status = OK, body = Token)))]
 pub async fn create_token(
     State(api): State<Api>,
     _: Admin,
     Extension(Credential(by)): Extension<Credential>,
+    Query(Once { request_id }): Query<Once>,
     Payload(TokenRequest { user, admin }, _): Payload<TokenRequest>,
 ) -> Reply<Json<Token>> {
     halocline_core::check_name(&user)?;
-    let token = api.secrets.new_token();
+    let token = match identify(by, request_id, &(&user, admin))? {
+        Some(request) => api.secrets.token_for(&request.0),
+        None => api.secrets.new_token(),
+    };
     let hash = Digest::of(token.as_bytes());
     api.catalog().add_token(hash, User { name: user.clone(), admin }, by).await?;
     tracing::info!(id = token_id(hash), user, admin, by = token_id(by), "token made");
@@ -52,21 +82,34 @@ pub async fn tokens(
     Ok(Json(tokens.into_iter().map(|token| token_info(token, by)).collect()))
 }
 
+/// A [`TokenFilter`] and a [`Once`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeTokens {
+    id: Option<String>,
+    user: Option<String>,
+    request_id: Option<String>,
+}
+
 /// Revokes tokens, with the URLs that they made. It answers once no node can accept them.
-#[utoipa::path(delete, path = "/v1/tokens", params(TokenFilter),
+#[utoipa::path(delete, path = "/v1/tokens", params(TokenFilter, Once),
     responses((status = OK, body = Vec<TokenInfo>)))]
 pub async fn revoke_tokens(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Extension(Credential(by)): Extension<Credential>,
-    Query(filter): Query<TokenFilter>,
+    Query(RevokeTokens { id, user: holder, request_id }): Query<RevokeTokens>,
 ) -> Reply<Json<Vec<TokenInfo>>> {
+    let request = identify(by, request_id, &("tokens", &id, &holder))?;
+    let filter = TokenFilter { id, user: holder };
     ensure!(
         filter != TokenFilter::default(),
         Invalid,
         "say which tokens to revoke: an id or a user"
     );
     let tokens = find_tokens(&api, &user, filter).await?;
+    let Revocation { tokens, .. } =
+        first_pick(&api, request, Revocation { tokens, shares: Vec::new() }).await?;
     // With none found it still waits, since this may repeat a call that was cut short in its wait.
     api.catalog().revoke_tokens(tokens.iter().map(|token| token.hash).collect(), by).await?;
     let revoked: Vec<_> = tokens.into_iter().map(|token| token_info(token, by)).collect();
@@ -109,23 +152,39 @@ fn token_info(catalog::Token { hash, user, created_ms }: catalog::Token, by: Dig
     TokenInfo { id: token_id(hash), user: name, admin, created_ms, current: hash == by }
 }
 
+/// What to share, and for how long.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct NewUrl {
+    /// The current one, unless given.
+    version: Option<u64>,
+    /// The URL's life as text, such as `7d`, in place of the body's `expires_in_seconds`.
+    expires_in: Option<String>,
+    /// Any text that has not been used before. Without it, a repeat is a new request.
+    request_id: Option<String>,
+}
+
 /// Makes a URL from which any Zarr client can read this one version, with no token.
-#[utoipa::path(post, path = "/v1/arrays/{name}/url", params(("name" = String, Path), Which),
+#[utoipa::path(post, path = "/v1/arrays/{name}/url", params(("name" = String, Path), NewUrl),
     request_body = UrlRequest, responses((status = OK, body = ZarrUrl)))]
 pub async fn url(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Extension(Credential(token)): Extension<Credential>,
     Path(name): Path<String>,
-    Query(which): Query<Which>,
+    Query(which): Query<NewUrl>,
     Payload(request, _): Payload<UrlRequest>,
 ) -> Reply<Json<ZarrUrl>> {
-    let life = request.expires_in_seconds.map_or(USUAL_LIFE, Duration::from_secs);
+    let life = match (&which.expires_in, request.expires_in_seconds) {
+        (Some(text), None) => humantime::parse_duration(text).unwrap_or_default(),
+        (None, seconds) => seconds.map_or(USUAL_LIFE, Duration::from_secs),
+        _ => return Err(error!(Invalid, "give expires_in or expires_in_seconds, not both").into()),
+    };
     let longest = LONGEST_LIFE.as_secs();
     ensure!(
         (1..=longest).contains(&life.as_secs()),
         Invalid,
-        "a URL lasts 1 to {longest} seconds (30 days)"
+        "a URL lasts 1 to {longest} seconds (30 days); give seconds, or text such as 7d"
     );
     ensure!(
         !name.contains(['#', '?']),
@@ -137,9 +196,15 @@ pub async fn url(
         tokio::try_join!(catalog.open(&name, which.version), catalog.clock_ms())?;
     // If the version cannot be a Zarr group, say so now, where the whole message is seen.
     zarr::view(&api, &version).await?;
-    let key = ShareKey { expires_ms: clock_ms + life.as_millis() as u64, id: fastrand::u64(..) };
-    let (cells, version) = (version.cells, version.number);
-    let share = Share { key, user: user.name, token, name, version, cells, end_date_ms: None };
+    let request = identify(token, which.request_id, &(&name, which.version, life))?;
+    let id = request.map_or_else(|| fastrand::u64(..), |it| it.number() as u64);
+    let earlier = catalog.shares(ShareFilter { id: Some(id), ..ShareFilter::default() }).await?;
+    let share = earlier.shares.into_iter().find(|it| it.token == token).unwrap_or_else(|| {
+        let key = ShareKey { expires_ms: clock_ms + life.as_millis() as u64, id };
+        let (cells, version) = (version.cells, version.number);
+        Share { key, user: user.name, token, name, version, cells, end_date_ms: None }
+    });
+    let key = share.key;
     catalog.share(share.clone()).await?;
     let UrlInfo { id, expires_ms, .. } = url_info(share, clock_ms);
     let path = format!("/zarr/{}", grant::seal(key, &api.secrets.signing_key()));
@@ -158,20 +223,36 @@ pub async fn urls(
     Ok(Json(shares.into_iter().map(|share| url_info(share, clock_ms)).collect()))
 }
 
+/// A [`UrlFilter`] and a [`Once`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeUrls {
+    id: Option<String>,
+    user: Option<String>,
+    name: Option<String>,
+    version: Option<u64>,
+    request_id: Option<String>,
+}
+
 /// Revokes Zarr URLs, on every node at once.
-#[utoipa::path(delete, path = "/v1/urls", params(UrlFilter),
+#[utoipa::path(delete, path = "/v1/urls", params(UrlFilter, Once),
     responses((status = OK, body = Vec<UrlInfo>)))]
 pub async fn revoke_urls(
     State(api): State<Api>,
     Extension(user): Extension<User>,
-    Query(filter): Query<UrlFilter>,
+    Extension(Credential(by)): Extension<Credential>,
+    Query(RevokeUrls { id, user: maker, name, version, request_id }): Query<RevokeUrls>,
 ) -> Reply<Json<Vec<UrlInfo>>> {
+    let request = identify(by, request_id, &("urls", &id, &maker, &name, version))?;
+    let filter = UrlFilter { id, user: maker, name, version };
     ensure!(
         filter.id.is_some() || filter.name.is_some() || filter.user.is_some(),
         Invalid,
         "say which URLs to revoke: one of them, an array's or a user's"
     );
     let ShareList { clock_ms, shares } = find_urls(&api, &user, filter).await?;
+    let Revocation { shares, .. } =
+        first_pick(&api, request, Revocation { tokens: Vec::new(), shares }).await?;
     api.catalog().revoke_shares(shares.iter().map(|share| share.key).collect()).await?;
     Ok(Json(shares.into_iter().map(|share| url_info(share, clock_ms)).collect()))
 }

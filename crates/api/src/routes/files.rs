@@ -7,7 +7,7 @@ use halocline_engine::Work;
 use halocline_formats::Question;
 use halocline_outside::Import;
 
-use super::{edit, jobs::Wait, space::ttl_if_given, submit::Order};
+use super::{edit, jobs::Wait, space::ttl_if_given, submit::Order, witness::hash_as_json};
 use crate::{
     Api, blocking,
     extract::{LARGE_JSON, Payload, Query},
@@ -32,8 +32,10 @@ pub async fn import(
     let (request_id, output) = (request.request_id.clone(), request.output.clone());
     check_name(&output)?;
     let ttl = ttl_if_given(request.ttl.clone())?;
+    let body = hash_as_json(&request);
     let prepared = prepare(&api, &user, request).await;
-    let job = Order { user, request_id, output, reuse: true, ttl }.place(&api, prepared).await?;
+    let job =
+        Order { user, request_id, body, output, reuse: true, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 

@@ -14,7 +14,7 @@ use super::{
     jobs::Wait,
     plans::{PLAN_JSON, Prepared, prepare},
     space::ttl_if_given,
-    witness::Task,
+    witness::{Task, hash_as_json},
 };
 use crate::{
     Api, blocking,
@@ -29,6 +29,8 @@ use crate::{
 pub struct Order {
     pub user: User,
     pub request_id: String,
+    /// A hash of the whole request.
+    pub body: Digest,
     pub output: String,
     pub reuse: bool,
     pub ttl: Option<Ttl>,
@@ -37,8 +39,20 @@ pub struct Order {
 impl Order {
     /// Records the job that `prepared` describes, unless this request has already started one.
     pub async fn place(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { user: User { name: user, admin: is_admin }, request_id, output, reuse, ttl } =
-            self;
+        let body = self.body;
+        let job = self.record(api, prepared).await?;
+        ensure!(
+            job.submission.body.is_none_or(|first| first == body),
+            Conflict,
+            "this request_id belongs to job {}, which is another request; give each its own id",
+            job.id
+        );
+        Ok(job)
+    }
+
+    async fn record(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
+        let Self { user, request_id, body, output, reuse, ttl } = self;
+        let (User { name: user, admin: is_admin }, body) = (user, Some(body));
         check_request_id(&request_id)?;
         check_name(&output)?;
         let (origin, work) = match prepared {
@@ -51,7 +65,8 @@ impl Order {
             Work::Create { .. } | Work::Replace { .. } => &[],
         };
         let description = history::description(origin, sources);
-        let request = Request { request_id, user, is_admin, output, description, reuse, ttl, work };
+        let request =
+            Request { request_id, body, user, is_admin, output, description, reuse, ttl, work };
         api.engine.coordinator().submit(request).await
     }
 }
@@ -119,11 +134,12 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
+    let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl } = submit;
     let ttl = ttl_if_given(ttl)?;
     let prepared = derived(&api, Plan { source, version, steps }, json, output.is_some()).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
-    let job = Order { user, request_id, output, reuse, ttl }.place(&api, prepared).await?;
+    let job = Order { user, request_id, body, output, reuse, ttl }.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
 }
@@ -137,12 +153,14 @@ pub async fn generate(
     Query(wait): Query<Wait>,
     Payload(generate, _): Payload<Generate>,
 ) -> Reply<Json<Job>> {
+    let body = hash_as_json(&generate);
     let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl } = generate;
     let ttl = ttl_if_given(ttl)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
     let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
-    let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
+    let job =
+        Order { user, request_id, body, output, reuse: false, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 
@@ -175,6 +193,7 @@ pub async fn resubmit(
             Err(error!(Invalid, "job {id} is an upload; import or put it again"))
         }
     };
-    let order = Order { user, request_id, output: first.output, reuse, ttl: first.ttl };
+    let body = Digest::of_value(&(id, reuse));
+    let order = Order { user, request_id, body, output: first.output, reuse, ttl: first.ttl };
     wait.on_new(&api, order.place(&api, prepared).await?).await
 }

@@ -32,6 +32,7 @@ pub async fn create_upload(
     Extension(user): Extension<User>,
     Verbatim { value: upload, json, room: _room }: Verbatim<NewUpload, LARGE_JSON>,
 ) -> Reply<Json<Upload>> {
+    let (body, upload) = blocking(move || (hash_as_json(&upload), upload)).await;
     let NewUpload {
         request_id,
         output,
@@ -59,7 +60,8 @@ pub async fn create_upload(
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
     let aim = edit::Aim { append_dim, region, variable, assume_same, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
-    let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
+    let job =
+        Order { user, request_id, body, output, reuse: false, ttl }.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.ingest().upload_parts(job.id).await?,
         _ => Vec::new(),

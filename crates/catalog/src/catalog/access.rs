@@ -7,8 +7,10 @@ use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User, state::AccessChange,
-    timeouts, wire::read,
+    Revocation, Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User,
+    state::{AccessChange, revocations::Pick},
+    timeouts,
+    wire::read,
 };
 
 impl Catalog {
@@ -49,6 +51,11 @@ impl Catalog {
     /// have been revoked.
     pub async fn add_token(&self, hash: Digest, user: User, by: Digest) -> Result<()> {
         self.write(AccessChange::AddToken { hash, user, by }).await
+    }
+
+    /// Notes what a request is about to revoke, and gives what it picked the first time.
+    pub async fn pick_revoked(&self, request: Digest, picked: Revocation) -> Result<Revocation> {
+        self.write(Pick { request, picked }).await
     }
 
     /// Revokes these tokens and the shares made with them, and waits until every node's lease on

@@ -110,3 +110,12 @@ pub struct SharedVersion {
     /// The version that may be read.
     pub version: Version,
 }
+
+/// What one request to revoke has picked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The tokens.
+    pub tokens: Vec<Token>,
+    /// The shares.
+    pub shares: Vec<Share>,
+}

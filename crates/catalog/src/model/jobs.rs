@@ -104,6 +104,9 @@ pub struct Submission {
     /// What it may replace, if it must not drop any of its name's times.
     #[serde(default)]
     pub replacing: Option<Replacing>,
+    /// A hash of the request as its user sent it, which tells a repeat from another with its id.
+    #[serde(default)]
+    pub body: Option<Digest>,
 }
 
 /// Records that a new array was found to contain every time that its name's current version has.

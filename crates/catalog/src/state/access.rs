@@ -8,7 +8,7 @@ use std::{
 use halocline_core::{Digest, ErrorKind, Result, check_name, ensure, error, limits};
 use serde::{Deserialize, Serialize};
 
-use super::{State, recent::Recent};
+use super::{State, recent::Recent, revocations::Revocations};
 use crate::{FIRST_USER, Share, ShareFilter, ShareKey, Token, User, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub(super) struct Access {
     /// The latest shares to be made, so that a repeated request cannot bring back a share that has
     /// been revoked.
     shared: Recent<()>,
+    #[serde(default)]
+    pub revocations: Revocations,
 }
 
 /// A change to tokens or shares. `by` is the hash of the caller's token, which may have been

@@ -58,6 +58,7 @@ changes! {
     Filled(Filled),
     Damaged(Damaged),
     Access(AccessChange),
+    PickRevoked(super::revocations::Pick),
     PutLabels(PutLabels),
     Submit(Submit),
     Refuse(Refuse),

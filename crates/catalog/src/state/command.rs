@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::Change;
-use crate::{Acted, Job, Verdict};
+use crate::{Acted, Job, Revocation, Verdict};
 
 /// A change, with the time at which the leader accepted it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub(crate) enum Applied {
     Job(Arc<Job>),
     Verdict(Verdict),
     Acted(Acted),
+    Revocation(Revocation),
 }
 
 impl From<()> for Applied {

@@ -28,6 +28,7 @@ mod plan;
 mod racks;
 mod recent;
 mod recovery;
+pub(crate) mod revocations;
 mod room;
 mod sets;
 mod suspects;

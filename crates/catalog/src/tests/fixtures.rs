@@ -32,6 +32,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         reuse: true,
         ttl: None,
         replacing: None,
+        body: None,
     }
 }
 

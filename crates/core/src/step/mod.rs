@@ -106,6 +106,14 @@ pub enum Step {
         edge_order: u8,
         datetime_unit: Option<String>,
     },
+    Integrate(Integral),
+    CumulativeIntegrate(Integral),
+    /// Changes nothing, and refuses an array of another type or with other lengths.
+    Expect {
+        dtype: Option<DType>,
+        #[serde(default)]
+        sizes: BTreeMap<String, u64>,
+    },
     Stencil(Weights),
     Sum(Totals),
     Mean(Totals),
@@ -160,6 +168,16 @@ pub enum Step {
         attrs: Attrs,
     },
     DropAttrs {},
+}
+
+/// The trapezoidal rule along a coordinate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Integral {
+    /// A coordinate of one dimension, or a dimension that has none.
+    pub coord: String,
+    /// What times are measured in. Seconds, unless given.
+    pub datetime_unit: Option<String>,
 }
 
 fn one<T: From<u8>>() -> T {

@@ -13,6 +13,8 @@ use crate::coordinator::Coordinator;
 pub struct Request {
     /// Makes a retry harmless.
     pub request_id: String,
+    /// A hash of the request as its user sent it.
+    pub body: Option<Digest>,
     /// Who asks.
     pub user: String,
     /// Whether they ask as an administrator.
@@ -85,7 +87,8 @@ impl Coordinator {
     }
 
     async fn record(&self, request: Request) -> Result<Job> {
-        let Request { request_id, user, is_admin, output, description, reuse, ttl, work } = request;
+        let Request { request_id, body, user, is_admin, output, description, reuse, ttl, work } =
+            request;
         check_name(&output)?;
         let replacing = match &work {
             Work::Replace { replacing, .. } => Some(*replacing),
@@ -126,6 +129,7 @@ impl Coordinator {
             reuse,
             ttl,
             replacing,
+            body,
         };
         let (job, located) = match submission.input.sources().first() {
             Some(first) => {

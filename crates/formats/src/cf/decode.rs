@@ -13,8 +13,7 @@ use super::{
 };
 use crate::numbers::{cells, with_type};
 
-const PACKING: [&str; 5] =
-    ["_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"];
+const PACKING: [&str; 5] = halocline_core::Labels::PACKING;
 
 /// The values that 16 bits can have.
 const PATTERNS: usize = 1 << 16;

@@ -1,7 +1,7 @@
-//! A note of the parts that an import has sent, so that the same command can go on after a crash.
+//! A note of an import's request and of the parts that it has sent, so that after a crash the same
+//! command goes on with that job, or learns that it has committed.
 //!
-//! It is only a hint. The cluster checks every hash before it commits, and an import with no
-//! bookmark merely starts from the beginning.
+//! The parts are only a hint, since the cluster checks every hash before it commits.
 
 use std::{
     collections::BTreeMap,
@@ -11,9 +11,12 @@ use std::{
     path::PathBuf,
 };
 
-use halocline_core::Digest;
+use halocline_core::{Digest, ErrorKind, Result};
 
-use crate::model::Job;
+use crate::{
+    client::Client,
+    model::{Job, JobState},
+};
 
 /// A file of lines: `request ID`, and then `JOB PART HASH` for each part.
 pub struct Bookmark {
@@ -53,6 +56,7 @@ impl Bookmark {
 
     pub fn note_request(&self, id: &str) {
         self.note(&format!("request {id}"));
+        self.file.sync_data().ok();
     }
 
     /// The full stop shows that the line is whole.
@@ -68,6 +72,37 @@ impl Bookmark {
     pub fn remove(self) {
         fs::remove_file(self.path).ok();
     }
+}
+
+/// The job that an earlier run's request led to, if it is running or if what it wrote is in place.
+///
+/// `found` is the answer to that request, sent again. `append_dim` is the dimension that it grows.
+pub async fn standing(
+    client: &Client,
+    found: Result<Job>,
+    append_dim: Option<&str>,
+) -> Result<Option<Job>> {
+    let job = match found {
+        // The request may have committed, so another must not be made.
+        Err(cause) if cause.kind == ErrorKind::Unavailable => return Err(cause),
+        Err(_) => return Ok(None),
+        Ok(job) => job,
+    };
+    let Some(made) = &job.result else {
+        return Ok(Some(job).filter(|job| job.state == JobState::Running));
+    };
+    let now = match client.array(&made.name, None).await {
+        Err(cause) if matches!(cause.kind, ErrorKind::NotFound | ErrorKind::Gone) => {
+            return Ok(None);
+        }
+        now => now?,
+    };
+    let [before, after] = [made, &now].map(|array| {
+        let axis = array.schema.dims.iter().position(|dim| Some(&**dim) == append_dim)?;
+        Some(array.schema.shape[axis])
+    });
+    let stands = now.version == made.version || (before.is_some() && after >= before);
+    Ok(stands.then_some(job))
 }
 
 /// Another cluster may have a job of the same number.

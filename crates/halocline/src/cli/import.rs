@@ -13,7 +13,7 @@ use halocline_formats::{LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
 
 use super::{
-    bookmark::Bookmark,
+    bookmark::{Bookmark, standing},
     jobs, placing,
     space::Life,
     values::{self, Length},
@@ -63,14 +63,16 @@ impl Arguments {
         self.check_name()?;
         let urls: Vec<_> =
             self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
-        let Imported { job, masked } = match urls.len() {
+        let Imported { job, masked, bookmark } = match urls.len() {
             0 => self.upload(client, out).await?,
             count if count == self.paths.len() => self.on_nodes(urls, client, out).await?,
             _ => bail!(
                 "give URLs, which the nodes read, or paths, which this machine reads; not both"
             ),
         };
-        jobs::conclude(&job, out)?;
+        let shown = jobs::conclude(&job, out);
+        bookmark.into_iter().for_each(Bookmark::remove);
+        shown?;
         let array = committed(&job)?;
         report_masked(&job, masked);
         let attrs =
@@ -120,13 +122,28 @@ impl Arguments {
             overwrite: self.overwrite,
             ttl: self.life.ttl,
         };
+        let hash = Digest::of(&serde_json::to_vec(&request)?);
+        let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(hash));
+        if let Some(id) = bookmark.as_ref().and_then(Bookmark::request_id) {
+            let earlier = NewImport { request_id: id.into(), ..request.clone() };
+            if let Some(job) = unlabelled_append(client, &earlier, out).await? {
+                bookmark.into_iter().for_each(Bookmark::remove);
+                bail!(
+                    "an earlier run of this command was cut short, and its job {} has committed; \
+                     nothing more was appended. If the files have changed since, run it once more",
+                    job.id
+                );
+            }
+        }
         let import = || async {
             let request = NewImport { request_id: request_id(), ..request.clone() };
+            bookmark.iter().for_each(|bookmark| bookmark.note_request(&request.request_id));
             let job = Interrupt::catch()?.or(client.import(&request, Duration::ZERO)).await??;
             jobs::watch(client, job, out).await
         };
         let job = placing.until_unmoved(import).await?;
-        Ok(Imported { masked: job.stats.counts.get("cells_masked").copied().unwrap_or(0), job })
+        let masked = job.stats.counts.get("cells_masked").copied().unwrap_or(0);
+        Ok(Imported { job, masked, bookmark })
     }
 
     async fn upload(self, client: &Client, out: Output) -> Result<Imported> {
@@ -176,10 +193,26 @@ impl Arguments {
             interrupt: Mutex::new(Interrupt::catch()?),
             out,
         };
-        let ended = placing.until_unmoved(|| sending.send(request.clone())).await;
-        sending.bookmark.into_iter().for_each(Bookmark::remove);
-        Ok(Imported { job: ended?, masked: sending.source.masked() })
+        let job = placing.until_unmoved(|| sending.send(request.clone())).await?;
+        Ok(Imported { job, masked: sending.source.masked(), bookmark: sending.bookmark })
     }
+}
+
+/// The job of an `earlier` append by the nodes, if it has committed and no coordinate would keep it
+/// from being made twice. This machine cannot tell whether the files are still the same.
+async fn unlabelled_append(
+    client: &Client,
+    earlier: &NewImport,
+    out: Output,
+) -> Result<Option<Job>> {
+    let dim = earlier.append_dim.as_deref();
+    let labels = client.labels(&client.array(&earlier.output, None).await?).await?;
+    if labels.coords.iter().any(|coord| Some(&*coord.name) == dim) {
+        return Ok(None);
+    }
+    let found = client.import(earlier, Duration::ZERO).await;
+    let Some(job) = standing(client, found, dim).await? else { return Ok(None) };
+    Ok(Some(jobs::watch(client, job, out).await?).filter(|job| job.result.is_some()))
 }
 
 /// An import that has ended.
@@ -187,6 +220,8 @@ struct Imported {
     job: Job,
     /// The cells that it read and that a valid range masked.
     masked: u64,
+    /// Kept until the user has been told how the job ended.
+    bookmark: Option<Bookmark>,
 }
 
 /// A range can be stale, so the user is told what it has done.
@@ -217,13 +252,14 @@ struct Sending<'a> {
 }
 
 impl Sending<'_> {
-    /// The upload that a crash left open, or else a new one.
+    /// The upload that a crash left open or unreported, or else a new one.
     async fn open(&self, mut request: NewUpload) -> Result<Upload> {
         if let Some(id) = self.bookmark.as_ref().and_then(Bookmark::request_id) {
             request.request_id = id.into();
             let earlier = self.client.open_upload(&request).await;
-            if let Some(upload) = earlier.ok().filter(|it| it.job.state == JobState::Running) {
-                return Ok(upload);
+            let job = earlier.as_ref().map(|it| it.job.clone()).map_err(Clone::clone);
+            if standing(self.client, job, request.append_dim.as_deref()).await?.is_some() {
+                return Ok(earlier?);
             }
         }
         request.request_id = request_id();
@@ -236,6 +272,10 @@ impl Sending<'_> {
         let interrupt = &mut *self.interrupt.lock().await;
         let upload = interrupt.or(self.open(request)).await??;
         let (job, schema) = (upload.job.clone(), &source.schema);
+        if job.state == JobState::Committed {
+            out.say(format_args!("An earlier run of this command has done this import."));
+            return Ok(job);
+        }
         let known = bookmark.as_ref().map(|bookmark| bookmark.parts(&job)).unwrap_or_default();
         if !known.is_empty() {
             out.say(format_args!(

@@ -17,14 +17,14 @@ use crate::{
 impl Lowering<'_> {
     pub(super) fn binary(&mut self, input: Value, op: BinaryOp, with: &Binary) -> Result<Value> {
         let argument = self.argument(&with.other)?;
-        let (rank, own_labels) = (input.schema.dims.len(), input.labels.clone());
+        let (rank, own_labels) = (input.dims().len(), input.labels.clone());
         let (mut value, other) = self.meet(input, &argument, with.by.as_deref())?;
         let own = Term::Cells(value.operator);
         let (a, b) = if with.reflected == op.swaps { (own, other) } else { (other, own) };
         let operator = value.frame(&mut self.graph).binary(op.function, a, b)?;
         match argument.array() {
             // An operand that is broadcast, such as a weight, does not describe the result.
-            Some(array) if op.sign.is_some() => match rank.cmp(&array.schema.dims.len()) {
+            Some(array) if op.sign.is_some() => match rank.cmp(&array.dims().len()) {
                 Ordering::Equal => value.labels.merge_attrs(&array.labels),
                 Ordering::Greater => value.labels.drop_disputed(&array.labels),
                 Ordering::Less => {

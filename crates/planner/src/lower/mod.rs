@@ -3,6 +3,7 @@
 mod broadcast;
 mod cells;
 mod functions;
+mod integrals;
 mod interpolate;
 mod reductions;
 mod relabel;
@@ -12,7 +13,7 @@ mod variance;
 mod windows;
 
 use halocline_core::{
-    Action, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, error,
+    Action, Attrs, Fold, Function, Labels, Operand, Result, ScanKind, Step, Stored, error,
 };
 
 use self::broadcast::Argument;
@@ -91,6 +92,9 @@ impl Lowering<'_> {
             Step::Differentiate { coord, edge_order, datetime_unit } => {
                 self.differentiate(input, coord, *edge_order, datetime_unit.as_deref())
             }
+            Step::Integrate(integral) => self.integrate(input, integral),
+            Step::CumulativeIntegrate(integral) => self.cumulative_integrate(input, integral),
+            Step::Expect { dtype, sizes } => select::expect(input, *dtype, sizes),
             Step::Stencil(weights) => self.weights(input, weights),
             Step::Sum(totals) => self.reduce(input, Fold::Sum, totals),
             Step::Mean(totals) => self.reduce(input, Fold::Mean, totals),
@@ -112,9 +116,10 @@ impl Lowering<'_> {
             Step::Clip { min, max } => self.clip(input, min.as_ref(), max.as_ref()),
             Step::Rename { names } => relabel::rename(input, names),
             Step::DropVars { names } => relabel::drop_vars(input, names),
-            Step::AssignAttrs { attrs } => {
-                Ok(relabel::with_attrs(input, |own| own.extend(attrs.clone())))
-            }
+            Step::AssignAttrs { attrs } => Ok(relabel::with_attrs(input, |own| {
+                own.extend(attrs.clone());
+                Labels::drop_packing(own);
+            })),
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
             _ => unreachable!("any other step is binary"),
         }

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure};
+use halocline_core::{
+    DType, IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure,
+};
 
 use crate::value::Value;
 
@@ -34,6 +36,19 @@ pub fn by_label(
         let (labels, lookup) =
             (Labels { coords, ..Labels::default() }, Lookup { pick, method, tolerance });
         value.select(dim, halocline_formats::locate(&labels, &value.schema, dim, lookup)?)?;
+    }
+    Ok(value)
+}
+
+/// Refuses an array for which the steps that follow were not made.
+pub fn expect(value: Value, dtype: Option<DType>, sizes: &BTreeMap<String, u64>) -> Result<Value> {
+    const REMEDY: &str = "make the plan again, and save it";
+    let own = value.schema.dtype;
+    let due = dtype.unwrap_or(own);
+    ensure!(own == due, Invalid, "the plan was made for cells of {due}, not {own}; {REMEDY}");
+    for (dim, &due) in sizes {
+        let own = value.schema.region.len(value.schema.axis(dim)?);
+        ensure!(own == due, Invalid, "the plan needs {dim:?} of length {due}, not {own}; {REMEDY}");
     }
     Ok(value)
 }

@@ -149,12 +149,15 @@ impl Lowering<'_> {
         let is_bool = value.schema.dtype == DType::Bool;
         let function = if is_bool { Function::NotEqual } else { Function::Subtract };
         for done in 0..u64::from(n) {
-            let is_lower = label == Side::Lower && done == 0;
+            let is_lower = label == Side::Lower;
             let by = if is_lower { -1 } else { 1 };
             let (own, next) =
                 (value.operator, self.moved(value.clone(), axis, by, [0; 8])?.operator);
-            let (arguments, kept) =
-                if is_lower { ([next, own], 0..len - 1) } else { ([own, next], 1..len - done) };
+            let (arguments, kept) = if is_lower {
+                ([next, own], 0..len - 1 - done)
+            } else {
+                ([own, next], 1..len - done)
+            };
             value.select(dim, Pick::Range(kept))?;
             value.operator = value.frame(&mut self.graph).map(function, &arguments)?;
             self.graph.endings.insert(value.operator);
@@ -289,7 +292,7 @@ fn around(axis: usize, width: u64, periodic: bool) -> Reach {
 }
 
 /// The length of a unit, by NumPy's name for it.
-fn nanoseconds(unit: &str) -> Result<i128> {
+pub(super) fn nanoseconds(unit: &str) -> Result<i128> {
     let name = match unit {
         "W" => "week",
         "m" => "minute",

@@ -42,6 +42,7 @@ pub struct TokenInfo {
 
 /// Picks the tokens that agree with all that is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct TokenFilter {
     /// A token's id.
@@ -82,6 +83,7 @@ pub struct UrlInfo {
 
 /// Picks the Zarr URLs that agree with all that is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct UrlFilter {
     /// A URL's id, or the URL itself.

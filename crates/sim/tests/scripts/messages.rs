@@ -140,6 +140,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
         let edit = Edit { op: Op::Upload, base, written, schema, labels: None };
         let submit = async |request_id: &str| {
             let request = Request {
+                body: None,
                 request_id: request_id.into(),
                 user: "analyst".into(),
                 is_admin: false,

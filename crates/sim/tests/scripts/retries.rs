@@ -20,6 +20,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
     let program = job.submission.program.clone();
     let (op, schema) = (program.stages[0].op.clone(), program.output);
     let request = Request {
+        body: None,
         request_id: "again".into(),
         user: job.submission.user.clone(),
         is_admin: false,

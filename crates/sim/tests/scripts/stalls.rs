@@ -21,6 +21,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
     let stages = planned.formulas.into_iter().map(Into::into).collect();
     let program = Program { stages, output: planned.output };
     let request = Request {
+        body: None,
         request_id: id.into(),
         user: "other".into(),
         is_admin: true,

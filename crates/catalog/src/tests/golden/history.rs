@@ -70,6 +70,8 @@ impl History {
             let hash = token(name);
             self.run(Change::Access(AccessChange::AddToken { hash, user: user(name), by }));
         }
+        let picked = crate::Revocation { tokens: vec![crate::Token::first(by)], shares: vec![] };
+        self.run(crate::state::revocations::Pick { request: first, picked });
         let hashes = [token("cat")].into();
         self.run(Change::Access(AccessChange::RevokeTokens { hashes, first, by }));
     }

@@ -1,0 +1,12 @@
+# Ctrl-C waited, `timeout` was cut short, and `import_files` gave up
+
+**Found.** By the clients' tester and the history tester.
+
+**Cause.** Pool threads see no signal, and the pool waited for them. A call stopped after eight refusals. `import_files` had no loop for conflicts.
+
+**Fix.** The Rust client asks `_patience` whether anyone still waits. Only `timeout` ends the retries. `Job.result` starts an imported append or
+region again.
+
+**Test.** `test_once.py`.
+
+**Cost.** A call for data that is unavailable now fails after `timeout`, and no longer after about four seconds.

@@ -1,0 +1,71 @@
+"""Taking cells from whatever a user gives: with every mask, and on threads only if safe."""
+
+import sys
+import threading
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+
+from .errors import Invalid
+
+#: One for all sources, since a library such as NetCDF's is unsafe even on different files.
+_ONE_READER = threading.RLock()
+#: The libraries whose arrays may be sliced by several threads at once.
+_THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py")
+
+
+def stacked(values: Any) -> Any:
+    """Lists, nested to any depth, as one array that has the masks of all their items."""
+    if isinstance(values, str | bytes | memoryview) or not isinstance(values, Sequence):
+        if getattr(values, "dims", None):
+            raise Invalid(
+                "a list would lose its arrays' dimensions and labels; join them with xarray.concat"
+            )
+        is_lazy = getattr(values, "shape", None) and not isinstance(values, np.ndarray)
+        if is_lazy and isinstance(getattr(values, "dtype", None), np.dtype):
+            values = Slicer(values)[(slice(None),) * np.ndim(values)]
+        return np.ma.asarray(values)
+    if all(isinstance(item, int | float | np.number) for item in values):
+        return np.asarray(values)
+    return np.ma.stack([stacked(item) for item in values])
+
+
+class Slicer:
+    """Reads boxes of a source's cells, for any number of threads."""
+
+    def __init__(self, cells: Any) -> None:
+        self._cells = cells
+        dask = sys.modules.get("dask")
+        self._is_dask = bool(dask and dask.is_dask_collection(cells))
+        sources = _dask_sources(cells) if self._is_dask else [cells]
+        self._is_safe = all(map(_is_thread_safe, sources))
+        scheduler = dask.config.get("scheduler", None) if dask and self._is_dask else None
+        if dask and self._is_dask:
+            is_serial = scheduler in ("sync", "synchronous", "single-threaded", dask.get)
+            self._is_safe &= not is_serial and dask.config.get("num_workers", None) != 1
+        self._has_scheduler = bool(scheduler) and self._is_safe
+
+    def __getitem__(self, key: tuple[slice, ...]) -> Any:
+        if self._is_safe:
+            return self._read(key)
+        with _ONE_READER:
+            return self._read(key)
+
+    def _read(self, key: tuple[slice, ...]) -> Any:
+        cells = self._cells[key]
+        if self._is_dask:
+            # Dask would start a pool for each of our threads, and each of those hoards memory.
+            cells = cells.compute(**{} if self._has_scheduler else {"scheduler": "synchronous"})
+        return np.asanyarray(cells)
+
+
+def _dask_sources(cells: Any) -> Iterator[Any]:
+    """The arrays that `dask.array.from_array` has put in a graph."""
+    for name, layer in getattr(cells.__dask_graph__(), "layers", {}).items():
+        if str(name).startswith("original-"):
+            yield from (getattr(it, "value", it) for it in layer.values())
+
+
+def _is_thread_safe(cells: Any) -> bool:
+    return isinstance(cells, np.ndarray) or type(cells).__module__.split(".")[0] in _THREAD_SAFE

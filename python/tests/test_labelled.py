@@ -1,0 +1,127 @@
+"""Labelled cells are matched by label or refused, and a saved plan holds nothing of its day."""
+
+import datetime
+import pickle
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import cftime
+import numpy as np
+import pytest
+import xarray as xr
+
+import halocline
+from conftest import Cluster
+from support import N, assert_same, fresh, run
+
+DAY = np.timedelta64(1, "D")
+MONTHS = xr.DataArray([1.0, 2, 3, 4, 5], {"time": xr.date_range("2001", periods=5, freq="MS")})
+GRID = xr.DataArray(np.arange(9.0).reshape(3, 3), {"lat": [0.0, 40, 80], "lon": [0, 1, 2]})
+
+
+@pytest.mark.parametrize("op", ["integrate", "cumulative_integrate"])
+def test_a_saved_integral_measures_the_times_of_each_run(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, op: str
+) -> None:
+    flux, output = client.put(fresh(), MONTHS[:4]), fresh()
+    getattr(flux.tail(time=3), op)("time", "D").save(tmp_path / "plan.json")
+    client.put(flux.name, MONTHS[4:], append_dim="time")
+    cluster.run("run", tmp_path / "plan.json", output)
+    xr.testing.assert_equal(client[output].compute(), getattr(MONTHS[2:], op)("time", "D"))
+
+
+@pytest.mark.parametrize(
+    ("recipe", "first", "refusal"),
+    [
+        (lambda x: x.tail(time=1).assign_coords(time=lambda it: it.time - DAY), MONTHS, "differ"),
+        (lambda x: x.squeeze() + 1, MONTHS, "of length 1, not 2"),
+        (lambda x: x.sum(skipna=False), MONTHS.astype(int), "made for cells of int64"),
+        (lambda x: x.weighted(2).sum(), MONTHS.astype(int), "made for cells of int64"),
+    ],
+)
+def test_a_saved_plan_is_refused_once_what_it_relied_on_has_changed(
+    cluster: Cluster,
+    client: halocline.Client,
+    tmp_path: Path,
+    recipe: Callable[[Any], Any],
+    first: xr.DataArray,
+    refusal: str,
+) -> None:
+    flux = client.put(fresh(), first[:1])
+    recipe(flux).save(tmp_path / "plan.json")
+    cluster.run("run", tmp_path / "plan.json", fresh())
+    client.put(flux.name, MONTHS[:2] * [1.5, N])
+    assert refusal in cluster.run("run", tmp_path / "plan.json", fresh(), check=False).stderr
+
+
+def test_an_integral_takes_steps_of_centuries(client: halocline.Client) -> None:
+    times = [cftime.DatetimeNoLeap(year, 1, 1) for year in (1, 501, 1001)]
+    flux = client.put(fresh(), xr.DataArray(np.ones(3), {"time": times}))
+    assert flux.integrate("time", "D").item() == 365_000
+
+
+def test_assign_coords_holds_a_value_to_its_labels(client: halocline.Client) -> None:
+    stored, area = client.put(fresh(), GRID), np.cos(np.deg2rad(GRID.lat))
+    with pytest.raises(halocline.Invalid, match="coordinates differ"):
+        stored.assign_coords(area=area[::-1]).compute()
+    with pytest.raises(halocline.Invalid, match="that dimension alone"):
+        stored.assign_coords(lat=GRID.variable)
+    moved = GRID.assign_coords(lat=GRID.lat + 1).lat
+    for coords in ({"area": area}, {"lat": moved}, {"area": moved * 2, "lat": moved}):
+        xr.testing.assert_equal(stored.assign_coords(coords).compute(), GRID.assign_coords(coords))
+
+
+def test_xarray_cannot_take_a_stored_array_by_position(client: halocline.Client) -> None:
+    turned: Any = client.put(fresh(), GRID.T > 2)
+    for call in (GRID.where, GRID.fillna, lambda it: xr.where(it, GRID, 0)):
+        with pytest.raises(halocline.Invalid, match="by position"):
+            call(turned)
+    assert_same(np.asarray(turned), GRID.T.values > 2)
+
+
+def test_only_read_takes_more_than_the_limit_into_memory(
+    client: halocline.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stored = client.put(fresh(), GRID)
+    monkeypatch.setattr("halocline._conversion.MOST_BYTES", GRID.nbytes - 1)
+    for call in (np.asarray, lambda it: it.values, lambda it: it.compute()):
+        with pytest.raises(halocline.Invalid, match="past the limit"):
+            call(stored)
+    assert_same(stored.read(), GRID.values)
+
+
+def test_an_operand_with_fewer_dimensions_left_adds_no_attributes(client: halocline.Client) -> None:
+    sst = client.put(fresh(), GRID.expand_dims(time=2).assign_attrs(units="K"))
+    mask = client.put(fresh(), GRID.expand_dims(t=1, z=2).assign_attrs(long_name="mask"))
+    area = client.put(fresh(), GRID.assign_attrs(units="m2"))
+    for plan in (sst * mask.isel(t=0, z=0), sst.weighted(area).mean(["lat", "lon"])):
+        assert {k: v for k, v in run(plan).attrs.items() if k != "history"} == {"units": "K"}
+
+
+def test_a_turned_coordinate_is_kept_only_if_it_is_equal(client: halocline.Client) -> None:
+    sst = GRID[:2].assign_coords(area=GRID[:2].variable)
+    stored = client.put(fresh(), sst)
+    xr.testing.assert_equal((stored * sst.T).compute(), sst * sst.T)
+    other = sst.T.assign_coords(area=(("lon", "lat"), sst.values.reshape(3, 2)))
+    assert "area" not in (stored * other).coords
+
+
+def test_a_date_object_is_its_midnight(client: halocline.Client) -> None:
+    hours = xr.DataArray(np.arange(12.0), {"time": xr.date_range("2001", periods=12, freq="6h")})
+    stored, day = client.put(fresh(), hours), datetime.date(2001, 1, 2)
+    assert stored.sel(time=slice(None, day)).shape == (5,)
+    assert stored.sel(time=day).item() == 4
+
+
+def test_every_difference_takes_the_lower_label(client: halocline.Client) -> None:
+    second = client.put(fresh(), MONTHS**2).diff("time", n=2, label="lower").compute()
+    xr.testing.assert_equal(second, xr.full_like(MONTHS[:3], 2))
+
+
+def test_an_unpickled_array_refuses_changes_too(client: halocline.Client) -> None:
+    stored = client.put(fresh(), GRID.assign_attrs(units="K"))
+    for plan in (stored, stored + 1):
+        assert plan.attrs["units"] == "K"
+        with pytest.raises(halocline.Invalid, match="in place"):
+            pickle.loads(pickle.dumps(plan)).attrs["units"] = "degC"
