@@ -143,7 +143,7 @@ def test_durations_are_taken_or_refused_by_name(client: halocline.Client) -> Non
     assert_same(sst.rolling(dim={"time": 2}).sum().values, np.array([N, 3]))
     for call in (lambda: sst.rolling(time="30D"), lambda: sst.ffill("time", limit="7D")):
         with pytest.raises(halocline.Invalid, match="not a duration"):
-            call()
+            call()  # type: ignore[no-untyped-call]
     sst.zarr_url("7d")
     (url,) = client.urls(name=sst.name)
     assert 6 < (url["expires_ms"] / 1000 - time.time()) / 86400 < 8
