@@ -225,3 +225,80 @@ def test_an_open_tab_gives_an_impostor_nothing_that_works(page: Page, own_cluste
     nodes = own_cluster.file["nodes"]
     assert {Http(node["url"], kept)("GET", "/v1/jobs")[0] for node in nodes} == {401}
     expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator(".notice")).to_contain_text("Your session has ended")
+
+
+@pytest.mark.parametrize("fault", ["paused", "dead", "voters dead"])
+def test_nothing_stays_green_without_a_fresh_answer(
+    page: Page, own_cluster: Cluster, fault: str
+) -> None:
+    pids = [node["pid"] for node in own_cluster.file["nodes"]]
+    visit(page, own_cluster, node=0)
+    expect(card(page, "Cluster")).to_contain_text("Healthy")
+    for pid in pids[1:4] if fault == "voters dead" else pids[:1]:
+        os.kill(pid, signal.SIGSTOP if fault == "paused" else signal.SIGKILL)
+    try:
+        expect(card(page, "Cluster")).to_contain_text("Unknown")
+        assert page.locator(".good, .serving").count() == 0
+    finally:
+        if fault == "paused":
+            os.kill(pids[0], signal.SIGCONT)
+
+
+def test_a_cluster_that_is_not_healthy_is_not_called_so(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    status = client.status() | {"healthy": False}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    visit(page, cluster)
+    expect(card(page, "Cluster")).to_contain_text("Degraded")
+
+
+def test_a_user_leads_to_the_arrays_that_they_own(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    user, handed, later = fresh(), fresh(), fresh()
+    client.create_token(user)
+    for name in (handed, f"{user}_annual"):
+        client.put(name, sea())
+    client.set_owner(handed, user)
+    visit(page, cluster)
+    card(page, "Space by user").get_by_role("link", name=user).click()
+    names = page.locator("tbody tr td:first-child")
+    expect(names).to_have_text([handed])
+    client.put(later, [1.0])
+    client.set_owner(later, user)
+    expect(names).to_have_text([later, handed])
+
+
+def test_a_job_that_failed_early_shows_no_stage_and_both_sources(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    a, b = (client.put(fresh(), sea(), chunks={"time": length}) for length in (10, 7))
+    job = ((a.astype(int) + 1).cumsum("time") + b.cumsum("time")).submit(fresh())
+    with pytest.raises(halocline.JobFailed):
+        job.result()
+    visit(page, cluster, f"job?id={job.id}")
+    expect(card(page, "Record")).to_contain_text(f"{a.name}@1, {b.name}@1")
+    expect(card(page, "Bricks")).to_contain_text("The output, ")
+
+
+def test_maps_are_drawn_the_right_way_round(cluster: Cluster, client: halocline.Client) -> None:
+    coords = {"depth": ("depth", [0, -50, -100], {"positive": "up"}), "lon": [340, 350, 0, 10]}
+    name = client.put(fresh(), xr.DataArray(np.ones((3, 4)), coords, ["depth", "lon"])).name
+    http = Http(cluster.file["url"], cluster.file["token"])
+    drawn = http.ok("GET", f"/v1/arrays/{name}/map?x=lon&y=depth")
+    assert (drawn["x"]["indices"], drawn["y"]["indices"]) == ([0, 1, 2, 3], [0, 1, 2])
+
+
+def test_figures_are_exact_or_called_a_sample(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    attrs, readout = {"units": "1"}, card(page, "Map").locator(".readout")
+    small = client.put(fresh(), xr.DataArray(np.array([[1, 2**60 + 1]]), attrs=attrs))
+    visit(page, cluster, f"array?name={small.name}")
+    expect(readout).to_contain_text(f"1 to {2**60 + 1}.")
+    long = client.put(fresh(), np.full((2, 40_000), 12345678, "float32"), dims=["x", "time"])
+    page.goto(f"{page.url.partition('#')[0]}#/array?name={long.name}")
+    expect(readout).to_contain_text("12345678 to 12345678 among the sampled cells")
+    expect(card(page, "History")).to_contain_text("This is a sample")

@@ -3,6 +3,20 @@
 import { div, fill, search } from "./dom.js";
 
 const TOKEN = "halocline-token";
+/** What is shown counts as out of date once a refresh has taken this many milliseconds. */
+const LATE = 5000;
+/** A node that has not answered in this many milliseconds is asked again. */
+const PATIENCE = 120_000;
+
+/** Why the last session ended, unless the user ended it. */
+export let farewell = "";
+/** How far the node's clock is ahead of the browser's. */
+let skew = 0;
+
+/** The time by the cluster's clock, which job records use. */
+export function now() {
+  return Date.now() + skew;
+}
 
 /** A failure that asking again would not cure. */
 class Refusal extends Error {}
@@ -23,7 +37,8 @@ export async function signIn(token) {
   dispatchEvent(new Event("hashchange"));
 }
 
-export function signOut() {
+export function signOut(reason = "") {
+  farewell = reason;
   sessionStorage.removeItem(TOKEN);
   dispatchEvent(new Event("hashchange"));
 }
@@ -40,14 +55,19 @@ async function send(method, path, query, token, signal) {
   const asking = fetch(`/v1/${path}${search(query)}`, {
     method,
     headers,
-    signal,
+    signal: AbortSignal.any([AbortSignal.timeout(PATIENCE), ...(signal ? [signal] : [])]),
     cache: "no-store",
   });
   const response = await asking.catch(() => {
     throw new Error("this node does not answer; any other node serves the same dashboard");
   });
+  // The header has whole seconds, so a small difference says nothing.
+  const ahead = Date.parse(response.headers.get("Date") ?? "") + 500 - Date.now();
+  skew = Math.abs(ahead) > 2000 ? ahead : 0;
   if (response.ok) return response;
-  if (response.status === 401 && isSignedIn()) signOut();
+  if (response.status === 401 && isSignedIn()) {
+    signOut("Your session has ended, because its token was revoked or the node has restarted.");
+  }
   const { message } = await response.json();
   throw response.status < 500 && response.status !== 429
     ? new Refusal(message)
@@ -79,22 +99,32 @@ export function arrayPath(name) {
  * milliseconds, it runs again after those. It rests while the tab is hidden.
  * @param {AbortSignal} signal
  * @param {() => Promise<number | void>} work
+ * @param {() => void} outdate Called when what the work last showed can no longer be trusted.
  */
-export function keep(signal, work) {
+export function keep(signal, work, outdate = () => {}) {
   const notice = div("notice");
   notice.role = "alert";
   let pause = 0;
   const turn = async () => {
     if (signal.aborted) return;
-    if (document.hidden) return document.addEventListener("visibilitychange", turn, { once: true });
+    if (document.hidden) {
+      outdate();
+      return document.addEventListener("visibilitychange", turn, { once: true });
+    }
     const start = performance.now();
+    const late = setTimeout(() => {
+      if (pause > 0) fill(notice, "This node is slow to answer, so this may be out of date.");
+      outdate();
+    }, LATE);
     try {
       pause = (await work()) ?? 0;
       fill(notice);
     } catch (error) {
       if (!signal.aborted) fill(notice, error instanceof Error ? error.message : String(error));
       pause = error instanceof Refusal ? 0 : Math.max(pause, 5000);
+      outdate();
     }
+    clearTimeout(late);
     // A cluster that answers slowly is asked less often.
     if (pause > 0) setTimeout(turn, pause + Math.min(2 * (performance.now() - start), 10_000));
   };

@@ -31,9 +31,10 @@ function row(array) {
 /** @param {Visit} visit */
 export function arraysPage({ params, signal }) {
   /** @type {ArrayInfo[]} */
-  const arrays = [];
+  let arrays = [];
+  const owner = params.get("owner");
   const list = div("");
-  let [order, after] = ["newest", /** @type {string | null} */ ("")];
+  let [order, isWhole] = ["newest", false];
   const draw = () => {
     const wanted = find.value.trim().toLowerCase();
     const found = arrays.filter(({ name, user }) =>
@@ -47,11 +48,11 @@ export function arraysPage({ params, signal }) {
       "Shape",
       "Size ",
       "One copy ",
-      "User",
+      "Written by",
       "Committed ",
     ];
     const shown = rows.length < found.length ? `${number(rows.length)} of ` : "";
-    const count = note(shown, counted(found.length, "array"), after !== null && " so far", ".");
+    const count = note(shown, counted(found.length, "array"), !isWhole && " so far", ".");
     refresh(list, rows.length > 0 && table(headings, rows), count);
   };
   const find = finder("Name or user", params.get("find"), draw);
@@ -60,12 +61,34 @@ export function arraysPage({ params, signal }) {
     draw();
   });
   const notice = keep(signal, async () => {
-    /** @type {ArrayPage} */
-    const page = await get("arrays", { after }, signal);
-    arrays.push(...page.arrays);
-    after = page.next;
+    const owned = new Set();
+    if (owner !== null) {
+      for await (const page of pages("usage/arrays", { user: owner }, signal)) {
+        page.forEach(({ name }) => owned.add(name));
+      }
+    }
+    /** @type {ArrayInfo[]} */
+    const fresh = [];
+    for await (const page of pages("arrays", {}, signal)) {
+      fresh.push(...page.filter(({ name }) => owner === null || owned.has(name)));
+      // The first list grows as it comes. A later one takes its place once it is whole.
+      if (isWhole) continue;
+      arrays = fresh;
+      draw();
+    }
+    [arrays, isWhole] = [fresh, true];
     draw();
-    return after === null ? 0 : 1;
+    return 5000 + 2 * fresh.length;
   });
-  return card("Arrays", [sort, find], notice, list);
+  return card(owner === null ? "Arrays" : `Arrays that ${owner} owns`, [sort, find], notice, list);
+}
+
+/** @param {string} path @param {Query} query @param {AbortSignal} signal */
+async function* pages(path, query, signal) {
+  for (let after = /** @type {string | null} */ (""); after !== null;) {
+    /** @type {ArrayPage} */
+    const page = await get(path, { ...query, after }, signal);
+    yield page.arrays;
+    after = page.next;
+  }
 }

@@ -37,14 +37,24 @@ export function brickMap(id, signal, height) {
   const notice = keep(signal, async () => {
     /** @type {Bricks} */
     const bricks = await get(`jobs/${id}/bricks`, {}, signal);
-    const { stage, stages, bricks_done, bricks_total } = bricks.progress;
+    const { stage, stages, bricks_total } = bricks.progress;
     const count = (/** @type {string} */ letter) => bricks.phases.split(letter).length - 1;
     const isRunning = bricks.state === "running";
-    const done = isRunning ? bricks_done / bricks_total : count("d") / bricks.phases.length;
+    const done = (count("d") + count("r")) / bricks.phases.length;
     const sample = bricks.phases.length < bricks_total ? `${number(bricks.phases.length)} of ` : "";
     const grid = bricks.dims.map((dim, axis) => `${bricks.shape[axis]} ${dim}`).join(" × ");
-    const text = `${stages > 1 ? `Stage ${stage + 1} of ${stages}, ` : ""}${sample}${counted(bricks_total, "brick")}: ${grid}`;
-    refresh(head, span("faint", text), meter(done), span("number", `${Math.floor(100 * done)}%`));
+    if (isRunning && !bricks.is_stage_known) {
+      refresh(head, span("faint", "No coordinator says how far it has come."));
+      refresh(foot);
+      redraw = () => (canvas.height = 0);
+      redraw();
+      return 700;
+    }
+    const isStaged = stages > 1 && bricks.is_stage_known;
+    const where = isStaged ? `Stage ${stage + 1} of ${stages}, ` : stages > 1 ? "The output, " : "";
+    const text = `${where}${sample}${counted(bricks_total, "brick")}: ${grid}`;
+    const share = `${Math.floor(100 * done)}%${isStaged && isRunning ? " of this stage" : ""}`;
+    refresh(head, span("faint", text), meter(done), span("number", share));
     const present = Object.entries(PHASES).filter(([letter]) => count(letter) > 0);
     refresh(
       foot,

@@ -2,7 +2,7 @@
 
 import { div, el, fill, placed, span } from "./dom.js";
 import { note } from "./parts.js";
-import { cells, frame, position, under, value } from "./plot.js";
+import { cells, frame, isThinned, position, under, value } from "./plot.js";
 
 /** @param {string} tag @param {Record<string, string>} attributes */
 function svg(tag, attributes) {
@@ -37,10 +37,9 @@ export function history(sample, pick) {
   const rest = () => {
     cursor.hidden = true;
     const missing = values.filter(Number.isNaN).length;
-    fill(
-      readout,
-      span("faint", `${missing} of ${values.length} are missing. Click to show the map there.`),
-    );
+    const thinned = isThinned(sample) ? "This is a sample, which may miss peaks. " : "";
+    const text = `${thinned}${missing} of ${values.length} are missing.`;
+    fill(readout, span("faint", `${text} Click to show the map there.`));
   };
   area.onpointermove = (event) => {
     const [place] = under(area, event, [values.length]);

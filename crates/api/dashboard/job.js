@@ -12,6 +12,7 @@ const MOST_BOXES = 200;
 
 /** @param {Visit} visit */
 export function jobPage({ params, signal }) {
+  if (!/^\d+$/.test(params.get("id") ?? "")) return note("A job's id is a number.");
   const id = Number(params.get("id"));
   const [title, failure, record, times] = [el("h1", {}, `Job ${id}`), div(""), div(""), div("")];
   const [bricks, details] = [div(""), div("stack")];
@@ -48,16 +49,16 @@ export function jobPage({ params, signal }) {
 function describe(job) {
   const { request, stats } = job;
   const bytes = (/** @type {string} */ name) => name in stats && size(stats[name]);
-  const source =
-    request.kind === "derive" &&
-    link(
-      "array",
-      { name: request.source, version: request.version },
-      `${request.source}@${request.version}`,
-    );
+  const opened =
+    request.kind === "derive" ? [request, ...request.steps.filter(({ op }) => op === "open")] : [];
+  const sources = new Map(opened.map((it) => [`${it.source}@${it.version}`, it]));
+  const links = [...sources].map(([text, { source: name, version }], place) => [
+    place > 0 && ", ",
+    link("array", { name, version }, text),
+  ]);
   return facts([
     ["User", link("jobs", { user: job.user }, job.user)],
-    ["Source", source],
+    [links.length > 1 ? "Sources" : "Source", links.length > 0 && links],
     ["Output", output(job)],
     ["Submitted", time(job.submitted_ms)],
     [job.ended_ms ? "Took" : "Running for", took(job)],

@@ -1,6 +1,6 @@
 // The list of jobs. The cluster filters it, and gives one page at a time.
 
-import { get, keep } from "./api.js";
+import { get, keep, now } from "./api.js";
 import { div, link, refresh, search, span } from "./dom.js";
 import { duration, summary, time } from "./format.js";
 import { badge, card, clipped, finder, menu, note, table } from "./parts.js";
@@ -9,7 +9,7 @@ const PAGE = 50;
 
 /** @param {Job} job */
 export function took(job) {
-  return duration(Math.max((job.ended_ms ?? Date.now()) - job.submitted_ms, 0) / 1000);
+  return duration(Math.max((job.ended_ms ?? now()) - job.submitted_ms, 0) / 1000);
 }
 
 /** @param {Job} job */

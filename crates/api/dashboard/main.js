@@ -42,6 +42,6 @@ function show() {
   main.querySelector("form")?.querySelector("input")?.focus();
 }
 
-leave.onclick = signOut;
+leave.onclick = () => signOut();
 addEventListener("hashchange", show);
 show();

@@ -1,7 +1,7 @@
 // A colour map. The node has chosen its cells and their colours, as it does for `halocline plot`.
 
 import { div, el, fill, placed, span } from "./dom.js";
-import { bytes, caption, cells, frame, position, ruler, under, value } from "./plot.js";
+import { bytes, caption, cells, frame, isThinned, position, ruler, under, value } from "./plot.js";
 
 /** A drag of fewer pixels is a click. */
 const LEAST_DRAG = 6;
@@ -31,7 +31,15 @@ export function colourMap(map, { pick, zoom }) {
   const area = div("area map", image(counts[0], bytes(map.shades), scale.colours), marker, band);
   area.style.aspectRatio = String(1 / Math.min(Math.max(y.length / x.length, 0.25), 1));
   marker.hidden = band.hidden = true;
-  const range = scale.extremes?.map((end) => value(map, end)).join(" to ") ?? "No finite values";
+  // The scale's ends are floats, which would round large integers.
+  const finite = Array.from(values).filter((cell) => Number.isFinite(Number(cell)));
+  const end = (/** @type {boolean} */ isLow) =>
+    value(
+      map,
+      finite.reduce((a, b) => (b < a === isLow ? b : a)),
+    );
+  const ends = finite.length > 0 ? `${end(true)} to ${end(false)}` : "No finite values";
+  const range = isThinned(map) ? `${ends} among the sampled cells` : ends;
   const rest = () =>
     fill(readout, span("faint", `${range}. Click for a point's history, or drag to zoom.`));
 

@@ -19,9 +19,12 @@ const CONDITIONS = [
   "serving",
 ];
 
-/** @param {AbortSignal} signal @param {(status: Status) => void} show */
+/**
+ * @param {AbortSignal} signal
+ * @param {(status: Status | null) => void} show It gets null once the last status is out of date.
+ */
 export function watchStatus(signal, show) {
-  return keep(signal, async () => {
+  const look = async () => {
     /** @type {Status} */
     const status = await get("status", {}, signal);
     const order = new Intl.Collator("en", { numeric: true });
@@ -29,7 +32,8 @@ export function watchStatus(signal, show) {
     show(status);
     // The answer grows with the nodes, so the pause does too.
     return 2000 + 8 * status.nodes.length;
-  });
+  };
+  return keep(signal, look, () => show(null));
 }
 
 /** @param {Member} node */
@@ -45,8 +49,9 @@ function condition(node) {
   return fullness(used(node)) === "bad" ? "full" : node.pace < 75 ? "slow" : "serving";
 }
 
-/** @param {Member[]} nodes */
+/** @param {Member[] | undefined} nodes */
 export function nodeGrid(nodes) {
+  if (!nodes) return note("How the nodes stand is not known.");
   const squares = nodes.map((node) =>
     Object.assign(link("nodes", { find: node.id }), {
       className: `${condition(node)} ${node.voter ? "voter" : ""}`,
@@ -105,8 +110,8 @@ export function nodesPage({ params, signal }) {
   };
   const find = finder("Address, id or state", params.get("find"), draw);
   const notice = watchStatus(signal, (status) => {
-    nodes = status.nodes;
-    refresh(grid, nodeGrid(nodes));
+    nodes = status?.nodes ?? [];
+    refresh(grid, nodeGrid(status?.nodes));
     draw();
   });
   return [notice, card("Nodes", find, grid, list)];

@@ -15,9 +15,10 @@ const MOST_MAPS = 3;
 /** @param {Visit} visit */
 export function overviewPage({ signal }) {
   const [tiles, grid, running, recent] = [div("tiles"), div(""), div("running"), div("")];
-  const show = (/** @type {Status} */ status) => {
-    refresh(tiles, health(status), safety(status), repair(status), disks(status));
-    refresh(grid, nodeGrid(status.nodes));
+  const show = (/** @type {Status | null} */ status) => {
+    const unknown = tile("Cluster", "bad", "Unknown", "There is no fresh answer from this node");
+    refresh(tiles, status ? [health, safety, repair, disks].map((it) => it(status)) : unknown);
+    refresh(grid, nodeGrid(status?.nodes));
   };
   const follow = follower(running, signal);
   const listing = keep(signal, async () => {
@@ -82,12 +83,12 @@ function tile(name, tone, value, ...detail) {
 }
 
 /** @param {Status} status */
-function health({ ready, nodes, groups_unavailable, jobs_running }) {
+function health({ healthy, ready, nodes, groups_unavailable, jobs_running }) {
   const alive = nodes.filter((node) => node.alive).length;
   const detail = `${number(alive)} of ${counted(nodes.length, "node")} up, ${counted(jobs_running, "job")} running`;
   if (groups_unavailable > 0) return tile("Cluster", "bad", "Data unavailable", detail);
   if (!ready) return tile("Cluster", "bad", "Not ready", detail);
-  if (alive < nodes.length) return tile("Cluster", "warn", "Degraded", detail);
+  if (!healthy || alive < nodes.length) return tile("Cluster", "warn", "Degraded", detail);
   return tile("Cluster", "good", "Healthy", detail);
 }
 

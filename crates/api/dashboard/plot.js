@@ -33,7 +33,19 @@ export function cells(sample) {
 export function value({ dtype, units }, cell) {
   if (Number.isNaN(cell)) return "missing";
   if (dtype === "bool") return String(cell !== 0);
-  return `${dtype === "float32" ? Number(Number(cell).toPrecision(7)) : cell} ${units}`.trim();
+  const shown = dtype === "float32" ? shortest(Number(cell)) : cell;
+  return `${shown} ${units === "1" ? "" : units}`.trim();
+}
+
+/** The number with the fewest digits that stands for a float32. @param {number} cell */
+function shortest(cell) {
+  const near = [1, 2, 3, 4, 5, 6, 7, 8, 9].map((digits) => Number(cell.toPrecision(digits)));
+  return near.find((it) => Math.fround(it) === cell) ?? cell;
+}
+
+/** Whether some cells were left out of it. @param {Sample} sample */
+export function isThinned({ x, y }) {
+  return [x, y].some(({ indices, length }) => indices.length < length);
 }
 
 /** Where a sample lies on an axis. @param {Axis} axis @param {number} place */

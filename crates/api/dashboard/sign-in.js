@@ -1,13 +1,13 @@
 // Asking for a token.
 
-import { signIn } from "./api.js";
+import { farewell, signIn } from "./api.js";
 import { div, el, fill } from "./dom.js";
 import { labelled, note } from "./parts.js";
 
 export function signInPage() {
   // With no name, the field could not go into a URL even if the form were sent.
   const token = el("input", { type: "password", required: true, autocomplete: "off" });
-  const notice = div("notice");
+  const notice = div("notice", farewell || null);
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();

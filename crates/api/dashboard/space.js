@@ -12,7 +12,7 @@ export function spaceCard(signal) {
     /** @type {Usage} */
     const { users, room_bytes } = await get("usage", {}, signal);
     const rows = users.map(({ user, bytes, quota_bytes: quota }) => [
-      link("arrays", { find: user }, clipped(user)),
+      link("arrays", { owner: user }, clipped(user)),
       meter(bytes / users[0].bytes, quota === null ? "" : fullness(bytes / quota)),
       span("number", size(bytes), quota !== null && span("faint", ` of ${size(quota)}`)),
     ]);

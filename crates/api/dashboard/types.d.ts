@@ -12,6 +12,7 @@ interface Visit {
 }
 
 interface Status {
+  healthy: boolean;
   ready: boolean;
   copies: number;
   losses_tolerable: number;
@@ -51,7 +52,14 @@ type Origin =
   | { kind: "generate"; seed: number }
   | { kind: "import"; files: number }
   | { kind: "edit"; version: number }
-  | { kind: "derive"; source: string; version: number; steps: { op: string; dim?: unknown }[] };
+  | { kind: "derive"; source: string; version: number; steps: Step[] };
+
+interface Step {
+  op: string;
+  dim?: unknown;
+  source?: string;
+  version?: number;
+}
 
 interface ArrayInfo {
   name: string;
@@ -90,6 +98,7 @@ interface Job {
 
 interface Bricks {
   state: JobState;
+  is_stage_known: boolean;
   progress: { stage: number; stages: number; bricks_done: number; bricks_total: number };
   dims: string[];
   shape: number[];

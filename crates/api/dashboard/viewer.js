@@ -44,6 +44,7 @@ class Viewer {
     /** @type {Map<string, {slider: HTMLInputElement, text: HTMLElement, element: HTMLElement}>} */
     this.pickers = new Map();
     this.hasPicked = false;
+    this.isHistoryDue = false;
     this.parts = {
       tools: div("tools"),
       pickers: div("pickers"),
@@ -79,6 +80,8 @@ class Viewer {
 
   /** @param {boolean} hasMoved Whether the history's point may have changed too. */
   loadMap(hasMoved) {
+    // A load that a later one cuts short leaves the history to that one.
+    this.isHistoryDue ||= hasMoved;
     this.mapping.run(async (signal) => {
       /** @type {ColourMap} */
       const map = await get(`${arrayPath(this.array.name)}/map`, this.query(), signal);
@@ -107,7 +110,7 @@ class Viewer {
         nearest(axis, this.point.get(axis.dim ?? "") ?? 0),
       );
       mark(column, row);
-      if (hasMoved) this.loadHistory();
+      if (this.isHistoryDue) this.loadHistory();
     });
   }
 
@@ -122,6 +125,7 @@ class Viewer {
   }
 
   loadHistory() {
+    this.isHistoryDue = false;
     const { name, dims, version } = this.array;
     if (dims.length === 0) return fill(this.parts.history, note("One value has no history."));
     this.along ??= dims.find((dim) => /time/i.test(dim)) ?? dims[0];

@@ -22,6 +22,12 @@ enum Kind {
     Names,
 }
 
+/// Whether most steps fall. The ends alone mislead where longitudes cross their seam.
+fn descends(values: &[f64]) -> bool {
+    let steps = values.windows(2).filter_map(|pair| pair[1].partial_cmp(&pair[0]));
+    steps.map(|order| order as i64).sum::<i64>() < 0
+}
+
 /// The side of a picture that has no dimension.
 pub fn none() -> (Axis, bool) {
     (Axis { length: 1, indices: vec![0], labels: vec![String::new()], ..Axis::default() }, false)
@@ -60,7 +66,11 @@ impl<'a> Along<'a> {
             halocline_formats::label(&one, 0).unwrap_or_else(|_| "missing".into())
         };
         self.labels = self.indices.iter().map(label).collect();
-        self.is_downward = text(&coord.attrs, "positive") == "down" || self.dim == "depth";
+        self.is_downward = match &*text(&coord.attrs, "positive").to_lowercase() {
+            "up" => false,
+            "down" => true,
+            _ => self.dim == "depth",
+        };
         // Units such as `months since` give no dates, and their labels end with the units.
         if is_time && self.labels.iter().all(|label| !label.contains(' ')) {
             self.kind = Kind::Dates(values);
@@ -81,7 +91,7 @@ impl<'a> Along<'a> {
         let is_reversed = match &self.kind {
             Kind::Names => false,
             Kind::Numbers(values) | Kind::Dates(values) => {
-                (values.first() > values.last()) != (is_vertical && !self.is_downward)
+                descends(values) != (is_vertical && !self.is_downward)
             }
         };
         let mut ticks = match &self.kind {

@@ -14,12 +14,13 @@ use crate::{
 
 impl Coordinator {
     /// A job's record, and its insides: from its coordinator while it runs, or else from the record.
-    pub async fn inspect(&self, id: JobId, wants_chart: bool) -> Result<(Job, Inspection)> {
+    /// The flag says whether the stage is known, which the record shows only for a committed job.
+    pub async fn inspect(&self, id: JobId, wants_chart: bool) -> Result<(Job, Inspection, bool)> {
         let mut job = self.local.catalog.job(id).await?;
         if let (JobState::Running, Some(peer)) = (&job.state, &job.coordinator) {
             let asking = self.local.peers.send(peer, Inspect { job: id, wants_chart }, None);
             if let Ok(Ok(inspection)) = timeout(timeouts::INSPECTION, asking).await {
-                return Ok((job, inspection));
+                return Ok((job, inspection, true));
             }
             job = self.local.catalog.job(id).await?;
         }
@@ -34,7 +35,7 @@ impl Coordinator {
         let charting =
             self.local.workers().io(move || (wants_chart.then(|| Chart::of_record(&job)), job));
         let (chart, job) = charting.await;
-        Ok((job.clone(), Inspection { progress, stats: job.stats, chart }))
+        Ok((job.clone(), Inspection { progress, stats: job.stats, chart }, is_done))
     }
 
     pub(crate) async fn inspect_here(&self, call: Inspect) -> Result<Inspection> {

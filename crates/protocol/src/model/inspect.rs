@@ -10,6 +10,9 @@ use super::{JobState, Progress};
 pub struct Bricks {
     /// How the job stands.
     pub state: JobState,
+    /// False if the job failed or was cancelled, or if no coordinator answers for it. `progress` and
+    /// `phases` are then of the output, and say nothing of how far the job came.
+    pub is_stage_known: bool,
     /// The stage that is shown: the running one, or else the last.
     pub progress: Progress,
     /// The dimensions of the grid of bricks. It has those that the job drops, too.
