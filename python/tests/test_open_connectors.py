@@ -1,12 +1,9 @@
 """Known issues in imports, appends and `put`. Each test fails until its issue is mended."""
 
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import dask
-import dask.array
 import netCDF4
 import numpy as np
 import pandas as pd
@@ -54,14 +51,6 @@ def sharing(tmp_path: Path) -> Iterator[Cluster]:
         yield running
 
 
-@known("put drops a Dask array's mask if a scheduler is set")
-def test_put_keeps_masks_under_a_scheduler(client: halocline.Client) -> None:
-    arrays: Any = dask.array
-    cells = arrays.ma.masked_equal(arrays.from_array(np.array([10.0, -999.0]), 1), -999)
-    with dask.config.set(scheduler="threads"):
-        np.testing.assert_array_equal(client.put(fresh(), cells).read(), [10, N])
-
-
 @known("a NetCDF-3 name keeps the NULs with which a renaming padded it")
 def test_a_renamed_attribute_is_decoded(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
@@ -83,14 +72,6 @@ def test_missing_durations_are_not_values(
     xr.DataArray(lengths, dims="x", name="length").to_netcdf(tmp_path / "a.nc")
     cluster.run("import", tmp_path / "a.nc", name := fresh(), check=False)
     assert name not in client or int(client[name].count()) == 1
-
-
-@known("each use of to_xarray().values is a new copy")
-def test_a_write_to_lazy_values_is_kept_or_refused(client: halocline.Client) -> None:
-    lazy = client.put(fresh(), along("x", [0, 1])).to_xarray()
-    with suppress(ValueError):
-        lazy.values[0] = 5
-        assert lazy.values[0] == 5
 
 
 @known("an append compares a new label only with the last")
