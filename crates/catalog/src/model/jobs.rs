@@ -105,7 +105,7 @@ pub struct Submission {
     #[serde(default)]
     pub replacing: Option<Replacing>,
     /// A hash of the request as its user sent it, which tells a repeat from another with its id.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub body: Option<Digest>,
 }
 
