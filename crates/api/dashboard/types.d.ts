@@ -52,7 +52,7 @@ type Origin =
   | { kind: "generate"; seed: number }
   | { kind: "import"; files: number }
   | { kind: "edit"; version: number }
-  | { kind: "derive"; source: string; version: number; steps: Step[] };
+  | { kind: "derive"; source: string; version: number; steps: Step[]; steps_left_out?: boolean };
 
 interface Step {
   op: string;
