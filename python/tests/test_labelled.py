@@ -125,3 +125,11 @@ def test_an_unpickled_array_refuses_changes_too(client: halocline.Client) -> Non
         assert plan.attrs["units"] == "K"
         with pytest.raises(halocline.Invalid, match="in place"):
             pickle.loads(pickle.dumps(plan)).attrs["units"] = "degC"
+
+
+def test_a_range_of_large_integer_labels_is_exact(client: halocline.Client) -> None:
+    labels = 1_767_225_600_000_000_000 + np.arange(40) * 1_000_001
+    name = client.put(fresh(), xr.DataArray(np.arange(40.0), {"t": labels}, ["t"])).name
+    ends = {"start": int(labels[3]), "stop": int(labels[7])}
+    plan = {"source": name, "steps": [{"op": "sel", "ranges": {"t": ends}}]}
+    assert client._session.call("POST", "/v1/plan", plan)["source_box"] == [[3, 8]]

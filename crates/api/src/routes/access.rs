@@ -176,7 +176,7 @@ pub async fn url(
     Payload(request, _): Payload<UrlRequest>,
 ) -> Reply<Json<ZarrUrl>> {
     let life = match (&which.expires_in, request.expires_in_seconds) {
-        (Some(text), None) => humantime::parse_duration(text).unwrap_or_default(),
+        (Some(text), None) => catalog::parse_period(text).unwrap_or_default(),
         (None, seconds) => seconds.map_or(USUAL_LIFE, Duration::from_secs),
         _ => return Err(error!(Invalid, "give expires_in or expires_in_seconds, not both").into()),
     };

@@ -84,10 +84,34 @@ pub struct LabelRange {
 
 /// A coordinate's value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, from = "Written")]
 pub enum Label {
     /// A number.
     Number(f64),
     /// A date, a name, or a number as it was typed.
     Text(String),
+}
+
+/// A label in JSON.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a label is a number or text")]
+enum Written {
+    Signed(i64),
+    Unsigned(u64),
+    Float(f64),
+    Text(String),
+}
+
+impl From<Written> for Label {
+    /// An integer that a float would round keeps its digits.
+    fn from(written: Written) -> Self {
+        let integer = match written {
+            Written::Signed(integer) => i128::from(integer),
+            Written::Unsigned(integer) => i128::from(integer),
+            Written::Float(number) => return Self::Number(number),
+            Written::Text(text) => return Self::Text(text),
+        };
+        let is_exact = integer.abs() <= 1 << f64::MANTISSA_DIGITS;
+        if is_exact { Self::Number(integer as f64) } else { Self::Text(integer.to_string()) }
+    }
 }
