@@ -33,7 +33,6 @@ def test_a_put_without_times_keeps_an_archive_that_was_committed_meanwhile(
     assert client[name].sizes.get("time") == 10
 
 
-@pytest.mark.xfail(reason="a label in JSON is rounded to float64", strict=True)
 def test_a_range_of_large_integer_labels_is_exact_or_refused(
     cluster: Cluster, client: halocline.Client
 ) -> None:
