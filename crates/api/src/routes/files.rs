@@ -12,6 +12,7 @@ use super::{
     jobs::Wait,
     space::ttl_if_given,
     submit::{Order, check_output},
+    witness::hash_as_json,
 };
 use crate::{
     Api, blocking,
@@ -45,8 +46,10 @@ pub async fn import(
         "the name of a variable or a dimension in a file has at most {most} bytes"
     );
     let ttl = ttl_if_given(request.ttl.clone())?;
+    let body = hash_as_json(&request);
     let prepared = prepare(&api, &user, request).await;
-    let job = Order { user, request_id, output, reuse: true, ttl }.place(&api, prepared).await?;
+    let job =
+        Order { user, request_id, body, output, reuse: true, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 

@@ -3,6 +3,7 @@
 mod broadcast;
 mod cells;
 mod functions;
+mod integrals;
 mod interpolate;
 mod reductions;
 mod relabel;
@@ -14,7 +15,8 @@ mod windows;
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, ensure, error, limits,
+    Action, Attrs, Fold, Function, Labels, Operand, Result, ScanKind, Step, Stored, ensure, error,
+    limits,
 };
 
 use self::broadcast::Argument;
@@ -124,6 +126,9 @@ impl Lowering<'_> {
             Step::Differentiate { coord, edge_order, datetime_unit } => {
                 self.differentiate(input, coord, *edge_order, datetime_unit.as_deref())
             }
+            Step::Integrate(integral) => self.integrate(input, integral),
+            Step::CumulativeIntegrate(integral) => self.cumulative_integrate(input, integral),
+            Step::Expect { dtype, sizes } => select::expect(input, *dtype, sizes),
             Step::Stencil(weights) => self.weights(input, weights),
             Step::Sum(totals) => self.reduce(input, Fold::Sum, totals),
             Step::Mean(totals) => self.reduce(input, Fold::Mean, totals),
@@ -145,9 +150,10 @@ impl Lowering<'_> {
             Step::Clip { min, max } => self.clip(input, min.as_ref(), max.as_ref()),
             Step::Rename { names } => relabel::rename(input, names),
             Step::DropVars { names } => relabel::drop_vars(input, names),
-            Step::AssignAttrs { attrs } => {
-                Ok(relabel::with_attrs(input, |own| own.extend(attrs.clone())))
-            }
+            Step::AssignAttrs { attrs } => Ok(relabel::with_attrs(input, |own| {
+                own.extend(attrs.clone());
+                Labels::drop_packing(own);
+            })),
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
             _ => unreachable!("any other step is binary"),
         }

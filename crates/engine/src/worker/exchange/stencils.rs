@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     crosscheck::{Claim, Cost, Role},
+    local::Budget,
     timeouts,
     wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, Subject},
     worker::inputs::{Halo, HaloCells, Opened},
@@ -32,6 +33,8 @@ use crate::{
 
 /// A halo comes in parts of about this size, so that each fits in a message.
 const PART_BYTES: u64 = 16 << 20;
+/// How much of a brick's halo is on its way at once. Each part is copied several times as it travels.
+const IN_FLIGHT_BYTES: u64 = 2 * PART_BYTES;
 /// A boundary is made whole if the memo has room for this many of them.
 const KEPT_BOUNDARIES: u64 = 4;
 
@@ -69,7 +72,9 @@ impl<'a> StencilOperator<'a> {
         let is_cheap = plan.depth(self.operator) == 0
             && self.stencil.reaches.iter().all(|reach| reach.axis == plan.time_axis());
         let shard = plan.layout().shard_of(brick);
+        let in_flight = &Budget::new(IN_FLIGHT_BYTES);
         let get = |(neighbour, region): (BrickId, Region)| async move {
+            let _room = in_flight.reserve(region.cells() * self.dtype.size() as u64).await;
             if is_cheap
                 && plan.layout().shard_of(neighbour) == shard
                 && let Ok(halo) = self.make_here(neighbour, region.clone(), times).await
