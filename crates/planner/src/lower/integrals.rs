@@ -59,7 +59,7 @@ impl Lowering<'_> {
     }
 
     fn operand(&mut self, value: Value) -> Operand {
-        self.results.push(value);
+        self.results.push(Some(value));
         Operand::Step { step: self.results.len() - 1 }
     }
 
