@@ -10,6 +10,10 @@ value, an export or a job's driver now unwinds, and becomes an `internal` error 
 thread inherits this. Raft, the catalog's state and the replicator's loops still abort. The simulator fails on any contained panic, so
 containment hides no bug from it.
 
+An overflowing stack or a failed allocation does not unwind. A node that aborts now records the jobs that it had in hand, from its signal handler,
+and after two such aborts it fails them as `internal` (`platform/src/real/aborts.rs`). Counting handovers or unclean stops instead would have failed sound
+jobs on nodes that are merely killed. For the same reason, a node that the kernel kills for its memory leaves no record.
+
 **Test.** `a_panic_fails_its_job_and_stops_no_node` in the simulator panics on every node at four steps of a job.
 `test_the_map_of_a_stage_on_another_grid_has_that_grid` shows the map.
 

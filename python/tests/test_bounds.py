@@ -1,8 +1,11 @@
 """Requests and crowds that must neither stop a node nor shut other users out."""
 
 import base64
+import os
+import signal
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.client import HTTPConnection
@@ -178,3 +181,39 @@ def test_an_upload_that_a_job_reads_as_a_table_is_still_changed_in_place(
     point = ann.put("point", np.ones(6), dims=["x"])
     with pytest.raises(halocline.Denied, match="larger array"):
         (model + point).submit("point")
+
+
+@pytest.mark.parametrize("death", [signal.SIGABRT, signal.SIGKILL])
+def test_a_job_fails_once_a_node_has_aborted_twice_with_it_but_not_for_kills(
+    tmp_path: Path, death: int
+) -> None:
+    cluster = Cluster(tmp_path / "cluster")
+    with ExitStack() as cleanup:
+        cleanup.callback(cluster.run, "down", "--dir", cluster.dir, check=False)
+        cluster.run("up", "--dir", cluster.dir, "--nodes", 1, "--copies", 1, "--threads", 1)
+        source = halocline.connect(cluster.dir).generate("a", {"lat": 4000, "lon": 4000})
+        number = source.smooth(("lat", "lon"), passes=1024).submit("b").id
+
+        def taken_up() -> Any:
+            """The job's record, once the node is driving it or it has ended."""
+            while True:
+                job = nodes_of(cluster)[0].ok("GET", f"/v1/jobs/{number}?wait=0.1")
+                if job["progress"]["stages"] or job["state"] != "running":
+                    return job
+
+        for _ in range(2):
+            assert taken_up()["state"] == "running"
+            pid = cluster.file["nodes"][0]["pid"]
+            os.kill(pid, death)
+            deadline = time.monotonic() + 60
+            with suppress(OSError):
+                while Path(f"/proc/{pid}/cmdline").read_bytes():
+                    assert time.monotonic() < deadline
+                    time.sleep(0.01)
+            cluster.run("up", "--dir", cluster.dir)
+        job = taken_up()
+        if death == signal.SIGKILL:
+            assert job["state"] == "running"
+        else:
+            assert (job["state"], job["error"]["kind"]) == ("failed", "internal")
+            assert halocline.connect(cluster.dir).generate("c", {"x": 4}).shape == (4,)

@@ -116,7 +116,9 @@ def test_no_request_stops_a_node(own_cluster: Cluster) -> None:
                 for view in "", "/bricks", "/explain":
                     draw.choice(nodes).ok("GET", f"/v1/jobs/{job}{view}")
                 client.cancel(job)
-        assert status in (200, 400, 403, 404, 409, 410, 507), answer
+        # This cluster has no location to import from.
+        denied = [403] if path == "/v1/imports" else []
+        assert status in (200, 400, 404, 409, 410, 507, *denied), answer
         statuses.append(status)
     assert 0.1 < statuses.count(200) / len(statuses) < 0.9
     for command in "ls", "jobs":

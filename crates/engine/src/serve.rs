@@ -39,6 +39,7 @@ impl Engine {
         match message {
             Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
             Message::Assignment(call) => {
+                self.local.platform.host.take_up(call.run.stage.job)?;
                 reply(call, |call| self.worker.take_assignment(call)).await
             }
             Message::Forward(call) => reply(call, |call| self.fan_out.forward(call)).await,

@@ -22,6 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
+use halocline_core::{JobId, Result};
 pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
 pub use priority::{Before, Priority, PriorityWindow, Share, Throttle};
 pub use stopwatch::{Activity, Lap, Spent, Stopwatch};
@@ -43,6 +44,12 @@ pub trait Host: Send + Sync + 'static {
     /// What this process has used since it started. A simulated node uses nothing.
     fn usage(&self) -> Usage {
         Usage::default()
+    }
+
+    /// Notes that the node is about to work on a job. It fails if the node has aborted repeatedly
+    /// with that job in hand.
+    fn take_up(&self, _job: JobId) -> Result<()> {
+        Ok(())
     }
 
     /// Marks that the node has reached a named step. A fault test may end the node here.

@@ -32,10 +32,12 @@ impl Version {
         copy
     }
 
-    /// Keeps only enough to tell a user about it. Its labels can then no longer be found.
+    /// If it is large, keeps only enough to tell a user about it. Its labels can then no longer be found.
     pub(crate) fn abridge(&mut self) {
         shorten(&mut self.description, ABRIDGED_TEXT_BYTES);
-        self.labels.pieces = Vec::new();
+        if self.labels.pieces.len() * size_of::<Digest>() > ABRIDGED_TEXT_BYTES {
+            self.labels.pieces = Vec::new();
+        }
     }
 }
 

@@ -90,7 +90,11 @@ impl Coordinator {
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
         let driving = async {
             let _turn = turn.await;
-            match panics::contain(driver.run()).await {
+            let running = async {
+                self.local.platform.host.take_up(id)?;
+                panics::contain(driver.run()).await
+            };
+            match running.await {
                 Ok(ending) => ending,
                 Err(bug) => self.give_up(id, fence, bug, chunks).await,
             }
@@ -111,7 +115,7 @@ impl Coordinator {
         self.jobs.lock().retain(|&job, handle| job != id || handle.fence() != fence);
     }
 
-    /// Fails a job whose driver can no longer be trusted, with all its `chunks` unfinished.
+    /// Fails a job whose driver has panicked or must not run, with all its `chunks` unfinished.
     async fn give_up(&self, id: JobId, fence: u64, error: Error, chunks: Region) -> Ending {
         let outcome = Outcome::Fail { error, unfinished: vec![chunks] };
         loop {

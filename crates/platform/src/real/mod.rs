@@ -1,5 +1,6 @@
 //! The machine that the process runs on.
 
+mod aborts;
 mod cached;
 mod disk;
 mod fair;
@@ -13,7 +14,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use halocline_core::Result;
+use halocline_core::{JobId, Result};
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
@@ -31,18 +32,22 @@ pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result
     let folder = disk::Locked::new(dir)?;
     let workers = Arc::new(workers::Threads::new(threads, windows::Windows::new(&folder.root)?));
     Ok(Platform {
-        host: Arc::new(System),
+        host: Arc::new(System(aborts::Aborts::watch(&folder.root)?)),
         disk: Arc::new(NamedDisk(Arc::new(folder.disk(workers.clone())))),
         network,
         workers,
     })
 }
 
-struct System;
+fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+struct System(aborts::Aborts);
 
 impl Host for System {
     fn now_ms(&self) -> u64 {
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+        now_ms()
     }
 
     #[cfg(target_os = "linux")]
@@ -58,6 +63,10 @@ impl Host for System {
             cpu: Duration::from_micros(cpu.num_microseconds() as u64),
             disk_bytes_read: used.block_reads() as u64 * SECTOR_BYTES,
         }
+    }
+
+    fn take_up(&self, job: JobId) -> Result<()> {
+        self.0.take_up(job)
     }
 
     fn random(&self) -> u64 {

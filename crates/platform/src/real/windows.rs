@@ -20,9 +20,9 @@ use nix::{
 };
 use parking_lot::Mutex;
 
-use super::System;
+use super::now_ms;
 use crate::{
-    Before, Host,
+    Before,
     priority::{LONGEST_WINDOW, pauses},
 };
 
@@ -92,7 +92,7 @@ fn from_now(kind: i32, ms: i64) -> libc::flock {
     libc::flock {
         l_type: kind as i16,
         l_whence: libc::SEEK_SET as i16,
-        l_start: System.now_ms() as i64,
+        l_start: now_ms() as i64,
         l_len: ms,
         l_pid: 0,
     }
