@@ -114,6 +114,7 @@ pub fn router(api: Api) -> Router {
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(unread::Inputs::of(&description)))
         .layer(Extension(complete(description)))
+        .layer(middleware::from_fn_with_state(api.clone(), nodes::refuse_if_stalled))
         .layer(middleware::from_fn_with_state(api.clone(), monitor::record))
         .with_state(api)
 }

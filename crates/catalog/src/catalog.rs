@@ -1,6 +1,7 @@
 //! The handle through which the rest of a node uses the catalog.
 
 mod access;
+mod fitness;
 mod recovery;
 mod scrutiny;
 mod shutdown;
@@ -140,7 +141,7 @@ impl Catalog {
 
     /// The cluster's health.
     pub async fn status(&self) -> Result<Status> {
-        self.read(read::Status {}).await
+        self.read(read::Status { missing: Default::default() }).await
     }
 
     /// [`Status::ready`] alone, which costs the same in a cluster of any size.
@@ -290,8 +291,7 @@ impl Catalog {
         desired_state: DesiredState,
     ) -> Result<NodeId> {
         let FoundNode { id: node, stamp } = self.read(read::FindNode { name: name.into() }).await?;
-        self.fresh_members().await?;
-        let silent = self.view().members.silent();
+        let silent = self.absent_besides(node).await?;
         self.write(change::SetDesiredState { node, desired_state, stamp, silent })
             .await
             .map(|()| node)

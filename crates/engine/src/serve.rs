@@ -18,7 +18,11 @@ impl Handler for Engine {
             return self.local.catalog.handle(channel, request);
         }
         let engine = self.clone();
-        async move { engine.answer(request).await.unwrap_or_else(|error| encode(&Err::<(), _>(error))) }.boxed()
+        let reply = async move {
+            let answer = engine.local.catalog.unless_stalled(engine.answer(request)).await;
+            answer.flatten().unwrap_or_else(|error| encode(&Err::<(), _>(error)))
+        };
+        reply.boxed()
     }
 }
 

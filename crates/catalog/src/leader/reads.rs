@@ -47,7 +47,7 @@ impl Service {
                 reply(it, |it| Ok(state.holdings(from, &it.inquiry, self.liveness.lock().silent())))
             }
             Query::Ready(it) => reply(it, |_| Ok(self.is_ready(&metadata))),
-            Query::Status(it) => reply(it, |_| Ok(self.status(&metadata))),
+            Query::Status(it) => reply(it, |it| Ok(self.status(&metadata, &it.missing))),
             Query::Outlook(it) => reply(it, |it| self.outlook(&metadata, &it.nodes)),
             Query::Clock(it) => reply(it, |_| Ok(clock_ms)),
 

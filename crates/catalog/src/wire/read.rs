@@ -90,8 +90,8 @@ reads! {
     Holdings { inquiry: Inquiry } -> crate::Holdings, Linearizable;
     /// Whether the cluster takes jobs.
     Ready {} -> bool, Linearizable;
-    /// The cluster's health.
-    Status {} -> crate::Status, Linearizable;
+    /// The cluster's health, with the `missing` nodes counted as silent.
+    Status { missing: std::collections::BTreeSet<NodeId> } -> crate::Status, Linearizable;
     /// What would be left if the nodes with these ids or addresses stopped.
     Outlook { nodes: Vec<String> } -> crate::Outlook, Linearizable;
     /// The catalog's clock, in milliseconds.
