@@ -75,6 +75,30 @@ pub fn heartbeat_reply(nodes: usize) -> Duration {
     3 * grace(nodes) / 4
 }
 
+// Whether a node can serve.
+
+/// How long the test of a disk may take before the disk counts as stalled. A busy disk must pass.
+pub const DISK_STALL: Duration = seconds(20);
+/// How long a call may wait on a node whose disk has stalled, before it is refused.
+pub const STALLED_CALL: Duration = seconds(3);
+/// A node that comes back for less than this, or than half of `--dead-after`, is taken to have
+/// never come back, and its next silence is added to the last.
+pub const STEADY: Duration = seconds(30);
+/// How long a node that has failed at a repair is given no other.
+pub const FAILED_TO_FILL: Duration = seconds(20);
+/// How far a voter's log may lag before the voter is no longer counted on.
+pub const VOTER_LAG: Duration = seconds(3);
+
+/// How often a node tests its disk, and whether it can be called.
+pub fn self_check(nodes: usize) -> Duration {
+    seconds(2).max(2 * heartbeat_interval(nodes))
+}
+
+/// How long a voter tries to call a node that has asked for it.
+pub fn call_back(nodes: usize) -> Duration {
+    seconds(2) + grace(nodes)
+}
+
 // Raft. Followers wait out the leader's lease, which is the longest election timeout, and then one
 // timeout more. So a leader may be busy for 1.2 s, and is replaced about 1.4 s after it is lost.
 

@@ -44,7 +44,6 @@ impl Engine {
         catalog: Config,
         settings: Settings,
     ) -> Result<Self> {
-        let catalog = Catalog::start(platform.clone(), catalog).await?;
         let alarms = Arc::new(Alarms::default());
         let (machine, compress, listener) = (platform.clone(), settings.compress, alarms.clone());
         let opening = platform.workers.io(move || -> Result<_> {
@@ -53,6 +52,8 @@ impl Engine {
             Ok((Store::open(machine, compress, move |shard| listener.damage(shard))?, totals))
         });
         let (store, totals) = opening.await?;
+        // A node that cannot open its store must not announce itself.
+        let catalog = Catalog::start(platform.clone(), catalog).await?;
         let local = LocalNode::new(platform, settings, catalog, store, totals);
 
         let coordinator = Coordinator::start(local.clone());

@@ -13,7 +13,7 @@ pub const DIRECT_ALIGN: usize = 4096;
 pub enum Access {
     /// For reading. It must exist.
     Read,
-    /// As `Read`, but what is [prefetched](File::prefetch) bypasses the page cache, and is read with
+    /// As `Read`, but it bypasses the page cache. What is [prefetched](File::prefetch) is read with
     /// this priority. A read of such bytes waits for an I/O thread, so make it from a computing one.
     Stream(Priority),
     /// As `Read`, with aligned reads that bypass the page cache where the file system can.

@@ -30,6 +30,12 @@ impl Known {
         self.by_cache_key.contains(&(entry, shard))
     }
 
+    /// The brick that follows another in some fixed order, going round to the first.
+    pub fn after(&self, last: Option<(Entry, ShardId)>) -> Option<(Entry, ShardId)> {
+        let later = last.and_then(|last| self.by_cache_key.range(last..).find(|&&it| it != last));
+        later.or(self.by_cache_key.first()).copied()
+    }
+
     pub fn holder(&self, entry: Entry) -> Option<ShardId> {
         let found = self.by_cache_key.range((entry, FIRST_SHARD)..).next();
         found.filter(|(other, _)| *other == entry).map(|&(_, shard)| shard)

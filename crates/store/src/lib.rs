@@ -21,6 +21,7 @@ mod brick;
 mod buffer;
 mod condition;
 mod draft;
+mod faults;
 mod files;
 mod index;
 mod known;
@@ -34,6 +35,7 @@ mod totals;
 pub use brick::{Brick, Contents};
 pub use buffer::Buffer;
 pub use draft::{Draft, Packer, Size};
+pub use faults::is_shortage;
 pub use layers::Inheritance;
 pub use manifest::{Entry, Key, Manifest};
 pub use record::{

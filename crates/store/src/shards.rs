@@ -4,17 +4,21 @@ use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
 use futures::future::try_join;
 use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
-use halocline_platform::{Access, Account, Activity, Before, Platform, Share};
+use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
 use parking_lot::Mutex;
 
 use crate::{
-    Brick, Entry, Manifest, buffer::Pool, condition::Conditions, known::Known, record::v1,
+    Brick, Entry, Manifest, buffer::Pool, condition::Conditions, is_shortage, known::Known,
+    record::v1,
 };
 
 const ROOT: &str = "shards";
 pub(crate) const DRAFT_PREFIX: &str = "draft.";
 /// Starts the name of a manifest's file. Format 1 fixes it.
 pub(crate) const MANIFEST_PREFIX: &str = "page-";
+
+/// How a file is opened to check it, since the page cache could hide rot.
+pub(crate) const UNCACHED: Access = Access::Stream(Priority::Large);
 
 /// A handle to a node's shards. Methods that are not `async` may block.
 #[derive(Clone)]
@@ -25,7 +29,7 @@ pub struct Shared {
     pub(crate) compress: bool,
     pub(crate) buffers: Pool,
     pub(crate) conditions: Arc<Conditions>,
-    bricks: Mutex<Known>,
+    pub(crate) bricks: Mutex<Known>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -45,8 +49,6 @@ impl Store {
         compress: bool,
         on_damage: impl Fn(ShardId) + Send + Sync + 'static,
     ) -> Result<Self> {
-        platform.disk.create_dir(ROOT)?;
-        platform.disk.sync_dir("")?;
         let store = Self(Arc::new(Shared {
             platform,
             compress,
@@ -55,6 +57,7 @@ impl Store {
             bricks: Mutex::default(),
             on_damage: Box::new(on_damage),
         }));
+        store.create_root()?;
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = v1::parse_file_name(&name) {
@@ -66,6 +69,12 @@ impl Store {
         }
         store.survey()?;
         Ok(store)
+    }
+
+    /// Makes the folder of shards, unless it exists.
+    pub fn create_root(&self) -> Result<()> {
+        self.platform.disk.create_dir(ROOT)?;
+        Ok(self.platform.disk.sync_dir("")?)
     }
 
     /// Runs blocking work on an I/O thread.
@@ -161,7 +170,11 @@ impl Store {
         let open = |path: &str| self.platform.disk.open(path, access).map_err(missing);
         let (conditions, reporter) = (self.conditions.clone(), Box::new(on_damage.clone()));
         let brick = Brick::open(shard, entry, &open, conditions, account.clone(), reporter)
-            .inspect_err(|_| on_damage())?;
+            .inspect_err(|error| {
+                if !is_shortage(error) {
+                    on_damage()
+                }
+            })?;
         // The damage may have been found under another name, or before a restart.
         if brick.is_damaged() && self.bricks.lock().remove(shard, entry) {
             self.raise_alarm(shard);
@@ -173,26 +186,42 @@ impl Store {
         (self.on_damage)(shard);
     }
 
+    /// Raises the alarm, unless a read has failed through no fault of the shard's files.
+    pub(crate) fn blame(&self, shard: ShardId, error: &(dyn std::error::Error + 'static)) {
+        if !is_shortage(error) {
+            self.raise_alarm(shard);
+        }
+    }
+
     /// Reads the manifest of a shard that this node should have, and raises the alarm if it cannot.
     pub fn manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
-        self.find_manifest(shard, hash).inspect_err(|_| self.raise_alarm(shard))
+        self.find_manifest(shard, hash).inspect_err(|error| self.blame(shard, error))
+    }
+
+    /// As [`Store::manifest`], from the disk itself.
+    pub fn manifest_uncached(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
+        self.read_manifest(shard, hash, UNCACHED).inspect_err(|error| self.blame(shard, error))
     }
 
     /// Reads a manifest that this node may well lack, without raising the alarm.
     pub fn find_manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
-        let file = match self.platform.disk.open(&manifest_path(shard, hash), Access::Read) {
+        self.read_manifest(shard, hash, Access::Read)
+    }
+
+    fn read_manifest(&self, shard: ShardId, hash: Digest, access: Access) -> Result<Manifest> {
+        let file = match self.platform.disk.open(&manifest_path(shard, hash), access) {
             Ok(file) => file,
-            Err(cause) => return self.implied_manifest(shard, hash).ok_or_else(|| missing(cause)),
+            Err(cause) => return self.implied_manifest(shard, hash)?.ok_or_else(|| missing(cause)),
         };
         let mut bytes = vec![0; file.size()? as usize];
         file.read_at(&mut bytes, 0)?;
         Manifest::decode(&bytes, hash)
     }
 
-    fn implied_manifest(&self, shard: ShardId, hash: Digest) -> Option<Manifest> {
-        let names = self.platform.disk.list(&folder(shard)).ok()?;
+    fn implied_manifest(&self, shard: ShardId, hash: Digest) -> Result<Option<Manifest>> {
+        let names = self.platform.disk.list(&folder(shard)).map_err(missing)?;
         let entries = names.iter().filter_map(|name| v1::parse_file_name(name));
-        entries.map(Manifest::of_only).find(|manifest| manifest.hash() == hash)
+        Ok(entries.map(Manifest::of_only).find(|manifest| manifest.hash() == hash))
     }
 
     /// Writes the manifest of a shard that has all its bricks, and makes every name in it durable.
@@ -206,7 +235,7 @@ impl Store {
         let len = bytes.len() as u64;
         // The manifest is checked by its hash, so it needs no draft, and the three syncs can share a wait.
         let file = self.blocking(move |store| {
-            let is_whole = store.find_manifest(shard, hash).is_ok();
+            let is_whole = store.read_manifest(shard, hash, UNCACHED).is_ok();
             let file = store.platform.disk.open(&manifest_path(shard, hash), Access::Write)?;
             if !is_whole {
                 file.write_at(&bytes, 0)?;

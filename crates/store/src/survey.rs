@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, io};
 
 use halocline_core::{Digest, Result, ShardId};
-use halocline_platform::{Access, Account, Priority, Share};
+use halocline_platform::{Account, Share};
 
 use crate::{
-    Brick, Store,
+    Brick, Entry, Store,
     condition::is_damaged,
+    is_shortage,
     record::v1,
-    shards::{DRAFT_PREFIX, MANIFEST_PREFIX, folder},
+    shards::{DRAFT_PREFIX, MANIFEST_PREFIX, UNCACHED, folder, path},
 };
 
 /// A file of the store that is not known to be damaged, under the newest of its names.
@@ -65,11 +66,21 @@ impl Store {
         Ok(())
     }
 
+    /// Looks whether the brick that follows the `last` one still has its file, and gives that brick.
+    /// It costs next to nothing, and soon finds that a disk has been emptied.
+    pub fn spot_check(&self, last: Option<(Entry, ShardId)>) -> Option<(Entry, ShardId)> {
+        let (entry, shard) = self.bricks.lock().after(last)?;
+        if self.platform.disk.stat(&path(shard, entry)).is_err() {
+            drop(self.brick(shard, entry, &Account::new(Share::outside_jobs(0))));
+        }
+        Some((entry, shard))
+    }
+
     /// Begins to check a file. A manifest is checked at once. Any other file is opened as a brick, of
     /// which the caller must read the [own tiles](Brick::own_tiles), and then call [`Store::end_check`].
     pub fn begin_check(&self, file: &StoredFile, account: &Account) -> Result<Option<Brick>> {
         let (store, shard) = (self.clone(), file.shard);
-        let handle = match self.platform.disk.open(&file.path(), Access::Stream(Priority::Large)) {
+        let handle = match self.platform.disk.open(&file.path(), UNCACHED) {
             Ok(handle) => handle,
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(cause) => {
@@ -79,7 +90,11 @@ impl Store {
         };
         if let Some(hash) = file.manifest_hash() {
             // A manifest has one name and is read at every start, so its damage needs no record.
-            drop(self.manifest(shard, hash));
+            if let Err(error) = self.manifest_uncached(shard, hash)
+                && is_shortage(&error)
+            {
+                return Err(error);
+            }
             self.conditions.note_check(&*handle, self.platform.host.now_ms())?;
             return Ok(None);
         }
@@ -98,7 +113,7 @@ impl Store {
     fn names_in(&self, shard: ShardId) -> Vec<String> {
         let listing = self.platform.disk.list(&folder(shard)).inspect_err(|cause| {
             if cause.kind() != io::ErrorKind::NotFound {
-                self.raise_alarm(shard);
+                self.blame(shard, cause);
             }
         });
         let mut names = listing.unwrap_or_default();
@@ -106,12 +121,13 @@ impl Store {
         names
     }
 
-    /// Only a brick's index says which layers it uses. Opening it raises the alarm if one is damaged.
+    /// Only a brick's index says which layers it uses. The alarm is raised every time that one
+    /// is found damaged, so that no slip in dealing with it can be for good.
     fn open_each_brick(&self, shard: ShardId) {
         let account = Account::new(Share::outside_jobs(0));
         for entry in self.names_in(shard).iter().filter_map(|name| v1::parse_file_name(name)) {
-            if self.has(shard, entry) {
-                drop(self.brick(shard, entry, &account));
+            if self.brick(shard, entry, &account).is_ok_and(|brick| brick.is_damaged()) {
+                self.raise_alarm(shard);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The cluster's state, and its administration.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use crate::{
     Api,
     extract::Query,
     failure::Reply,
-    model::{Health, Node, Racks, Status, Suspicion},
+    model::{DeadNode, Health, Node, Racks, Status, Suspicion},
     node_url, present,
 };
 
@@ -59,19 +59,22 @@ pub struct Asking {
 /// The nodes, and how safe the data is.
 #[utoipa::path(get, path = "/v1/status", params(Asking), responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Reply<Json<Status>> {
-    let missing =
-        if asking.roll_call { api.catalog().find_missing_nodes().await? } else { BTreeSet::new() };
-    let mut status = api.catalog().status().await?;
-    status.nodes.iter_mut().for_each(|node| node.alive &= !missing.contains(&node.peer.id));
-    let voters = status.nodes.iter().filter(|node| node.voter).count() as u32;
-    let racks = status.spread.map(|Spread { racks, most_copies, most_voters }| {
-        let survives_loss = most_copies < status.copies && 2 * most_voters < voters;
-        Racks { count: racks, most_copies, most_voters, survives_loss }
+    let status = match asking.roll_call {
+        true => api.catalog().status_by_roll_call().await?,
+        false => api.catalog().status().await?,
+    };
+    let survives_loss = status.survives_rack_loss;
+    let racks = status.spread.map(|Spread { racks, most_copies, most_voters }| Racks {
+        count: racks,
+        most_copies,
+        most_voters,
+        survives_loss,
     });
     let losses_tolerable = status.data_losses_tolerable.min(status.catalog_losses_tolerable);
     let healthy = status.ready
         && status.nodes.iter().all(|node| node.alive)
         && status.backlog.repair_bytes == 0
+        && status.backlog.groups_unavailable == 0
         && losses_tolerable == status.copies - 1;
     let oldest_check_seconds = status.oldest_check().map(|age| age.as_secs());
     let nodes = status.nodes.into_iter().map(|node| Node {
@@ -80,6 +83,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         rack: node.info.rack,
         release: node.info.release,
         alive: node.alive,
+        trouble: node.trouble.map(|it| it.to_string()),
         voter: node.voter,
         leader: node.leader,
         phase: present::phase(node.phase),
@@ -93,6 +97,14 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,
         oldest_check_seconds: node.oldest_check.map(|age| age.as_secs()),
+    });
+    let dead_nodes = status.dead_nodes.into_iter().map(|node| DeadNode {
+        id: node.peer.id.to_string(),
+        url: node_url(&node.peer.addr),
+        rack: node.info.rack,
+        release: node.info.release,
+        trouble: node.trouble.map(|it| it.to_string()),
+        has_last_copy: node.has_last_copy,
     });
     Ok(Json(Status {
         ready: status.ready,
@@ -113,5 +125,6 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         catalog_writes: status.catalog_writes,
         racks,
         nodes: nodes.collect(),
+        dead_nodes: dead_nodes.collect(),
     }))
 }

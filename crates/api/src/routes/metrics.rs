@@ -88,7 +88,8 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
     for (name, help, value) in [
         ("ready", "Whether it takes jobs", status.ready.into()),
         ("nodes", "Its nodes", status.nodes.len() as u64),
-        ("nodes_alive", "Those heard from lately", sum(|node| node.alive.into())),
+        ("nodes_alive", "Those known to be able to serve", sum(|node| node.alive.into())),
+        ("nodes_dead", "Retired nodes that have not been removed", status.dead_nodes.len() as u64),
         ("nodes_suspect", "Those caught miscalculating", sum(|it| it.suspicion.is_some().into())),
         ("losses_tolerable", "More nodes that it can lose and read every array", losses.into()),
         (
@@ -115,6 +116,6 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
         alive.get_or_create(&labels).set(node.alive.into());
         pace.get_or_create(&labels).set(node.pace.into());
     }
-    registry.register("node_alive", "Whether the leader has heard from a node lately", alive);
+    registry.register("node_alive", "Whether a node is known to be able to serve", alive);
     registry.register("node_pace", "A node's speed, in percent of the median node's", pace);
 }

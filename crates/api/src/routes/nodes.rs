@@ -1,6 +1,11 @@
-//! Stopping, draining and removing nodes.
+//! Stopping, draining and removing nodes, and sending clients away from one that has stalled.
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
 use halocline_catalog::DesiredState;
 use halocline_core::Result;
 
@@ -59,6 +64,16 @@ pub async fn can_stop(State(api): State<Api>, Path(nodes): Path<String>) -> Repl
     }
     nodes.extend(api.catalog().find_missing_nodes().await?.iter().map(ToString::to_string));
     Ok(Json(outlook(&api, nodes).await?))
+}
+
+/// Answers `unavailable` to a request that this node's stalled disk is holding up, so that the
+/// client asks another node.
+pub async fn refuse_if_stalled(
+    State(api): State<Api>,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    Ok(api.catalog().unless_stalled(next.run(request)).await?)
 }
 
 async fn outlook(api: &Api, nodes: Vec<String>) -> Result<Outlook> {

@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Outlook, timeouts, wire::read};
+use crate::{Outlook, Status, timeouts, wire::read};
 
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
@@ -27,6 +27,20 @@ impl Catalog {
             }
         }
         Ok(missing)
+    }
+
+    /// The cluster's health, without the nodes that [are missing](Self::find_missing_nodes).
+    pub async fn status_by_roll_call(&self) -> Result<Status> {
+        self.read(read::Status { missing: self.find_missing_nodes().await? }).await
+    }
+
+    /// The nodes that a change to `node` must not count on: the silent ones, and any others that
+    /// have only just died.
+    pub(super) async fn absent_besides(&self, node: NodeId) -> Result<BTreeSet<NodeId>> {
+        let mut missing = self.find_missing_nodes().await?;
+        // A node that is only slow to answer must not be removed as a dead one.
+        missing.remove(&node);
+        Ok(&missing | &self.view().members.silent())
     }
 
     /// Prepares this node to stop. It transfers the leadership if it has it, tells the leader to

@@ -1,9 +1,6 @@
 //! Calls about the owners, expiry and space of names, and about the state of this node's disk.
 
-use std::time::Duration;
-
 use halocline_core::{JobId, Result};
-use tokio::time::Instant;
 
 use super::Catalog;
 use crate::{
@@ -61,16 +58,5 @@ impl Catalog {
             return Ok(());
         }
         check_submitter(job, &self.view().submitter(job).await?, user)
-    }
-
-    /// Tells the leader whether repair is failing here for lack of room. If so, it moves the
-    /// replica sets that this node has yet to fill to other nodes.
-    pub fn report_lack_of_room(&self, lacks_room: bool) {
-        self.0.node.replicator.lock().lacks_room = lacks_room;
-    }
-
-    /// Tells the leader how long this node's least recently checked file has gone unchecked.
-    pub fn report_oldest_check(&self, age: Duration) {
-        self.0.node.replicator.lock().oldest_check = Some((age, Instant::now()));
     }
 }

@@ -12,6 +12,8 @@ use openraft::{
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
+    select,
+    sync::watch,
     task::JoinHandle,
     time::{sleep, timeout},
 };
@@ -24,6 +26,7 @@ use super::{
     network::Connector,
 };
 use crate::{
+    Trouble,
     codec::encode,
     link::Link,
     raft::{Membership, Position, Runtime, Types, Vote, generation_of},
@@ -70,6 +73,8 @@ pub(crate) struct Voter {
     /// than the log's own, the voter is *fenced*: it keeps its log for a recovery to read, and
     /// takes no part in consensus.
     pub(super) opened_in: u64,
+    /// Why this node cannot serve, if it cannot.
+    pub trouble: watch::Sender<Option<Trouble>>,
     /// The snapshot that is being received.
     incoming: Mutex<Incoming>,
 }
@@ -123,8 +128,20 @@ impl Voter {
         let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
         let files = Files { writer, machine: machine.clone() };
         let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
+        let trouble = watch::Sender::default();
         Ok((
-            Self { raft, link, log, gate, caller, machine, generation, opened_in, incoming },
+            Self {
+                raft,
+                link,
+                log,
+                gate,
+                caller,
+                machine,
+                generation,
+                opened_in,
+                trouble,
+                incoming,
+            },
             files,
         ))
     }
@@ -169,12 +186,18 @@ impl Voter {
     }
 
     /// Holds back this node's campaigns for a [`timeouts::settling_time`] after each change of
-    /// leader.
+    /// leader, and for as long as nobody can call it.
     pub(super) async fn spare_new_leaders(&self) -> Infallible {
-        let mut leaders = self.link.leaders();
+        let (mut leaders, mut trouble) = (self.link.leaders(), self.trouble.subscribe());
         loop {
+            let is_callable = *trouble.borrow_and_update() != Some(Trouble::Uncallable);
+            self.raft.runtime_config().elect(is_callable);
             let had_one = leaders.borrow_and_update().is_some();
-            leaders.changed().await.expect("the link holds the sender");
+            select! {
+                biased;
+                changed = leaders.changed() => changed.expect("the link holds the sender"),
+                _ = trouble.changed() => continue,
+            }
             if !had_one {
                 continue;
             }
@@ -183,7 +206,6 @@ impl Voter {
                 .await
                 .is_ok()
             {}
-            self.raft.runtime_config().elect(true);
         }
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use halocline_core::NodeId;
 
-use super::service::Service;
-use crate::{DesiredState, Disks, NodeStatus, Status, consensus::Metadata, state::State};
+use super::{margins::Margins, service::Service};
+use crate::{DeadNode, DesiredState, Disks, NodeStatus, Status, consensus::Metadata, state::State};
 
 /// The disks that new data can go to.
 pub(super) struct MeasuredDisks {
@@ -40,19 +40,21 @@ impl Service {
         MeasuredDisks { known: disks, is_whole: is_whole && !volumes.is_empty() }
     }
 
-    pub fn status(&self, metadata: &Metadata) -> Status {
+    /// The `missing` nodes count as silent, whatever their heartbeats have said.
+    pub fn status(&self, metadata: &Metadata, missing: &BTreeSet<NodeId>) -> Status {
         let ready = self.is_ready(metadata);
         let (state, copies, liveness) =
             (&metadata.state, self.link.config.copies, self.liveness.lock());
         let voters: BTreeSet<_> = metadata.membership.voter_ids().map(NodeId).collect();
+        let margins = Margins::new(metadata, &liveness, self.link.me.id, missing);
         let node = |id| {
             let health = liveness.health(id);
             let heartbeat = health.heartbeat.unwrap_or_default();
             NodeStatus {
                 peer: state.peer(id),
                 info: state.node_info(id).clone(),
-                // A new leader answers before it has had its own heartbeat.
-                alive: id == self.link.me.id || liveness.live(id).is_some(),
+                alive: !margins.down.contains(&id),
+                trouble: liveness.trouble(id),
                 voter: voters.contains(&id),
                 leader: id == self.link.me.id,
                 phase: state.phase(id, metadata.membership.get_node(&id.0).is_some()),
@@ -66,23 +68,22 @@ impl Service {
             }
         };
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();
-        let down: BTreeSet<_> =
-            nodes.iter().filter(|node| !node.alive).map(|node| node.peer.id).collect();
-        let (backlog, safe_copies) = state.backlog(&down);
-        let spare_voters = metadata.membership.get_joint_config().iter().map(|set| {
-            // The last heartbeat of a voter that has just been replaced may still look fresh.
-            let active =
-                set.iter().map(|&id| NodeId(id)).filter(|&id| state.incarnation(id).is_some());
-            let seated =
-                active.filter(|&id| liveness.live(id).is_some_and(|heartbeat| heartbeat.seated));
-            seated.count().saturating_sub(set.len() / 2 + 1) as u32
-        });
+        let (backlog, safe_copies) = state.backlog(&margins.down);
+        let spread = state.rack_spread(&voters);
+        let dead = |id| DeadNode {
+            peer: state.peer(id),
+            info: state.node_info(id).clone(),
+            trouble: liveness.trouble(id),
+            has_last_copy: state.fewest_copies_with(&[id].into(), &margins.down) == Some(0),
+        };
         Status {
+            dead_nodes: state.dead_nodes().map(dead).collect(),
             copies,
             ready,
             data_losses_tolerable: safe_copies.saturating_sub(1),
-            catalog_losses_tolerable: spare_voters.min().unwrap_or(0),
-            spread: state.rack_spread(&voters),
+            catalog_losses_tolerable: margins.spare_voters().max(0) as u32,
+            survives_rack_loss: spread.is_some() && margins.survives_rack_loss(),
+            spread,
             groups: state.replica_set_count() as u64,
             backlog,
             arrays: state.array_count() as u64,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use halocline_core::NodeId;
-use openraft::ReadPolicy;
+use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -35,7 +35,7 @@ impl Service {
         heartbeat: Heartbeat,
     ) -> Result<HeartbeatReply, Refusal> {
         let is_first = self.liveness.lock().live(node).is_none();
-        self.liveness.lock().hear(node, heartbeat);
+        self.liveness.lock().hear(node, heartbeat, self.link.config.dead_after);
         self.hear_date(node, heartbeat.date_ms);
         // The reply is only a hint, so a recent confirmation that this node leads is enough.
         if self.leased.lock().elapsed() > timeouts::LEADERSHIP_TRUSTED {
@@ -108,9 +108,22 @@ impl Service {
             sleep(timeouts::TICK).await;
             if self.confirm(ReadPolicy::LeaseRead).await.is_ok() {
                 *self.leased.lock() = Instant::now();
-                self.liveness.lock().tick();
+                self.tick();
             }
         }
+    }
+
+    /// A leader that cannot serve, or hears too few voters, may itself be the cause of a silence.
+    fn tick(&self) {
+        let metrics = self.voter.raft.metrics().borrow_watched().clone();
+        let (metadata, mut liveness) = (self.voter.metadata(), self.liveness.lock());
+        let voters: Vec<_> = metadata.membership.voter_ids().map(NodeId).collect();
+        let heard = voters.iter().filter(|&&id| liveness.hears(id)).count();
+        liveness.tick(2 * heard > voters.len() && self.voter.trouble.borrow().is_none());
+        let others = metrics.replication.into_iter().flatten();
+        let others = others.filter(|(id, _)| *id != self.link.me.id.0);
+        let matched = others.map(|(id, last)| (NodeId(id), last.map(|it| it.index))).collect();
+        liveness.note_logs(&matched, metadata.applied.map(|it| it.index));
     }
 
     /// Greets the addresses of retired nodes, in case one has come back empty.

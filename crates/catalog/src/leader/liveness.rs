@@ -3,6 +3,8 @@
 //!
 //! Silence is counted in ticks, and the leader ticks only while it is running and has a quorum. So
 //! when the leader itself stalls or is cut off, it does not blame the other nodes.
+//!
+//! A heartbeat counts only if its node can serve.
 
 use std::{
     cmp::Reverse,
@@ -12,7 +14,7 @@ use std::{
 
 use halocline_core::NodeId;
 
-use crate::{timeouts, wire::Heartbeat};
+use crate::{Trouble, timeouts, wire::Heartbeat};
 
 /// The most nodes that are greeted in one tick. Each greeting may cost a TLS handshake, and so may
 /// the heartbeat that it prompts.
@@ -23,8 +25,14 @@ pub(super) struct Health {
     /// Its last heartbeat to this leader.
     pub heartbeat: Option<Heartbeat>,
     pub silence: Duration,
+    /// Its silence since it last ran steadily, less any that the leader may have been to blame for.
+    pub lost: Duration,
     /// How long since it was last taking part in consensus.
     pub absence: Duration,
+    /// How long its log has been short of `awaited`.
+    pub lag: Duration,
+    /// The index of the committed entry that its log is to reach next.
+    awaited: Option<u64>,
     /// The pause until its next heartbeat, if this leader has told it one.
     allowed: Option<Duration>,
     /// The tick at which the leader last greeted it to ask for a heartbeat.
@@ -34,6 +42,8 @@ pub(super) struct Health {
 pub(super) struct Liveness {
     nodes: BTreeMap<NodeId, Health>,
     silent: BTreeSet<NodeId>,
+    /// The nodes that say that they cannot serve, each with the tick at which it last did.
+    troubles: BTreeMap<NodeId, (Trouble, u32)>,
     ticks: u32,
 }
 
@@ -43,10 +53,16 @@ impl Liveness {
     pub fn new(silent: BTreeSet<NodeId>, predecessor: Option<NodeId>) -> Self {
         let missed = Health { silence: timeouts::ELECTION_WAIT, ..Health::default() };
         let nodes = predecessor.map(|node| (node, missed)).into_iter().collect();
-        Self { nodes, silent, ticks: 0 }
+        Self { nodes, silent, troubles: BTreeMap::new(), ticks: 0 }
     }
 
-    pub fn hear(&mut self, node: NodeId, heartbeat: Heartbeat) {
+    pub fn hear(&mut self, node: NodeId, heartbeat: Heartbeat, dead_after: Duration) {
+        self.troubles.remove(&node);
+        if let Some(trouble) = heartbeat.trouble {
+            self.troubles.insert(node, (trouble, self.ticks));
+            self.silent.insert(node);
+            return;
+        }
         if heartbeat.shutdown && self.nodes.contains_key(&node) {
             self.silent.insert(node);
         }
@@ -54,6 +70,11 @@ impl Liveness {
             return;
         }
         let health = self.nodes.entry(node).or_default();
+        if heartbeat.sound_for >= timeouts::STEADY.min(dead_after / 2) {
+            health.lost = Duration::ZERO;
+        } else if !self.silent.contains(&node) {
+            health.lost = health.lost.saturating_sub(health.silence);
+        }
         (health.heartbeat, health.silence) = (Some(heartbeat), Duration::ZERO);
         if heartbeat.seated {
             health.absence = Duration::ZERO;
@@ -80,15 +101,31 @@ impl Liveness {
         }
     }
 
-    pub fn tick(&mut self) {
+    /// Lets a tick pass. Unless the leader `is_sound`, it brings no node nearer to being replaced.
+    pub fn tick(&mut self, is_sound: bool) {
         let (usual, grace) =
             (timeouts::heartbeat_interval(self.count()), timeouts::grace(self.count()));
         self.ticks += 1;
+        self.troubles.retain(|_, (_, then)| (self.ticks - *then) * timeouts::TICK <= usual + grace);
         for (&node, health) in &mut self.nodes {
             health.silence += timeouts::TICK;
-            health.absence += timeouts::TICK;
+            if is_sound {
+                health.lost += timeouts::TICK;
+                health.absence += timeouts::TICK;
+            }
             if health.silence > health.allowed.unwrap_or(usual) + grace {
                 self.silent.insert(node);
+            }
+        }
+    }
+
+    /// Notes, once in each tick, how far the log of each voter and learner reaches.
+    pub fn note_logs(&mut self, matched: &BTreeMap<NodeId, Option<u64>>, committed: Option<u64>) {
+        for (node, health) in &mut self.nodes {
+            if matched.get(node).is_some_and(|&index| index < health.awaited) {
+                health.lag += timeouts::TICK;
+            } else {
+                (health.lag, health.awaited) = (Duration::ZERO, committed);
             }
         }
     }
@@ -134,6 +171,22 @@ impl Liveness {
 
     pub fn silent(&self) -> &BTreeSet<NodeId> {
         &self.silent
+    }
+
+    /// Why a node that is running cannot serve.
+    pub fn trouble(&self, node: NodeId) -> Option<Trouble> {
+        self.troubles.get(&node).map(|&(trouble, _)| trouble)
+    }
+
+    /// Whether a node's heartbeats are arriving, even if they do not count.
+    pub fn hears(&self, node: NodeId) -> bool {
+        !self.silent.contains(&node) || self.troubles.contains_key(&node)
+    }
+
+    /// Whether a node is alive, takes part in consensus, and keeps up with the log.
+    pub fn is_seated(&self, node: NodeId) -> bool {
+        self.live(node).is_some_and(|heartbeat| heartbeat.seated)
+            && self.health(node).lag <= timeouts::VOTER_LAG
     }
 
     /// Whether this leader has not heard from a node yet, and has not waited long enough to call it

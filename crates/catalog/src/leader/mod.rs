@@ -6,6 +6,7 @@ mod dates;
 mod health;
 mod heartbeats;
 mod liveness;
+mod margins;
 mod reads;
 mod repairs;
 mod service;
@@ -84,6 +85,6 @@ impl Leadership {
         let service = Arc::new(Service::new(link.clone(), voter, members.silent()));
         *self.service.lock() = Some(service.clone());
         link.follow(Leader { term, peer: link.me.clone() });
-        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters());
+        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.step_down_when_unfit());
     }
 }

@@ -26,7 +26,7 @@ pub(super) fn retirements(
         let (incarnation, is_silent) = (state.incarnation(id)?, liveness.silent().contains(&id));
         let is_leaving = state.desired_state(id) == DesiredState::Remove
             && metadata.membership.get_node(&id.0).is_none();
-        if is_silent && (is_leaving || liveness.health(id).silence >= dead_after) {
+        if is_silent && (is_leaving || liveness.health(id).lost >= dead_after) {
             tracing::warn!(node = %id, addr = state.peer(id).addr, "retiring a silent node");
             return Some(Change::from(change::Retire { node: id, incarnation }));
         }
@@ -45,8 +45,8 @@ impl Service {
                 let heartbeat = liveness.live(id)?;
                 Some((id, Space { free: heartbeat.free_bytes, total: heartbeat.total_bytes }))
             });
-            let lacks_room = |id| liveness.live(id).is_some_and(|heartbeat| heartbeat.lacks_room);
-            let steps = state.plan(live, lacks_room, self.clock_ms());
+            let cannot_fill = |id| liveness.live(id).is_some_and(|heartbeat| heartbeat.cannot_fill);
+            let steps = state.plan(live, cannot_fill, self.clock_ms());
             let receivers = steps.iter().filter_map(Step::receiver).map(|id| state.peer(id).addr);
             let receivers = receivers.collect();
             (steps, receivers)

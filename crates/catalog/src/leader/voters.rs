@@ -7,10 +7,13 @@ use halocline_core::NodeId;
 use openraft::{BasicNode, ChangeMembers, RaftMetrics, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
-use super::service::Service;
-use crate::{Racks, config::VOTERS, raft::Types, timeouts};
+use super::{liveness::Health, service::Service};
+use crate::{Racks, config::VOTERS, raft::Types, timeouts, wire::Heartbeat};
 
 type Step = ChangeMembers<u64, BasicNode>;
+
+/// The free space that a node needs to begin a log, with its reserve.
+const LEAST_FREE_BYTES: u64 = 3 << 20;
 
 impl Service {
     pub async fn keep_voters(&self) {
@@ -37,8 +40,11 @@ impl Service {
         };
         let is_absent = |&id: &u64| {
             let gone = state.incarnation(NodeId(id)).is_none();
-            id != self.link.me.id.0
-                && (gone || liveness.health(NodeId(id)).absence >= timeouts::VOTER_LOST)
+            let Health { absence, lag, heartbeat, .. } = liveness.health(NodeId(id));
+            // A learner that has room may be receiving a large snapshot.
+            let is_learning = !voters.contains(&id) && heartbeat.is_some_and(has_room);
+            let most_lag = if is_learning { timeouts::SNAPSHOT } else { timeouts::VOTER_LOST };
+            id != self.link.me.id.0 && (gone || absence >= timeouts::VOTER_LOST || lag >= most_lag)
         };
         // If others have been lost since a drain began, the catalog cannot spare that node.
         let can_spare = state.staying().nth(self.link.config.least_voters() - 1).is_some();
@@ -50,8 +56,9 @@ impl Service {
         let outside = state
             .active_nodes()
             .filter(|(id, _)| membership.get_node(&id.0).is_none() && !is_draining(&id.0));
-        let mut candidates: Vec<_> =
-            outside.filter_map(|(id, _)| liveness.live(id).map(|_| id.0)).collect();
+        let mut candidates: Vec<_> = outside
+            .filter_map(|(id, _)| liveness.live(id).is_some_and(has_room).then_some(id.0))
+            .collect();
         let willing = sound.iter().chain(&learners).chain(&candidates);
         let racks = Racks::for_voters(willing.map(|&id| (id, state.rack(NodeId(id)))), VOTERS);
         // If the leader's rack has too many voters, the others in that rack are replaced first.
@@ -105,6 +112,11 @@ impl Service {
         successors.iter().for_each(|&id| liveness.expect(id));
         (!successors.is_empty()).then(|| Step::AddNodes(successors.into_iter().map(node).collect()))
     }
+}
+
+/// Whether a node has room for a log, or has yet to measure its disk.
+fn has_room(heartbeat: Heartbeat) -> bool {
+    heartbeat.total_bytes == 0 || heartbeat.free_bytes >= LEAST_FREE_BYTES
 }
 
 /// The first candidates that fill the empty seats and crowd no rack.

@@ -1,6 +1,6 @@
 //! The cluster's health, as the leader sees it.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use halocline_core::{JobId, Peer};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ pub const FULL_PACE: u16 = 90;
 pub struct Status {
     /// Every node that is not retired, sorted by id.
     pub nodes: Vec<NodeStatus>,
+    /// The nodes that were retired for their silence, and have been neither removed nor replaced.
+    pub dead_nodes: Vec<DeadNode>,
     /// The copies kept of each shard.
     pub copies: u32,
     /// Whether the cluster takes jobs.
@@ -25,6 +27,8 @@ pub struct Status {
     pub catalog_losses_tolerable: u32,
     /// How the data and the voters lie across racks, if any node has one.
     pub spread: Option<Spread>,
+    /// Whether every array would be readable if any one rack were lost now.
+    pub survives_rack_loss: bool,
     /// The number of replica sets.
     pub groups: u64,
     /// The repair and moving that is left.
@@ -108,6 +112,40 @@ pub enum Phase {
     Leaving,
 }
 
+/// Why a node that is running cannot serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Its disk gives errors, is read-only, or no longer has its files.
+    DiskFails,
+    /// Its disk completes nothing.
+    DiskStalled,
+    /// It can call other nodes, and they cannot call it.
+    Uncallable,
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::DiskFails => "its disk gives errors, is read-only, or has lost its files",
+            Self::DiskStalled => "its disk has stalled",
+            Self::Uncallable => "other nodes cannot call it at its advertised address",
+        })
+    }
+}
+
+/// A node that was retired for its silence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadNode {
+    /// Who and where it was.
+    pub peer: Peer,
+    /// Its rack and release.
+    pub info: NodeInfo,
+    /// Why it cannot serve, if it is running and knows why.
+    pub trouble: Option<Trouble>,
+    /// Whether it may have data of which no live node is known to have a copy.
+    pub has_last_copy: bool,
+}
+
 /// One node's health.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -115,8 +153,10 @@ pub struct NodeStatus {
     pub peer: Peer,
     /// Its rack and release.
     pub info: NodeInfo,
-    /// Whether the leader has heard from it lately.
+    /// Whether the leader has heard lately that it can serve.
     pub alive: bool,
+    /// Why it cannot serve, if it is running and knows why.
+    pub trouble: Option<Trouble>,
     /// Whether it is one of the catalog's voters.
     pub voter: bool,
     /// Whether it leads the catalog.

@@ -1,12 +1,17 @@
 //! The part of the catalog that runs on every node. It joins the cluster, sends heartbeats, and
 //! passes each incoming message to the component that answers it.
 
+mod call_back;
+mod disk_check;
+mod fitness;
 mod founding;
 mod recovery;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use call_back::Callers;
+use fitness::Fitness;
 use halocline_core::{Digest, Error, ErrorKind, Result};
 use halocline_platform::{Platform, Space};
 use parking_lot::Mutex;
@@ -35,7 +40,8 @@ const MOST_UNANSWERED_HEARTBEATS: u64 = 3;
 /// on.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReplicatorReport {
-    pub lacks_room: bool,
+    /// When it last failed at a repair that another node could do.
+    pub failed_to_fill: Option<Instant>,
     /// The age of the oldest check, and when it was that old.
     pub oldest_check: Option<(Duration, Instant)>,
 }
@@ -62,6 +68,8 @@ pub(crate) struct LocalNode {
     space: Mutex<Space>,
     volume: u64,
     pub replicator: Mutex<ReplicatorReport>,
+    pub fitness: watch::Sender<Fitness>,
+    callers: Mutex<Callers>,
     /// Notified when the voters change, so that their addresses are saved at once. After a power
     /// cut they may be the only way to find the leader.
     new_voters: Notify,
@@ -87,12 +95,16 @@ impl LocalNode {
             space: Mutex::default(),
             volume,
             replicator: Mutex::default(),
+            fitness: watch::Sender::new(Fitness::new()),
+            callers: Mutex::default(),
             new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(link.search_for_leader());
         tasks.spawn(seat.run());
         tasks.spawn(node.clone().save_periodically());
+        tasks.spawn(node.clone().check_disk_periodically());
+        tasks.spawn(node.clone().check_calls_periodically());
         tasks.spawn(node.clone().stay_registered());
         tasks.spawn(node.clone().keep_voters_connected());
         let leader = node.clone();
@@ -114,6 +126,7 @@ impl LocalNode {
         let link = &self.link;
         let me = link.cluster.get().map(|it| Recipient { cluster: it.id, node: link.me.id });
         let is_for_me = to.is_some() && to == me;
+        self.callers.lock().note_call(&from);
         let body = match request {
             Request::Hello(greeting) => {
                 link.hear(&greeting);
@@ -126,6 +139,7 @@ impl LocalNode {
             _ if !is_for_me => {
                 Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
             }
+            Request::CallBack => Ok(encode(&self.call_back(&from).await)),
             Request::Voter(message) => self.seat.handle(from, message).await,
             Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
             Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
@@ -141,6 +155,10 @@ impl LocalNode {
                 let incarnation = self.register().await?;
                 tracing::info!(incarnation, node = %self.link.me.id, "registered");
                 self.link.registered.set(()).ok();
+                // Until its first check has ended, the node's heartbeats would not count.
+                let mut fitness = self.fitness.subscribe();
+                let checked = async { drop(fitness.wait_for(|it| it.is_callable.is_some()).await) };
+                timeout(timeouts::GREETING, checked).await.ok();
                 self.send_heartbeats(incarnation).await;
             }
         };
@@ -179,6 +197,11 @@ impl LocalNode {
             let directives = reply.directives.clone();
             self.take_reply(reply);
             if directives.as_ref().is_none_or(|directives| directives.incarnation != incarnation) {
+                // A retired node would only be retired again while it cannot serve.
+                if directives.is_none() && heartbeat.trouble.is_some() {
+                    sleep(pause).await;
+                    continue;
+                }
                 // The pause keeps two nodes that claim one address from retiring each other in a
                 // tight loop.
                 return sleep(timeouts::FASTEST_HEARTBEAT).await;
@@ -203,7 +226,8 @@ impl LocalNode {
 
     pub fn heartbeat(&self, gets_no_replies: bool) -> Heartbeat {
         let (voter, space) = (self.seat.voter(), *self.space.lock());
-        let replicator = *self.replicator.lock();
+        let (replicator, fitness) = (*self.replicator.lock(), *self.fitness.borrow());
+        let is_recent = |then: Instant| then.elapsed() < timeouts::FAILED_TO_FILL;
         Heartbeat {
             roster_stamp: self.view.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
@@ -214,7 +238,9 @@ impl LocalNode {
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
-            lacks_room: replicator.lacks_room,
+            trouble: fitness.trouble(),
+            sound_for: fitness.sound_for(),
+            cannot_fill: replicator.failed_to_fill.is_some_and(is_recent),
             oldest_check: replicator.oldest_check.map(|(age, then)| age + then.elapsed()),
             date_ms: self.link.platform.host.now_ms(),
         }
@@ -227,6 +253,7 @@ impl LocalNode {
             let members = self.view.members.list();
             self.link.learn_members(members.iter().map(|it| it.peer.addr.clone()).collect());
         }
+        self.callers.lock().learn_seats(&seats);
         if seats.iter().all(|seat| seat.id != self.link.me.id) {
             self.seat.vacate(position);
         }

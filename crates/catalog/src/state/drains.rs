@@ -1,6 +1,6 @@
 //! Draining and removing nodes, as an operator asks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{JobId, NodeId, Result, ensure, error};
 
@@ -80,6 +80,19 @@ impl State {
         let late = self.staying().filter(|id| self.nodes[id].last_job_before >= job.0);
         let late: Vec<_> = late.map(|id| (id, self.clock_ms)).collect();
         self.growing.extend(late);
+    }
+
+    /// The retired nodes that no operator has removed. One whose address a later node has taken
+    /// is left out, unless it may still be needed as a source.
+    pub fn dead_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let mut by_age: Vec<_> = self.nodes().collect();
+        by_age.sort_by_key(|(_, node)| (!node.retired, node.incarnation));
+        let newest: BTreeMap<_, _> = by_age.iter().map(|(id, node)| (&node.addr, *id)).collect();
+        let dead = self.nodes().filter(move |(id, node)| {
+            let is_missed = newest[&node.addr] == *id || !node.sets.is_empty();
+            node.retired && node.desired_state != DesiredState::Remove && is_missed
+        });
+        dead.map(|(id, _)| id)
     }
 
     /// The nodes that are neither retired nor draining.

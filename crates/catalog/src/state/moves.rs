@@ -47,13 +47,18 @@ pub(crate) enum Step {
     Review(ReplicaSetId),
     /// Records that a new node has its share of the data.
     Grown(NodeId),
+    /// Gives the place of a member that cannot fill it back to a former member. Both keep what they
+    /// have until the set is repaired.
+    Reinstate { set: ReplicaSetId, epoch: u64, from: NodeId, to: NodeId },
 }
 
 impl Step {
     /// The node that it gives work to.
     pub fn receiver(&self) -> Option<NodeId> {
         match *self {
-            Self::Refill { to, .. } | Self::Move { to, .. } => Some(to),
+            Self::Refill { to, .. } | Self::Move { to, .. } | Self::Reinstate { to, .. } => {
+                Some(to)
+            }
             _ => None,
         }
     }
@@ -81,6 +86,12 @@ impl State {
             Step::Split { set, epoch } => {
                 if at(set, epoch).is_some_and(|set| self.can_split(set)) {
                     self.split(set);
+                }
+            }
+            Step::Reinstate { set, epoch, from, to } => {
+                if at(set, epoch).is_some_and(|set| set.can_reinstate(from, to)) {
+                    self.set_replica_state(set, from, ReplicaState::Former);
+                    self.set_replica_state(set, to, ReplicaState::Filling);
                 }
             }
             Step::Review(set) => self.review(set),

@@ -31,6 +31,19 @@ impl State {
         })
     }
 
+    /// Whether these are one node, or in one rack.
+    pub fn fail_together(&self, a: NodeId, b: NodeId) -> bool {
+        a == b || self.rack(a).is_some_and(|rack| self.rack(b) == Some(rack))
+    }
+
+    /// Whether all data has safe copies that do not all fail together, while these nodes are down.
+    pub fn has_copies_in_two_racks(&self, down: &BTreeSet<NodeId>) -> bool {
+        self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
+            let mut safe = set.safe(down);
+            safe.next().is_some_and(|first| safe.any(|other| !self.fail_together(first, other)))
+        })
+    }
+
     /// The most that any one rack has, unless no node has a rack.
     pub fn rack_spread(&self, voters: &BTreeSet<NodeId>) -> Option<Spread> {
         let racks: BTreeSet<_> = self.active_nodes().filter_map(|(id, _)| self.rack(id)).collect();

@@ -68,8 +68,12 @@ impl ReplicaSetRecord {
     }
 
     /// The members that have every shard, leaving out these nodes.
+    pub(super) fn safe(&self, silent: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
+        self.with(ReplicaState::Settled).filter(|id| !silent.contains(id))
+    }
+
     pub(super) fn safe_copies(&self, silent: &BTreeSet<NodeId>) -> u32 {
-        self.with(ReplicaState::Settled).filter(|id| !silent.contains(id)).count() as u32
+        self.safe(silent).count() as u32
     }
 
     pub(super) fn is_settled(&self, copies: u32) -> bool {
@@ -83,6 +87,12 @@ impl ReplicaSetRecord {
 
     pub(super) fn vacancies(&self, copies: u32) -> usize {
         copies as usize - self.members().count()
+    }
+
+    /// Whether a member that lacks shards may change places with a former one.
+    pub(super) fn can_reinstate(&self, from: NodeId, to: NodeId) -> bool {
+        let states = [from, to].map(|node| self.replicas.get(&node).copied());
+        self.leaving.is_none() && states == [ReplicaState::Filling, ReplicaState::Former].map(Some)
     }
 
     /// Whether it can take a shard that exactly these nodes have.

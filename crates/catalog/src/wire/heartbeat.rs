@@ -5,7 +5,7 @@ use std::time::Duration;
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directives, raft::Position, state::RosterUpdate};
+use crate::{Directives, Trouble, raft::Position, state::RosterUpdate};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
@@ -24,8 +24,12 @@ pub(crate) struct Heartbeat {
     pub total_bytes: u64,
     /// Identifies the file system, so that one which several nodes share is counted once.
     pub volume: u64,
-    /// Whether a repair has failed on the node for lack of room.
-    pub lacks_room: bool,
+    /// Why it cannot serve, if it cannot. It then counts as silent.
+    pub trouble: Option<Trouble>,
+    /// How long it has been running without trouble.
+    pub sound_for: Duration,
+    /// Whether it has lately failed at a repair or a move that another node could do.
+    pub cannot_fill: bool,
     /// See [`NodeStatus::oldest_check`](crate::NodeStatus::oldest_check).
     pub oldest_check: Option<Duration>,
     /// The date on the node's machine.

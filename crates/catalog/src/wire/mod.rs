@@ -45,6 +45,8 @@ pub(crate) enum Request {
     Recovery(recovery::RecoveryRequest),
     /// An encoded envelope to pass on to the leader, whose reply is passed back unchanged.
     Proxy(Bytes),
+    /// Asks a node to call the sender. The reply is whether the sender answered.
+    CallBack,
 }
 
 /// What a node knows of the cluster.

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_catalog::{Input, Job, JobState};
 use halocline_core::{
     BrickId, DType, Digest, JobId, Op, Packing, Peer, Placement, Region, Result, StageId, Tiling,
@@ -14,6 +14,7 @@ use halocline_core::{
 };
 use halocline_platform::Account;
 use halocline_store::{Buffer, Entry, Key, Manifest};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     coordinator::{InitialState, lost_part},
@@ -22,6 +23,7 @@ use crate::{
         arrival::{Arrival, Arrived},
     },
     local::{Tiler, errand, is_sound, normalise, pack_tile, sent_tiles, user_number},
+    timeouts,
     wire::{Take, Watch},
 };
 
@@ -148,9 +150,8 @@ impl Ingest {
             }
             self.local.peers.call(replica, &take, None).await
         };
-        let copies = join_all(replicas.iter().map(keep).collect::<Vec<_>>()).await;
         // One replica is enough for now. The rest, or substitutes, copy it before the commit.
-        let kept = copies.into_iter().reduce(Result::or).expect("a shard has replicas");
+        let kept = all_but_laggards(replicas.iter().map(keep).collect()).await;
         if kept.is_err() {
             let members = self.local.catalog.fresh_members().await?;
             ensure!(
@@ -211,6 +212,27 @@ impl Ingest {
         );
         Ok(())
     }
+}
+
+/// Waits for a part's copies, and succeeds if any does. Once one is made, a replica that is far
+/// slower is not waited for, since its disk may have stalled.
+async fn all_but_laggards(
+    mut copies: FuturesUnordered<impl Future<Output = Result<()>>>,
+) -> Result<()> {
+    let began = Instant::now();
+    let mut kept = copies.next().await.expect("a shard has replicas");
+    while kept.is_err()
+        && let Some(copy) = copies.next().await
+    {
+        kept = copy;
+    }
+    let mut deadline = Instant::now() + timeouts::SLOW_TASK + 4 * began.elapsed();
+    while let Ok(Some(copy)) = timeout_at(deadline, copies.next()).await {
+        if copy.is_ok() {
+            deadline = Instant::now() + timeouts::SLOW_TASK / 3 + began.elapsed();
+        }
+    }
+    kept
 }
 
 /// The cells that an upload's client sends.

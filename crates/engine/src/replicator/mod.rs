@@ -14,12 +14,13 @@ mod inventory;
 mod repair;
 mod restore;
 mod scrub;
+mod setbacks;
 mod verify;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use committed::Committed;
-use garbage::Sorted;
+use garbage::{DiskListing, Sorted};
 use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
 use halocline_core::{Counter, Result, ShardId, StageId};
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ const IDLE_PASS: Duration = Duration::from_secs(120);
 const THOROUGH_EVERY: Duration = Duration::from_secs(600);
 /// Every pass lists the disk, so a node with more shards rests for longer.
 const REST_A_SHARD: Duration = Duration::from_micros(50);
+/// After this many passes in a row that cannot list the disk, the node counts as silent.
+const MOST_FAILED_LISTINGS: u32 = 3;
 
 /// What other parts of the node have noticed.
 #[derive(Default)]
@@ -69,6 +72,8 @@ struct Known {
     held: BTreeSet<ShardId>,
     /// The discards that it has dealt with. None calls for a thorough pass.
     discards: Option<u64>,
+    /// The passes in a row that could not list the disk.
+    failed_listings: u32,
 }
 
 /// Changes whenever this node's sets need a thorough pass.
@@ -117,13 +122,14 @@ impl Replicator {
             {
                 (known.discards, thorough_at, thorough_for) = (None, Instant::now(), sets);
             }
-            let is_done = self
+            let left = self
                 .reconcile(&mut state, &mut known, &seen)
                 .await
                 .inspect_err(|error| tracing::warn!("repair will try again: {error}"));
-            sleep(if is_done.is_ok() { BETWEEN_PASSES } else { RETRY_AFTER }).await;
-            match is_done {
-                Ok(true) => self.await_news(&seen, known.held.len()).await,
+            let must_wait = matches!(left, Ok(Left::Setbacks) | Err(_));
+            sleep(if must_wait { RETRY_AFTER } else { BETWEEN_PASSES }).await;
+            match left {
+                Ok(Left::Nothing) => self.await_news(&seen, known.held.len()).await,
                 _ => known.discards = None,
             }
         }
@@ -153,20 +159,20 @@ impl Replicator {
         }
     }
 
-    /// One pass. False if there is more to do at once.
+    /// One pass. Garbage that it has not deleted is left as moves are.
     async fn reconcile(
         &self,
         state: &mut RepairState,
         known: &mut Known,
         seen: &Directives,
-    ) -> Result<bool> {
+    ) -> Result<Left> {
+        let listing_of_disk = self.list_disk_or_report(known).await?;
         self.local.store.blocking(|store| store.spread_damage()).await?;
-        let damaged = self.alarms.damaged.lock().clone();
-        let listing_of_disk = self.list_disk(known.held.clone()).await?;
-        let since = known.discards.filter(|_| damaged.is_empty() && !listing_of_disk.has_shrunk);
+        let is_calm = self.alarms.damaged.lock().is_empty();
+        let since = known.discards.filter(|_| is_calm && !listing_of_disk.has_shrunk);
         let jobs = listing_of_disk.loose_jobs();
         if jobs.is_empty() && since >= Some(seen.discards) {
-            return Ok(true);
+            return Ok(Left::Nothing);
         }
         let holdings = self.local.catalog.holdings(Inquiry { jobs, since }).await?;
         let Sorted { held, garbage, is_space_short } =
@@ -177,14 +183,14 @@ impl Replicator {
         let committed_since = state.suspect.iter().filter(|shard| !known.held.contains(shard));
         committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
         self.committed.update(&held);
-        *known = Known { held, discards: Some(holdings.discards) };
+        (known.held, known.discards) = (held, Some(holdings.discards));
 
         let left = match holdings.only {
             Some(_) => Ok(Left::Nothing),
-            None => self.report_and_repair(&holdings, &damaged, state).await,
+            None => self.report_and_repair(&holdings, state).await,
         };
         if left == Ok(Left::Repairs) && !is_space_short {
-            return Ok(false);
+            return left;
         }
         let (start, is_filled) = (Instant::now(), left == Ok(Left::Nothing));
         let must_stop = || {
@@ -192,7 +198,19 @@ impl Replicator {
             is_called_away || (!is_filled && start.elapsed() > DELETION_SLICE)
         };
         let is_all_deleted = self.delete_garbage(&garbage, must_stop).await?;
-        Ok(left? == Left::Nothing && is_all_deleted)
+        Ok(left?.max(if is_all_deleted { Left::Nothing } else { Left::Moves }))
+    }
+
+    /// Lists the disk. A node that cannot do that can vouch for nothing, and says so.
+    async fn list_disk_or_report(&self, known: &mut Known) -> Result<DiskListing> {
+        let listing = self.list_disk(known.held.clone()).await;
+        known.failed_listings = if listing.is_ok() { 0 } else { known.failed_listings + 1 };
+        self.local.catalog.report_store_failure(known.failed_listings >= MOST_FAILED_LISTINGS);
+        // If only the folder of shards has been deleted, they can be copied back.
+        if listing.is_err() && self.local.catalog.check_disk().await.is_ok() {
+            self.local.store.blocking(|store| store.create_root()).await?;
+        }
+        listing
     }
 
     /// Whether an alarm or a change of sets has come since these directives.
@@ -205,23 +223,27 @@ impl Replicator {
     async fn report_and_repair(
         &self,
         holdings: &Holdings,
-        alarms: &BTreeSet<ShardId>,
         state: &mut RepairState,
     ) -> Result<Left> {
-        let damaged = &self.confirm(alarms, holdings).await;
+        let alarms = self.alarms.damaged.lock().clone();
+        let damaged = &self.confirm(&alarms, holdings).await;
         let present = self.local.store.blocking(|store| store.shards()).await?;
         state.whole.retain(|shard| present.contains(shard) && !damaged.contains(shard));
+        state.suspect.retain(|shard| !alarms.contains(shard));
         state.suspect.extend(damaged);
         state.suspect.retain(|shard| present.contains(shard));
 
-        // Tell the catalog first, so that the set counts as endangered until it is mended.
-        let is_lacking = |shard: &ShardId| damaged.contains(shard) || !present.contains(shard);
+        // Tell the catalog first, so that the set counts as endangered until it is mended. The
+        // catalog ignores a shard that has just gone, so each pass reports until the set is unsettled.
+        let is_lacking =
+            |shard: &ShardId| state.suspect.contains(shard) || !present.contains(shard);
         let settled = holdings.sets.iter().filter(|set| set.replica_state == ReplicaState::Settled);
         let hurt: Vec<_> = settled
-            .filter_map(|set| set.shards.iter().map(|(shard, _)| *shard).find(is_lacking))
+            .filter_map(|set| set.shards.iter().map(|(shard, _)| *shard).rfind(is_lacking))
             .collect();
         for &shard in &hurt {
             tracing::warn!(?shard, "found damage, and will repair it");
+            self.local.platform.host.reached("repair.before_damaged");
             self.local.catalog.damaged(shard).await?;
             self.local.lifetime.add(Counter::DamagedShards, 1);
         }

@@ -13,6 +13,7 @@ use tokio::{sync::Semaphore, time::Instant};
 use super::{
     REPAIR_USER,
     restore::{Restorer, Sound},
+    setbacks::Setbacks,
 };
 use crate::{local::errand, replicator::Replicator};
 
@@ -30,12 +31,15 @@ pub struct RepairState {
     /// Found damaged. Where there is some there may be more, so every brick is to be read.
     pub suspect: BTreeSet<ShardId>,
     sound: Sound,
+    setbacks: Setbacks,
 }
 
 /// What a spell of filling has left to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Left {
     Nothing,
+    /// Only sets that have failed, and are to be tried again after a pause.
+    Setbacks,
     /// Only sets that are being moved here, which have all their copies meanwhile.
     Moves,
     /// Replica sets that lack this node's copy.
@@ -61,28 +65,45 @@ impl Replicator {
             })
             .collect();
         filling.sort_by_key(|set| set.safe_copies);
-        let (deadline, mut filled, mut failure) = (Instant::now() + REPAIR_SLICE, Vec::new(), None);
-        let mut left = Left::Nothing;
+        state.setbacks.keep(&filling);
+        let (mut deadline, mut filled) = (Instant::now() + REPAIR_SLICE, Vec::new());
+        let (mut left, mut should_pass_on) = (Left::Nothing, false);
         for set in &filling {
+            if !state.setbacks.is_due(set) {
+                left = left.max(Left::Setbacks);
+                continue;
+            }
+            let began = Instant::now();
             match self.repair_set(set, state, deadline).await {
                 Ok(true) => filled.push((set.id, set.epoch)),
                 Ok(false) if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
-                Ok(false) if left == Left::Nothing => left = Left::Moves,
-                Ok(false) => {}
-                Err(error) => failure = worse(failure, error),
+                Ok(false) => left = left.max(Left::Moves),
+                Err(error) => {
+                    tracing::warn!("repair will try again: {error}");
+                    let is_lasting = state.setbacks.note(set, began);
+                    should_pass_on |= is_lasting || error.kind == ErrorKind::Full;
+                    // A set whose holders are gone must not use up the time of the others.
+                    (left, deadline) = (left.max(Left::Setbacks), deadline + began.elapsed());
+                    continue;
+                }
+            }
+            if began < deadline {
+                state.setbacks.clear(set);
             }
         }
-        if filled.len() == filling.len() {
+        let (has_filled, is_all_filled) = (!filled.is_empty(), filled.len() == filling.len());
+        if is_all_filled {
             state.sound = Sound::default();
         }
-        if !filled.is_empty() {
+        if has_filled {
             self.local.platform.host.reached("repair.before_filled");
             self.local.catalog.filled(filled).await?;
         }
         // Only now, or the leader would also move the sets that needed no more than a check.
-        let lacks_room = failure.as_ref().is_some_and(|error| error.kind == ErrorKind::Full);
-        self.local.catalog.report_lack_of_room(lacks_room);
-        failure.map_or(Ok(left), Err)
+        if should_pass_on || (has_filled && is_all_filled) {
+            self.local.catalog.report_failure_to_fill(should_pass_on);
+        }
+        Ok(left)
     }
 
     /// Copies whatever this node lacks of a set's shards. False if time ran out first.

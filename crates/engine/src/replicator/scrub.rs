@@ -17,6 +17,8 @@ use crate::{local::errand, replicator::Replicator};
 /// The disk is listed and the work is planned afresh in each slot. An interval has at least so many.
 const SLOTS: u32 = 32;
 const LONGEST_SLOT: Duration = Duration::from_secs(3600);
+/// How often one brick is looked for, so that an emptied disk is not left to the scrub.
+const SPOT_CHECK: Duration = Duration::from_secs(2);
 /// Opening a file costs about as much as reading this many bytes of it.
 const OPENING_BYTES: u64 = 64 << 10;
 
@@ -66,7 +68,16 @@ impl Schedule {
 
 impl Replicator {
     pub(crate) async fn scrub(self) {
-        tokio::join!(biased; self.scrub_files(), self.scrub_names());
+        tokio::join!(biased; self.scrub_files(), self.scrub_names(), self.make_spot_checks());
+    }
+
+    async fn make_spot_checks(&self) {
+        let mut last = None;
+        loop {
+            sleep(SPOT_CHECK).await;
+            let check = self.local.store.blocking(move |store| Ok(store.spot_check(last)));
+            last = check.await.unwrap_or_default();
+        }
     }
 
     async fn scrub_files(&self) {
@@ -77,6 +88,8 @@ impl Replicator {
                 Ok(()) => sleep_until(start + schedule.slot).await,
                 Err(error) => {
                     tracing::warn!("the scrub will try again: {error}");
+                    // The next pass finds out whether the disk can still be listed.
+                    self.alarms.bell.notify_one();
                     sleep(RETRY_AFTER).await;
                 }
             }

@@ -1,15 +1,19 @@
 //! Reading stored bricks only to check them: when a user asks, or something has raised an alarm.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use halocline_catalog::{Holdings, Version};
-use halocline_core::{BrickId, Digest, Peer, Result, ShardId};
-use halocline_store::Manifest;
+use halocline_core::{BrickId, Digest, Peer, Result, ShardId, ensure};
+use halocline_store::{Manifest, is_shortage};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
-use super::REPAIR_USER;
+use super::{REPAIR_USER, RETRY_AFTER};
 use crate::{local::errand, replicator::Replicator, wire::Check};
+
+/// How long a live replica that gives no answer is asked again, if a brick would seem lost without it.
+const ASK_AGAIN_FOR: Duration = Duration::from_secs(5);
 
 /// What reading every copy of a version found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,19 @@ pub struct Verification {
     pub copies_unreachable: u64,
     /// Bricks with no sound copy.
     pub bricks_lost: u64,
+}
+
+/// What a check has read, or None if it has found damage.
+fn unless_damaged<T>(checked: Result<T>) -> Result<Option<T>> {
+    match checked {
+        Err(error) if is_shortage(&error) => Err(error),
+        checked => Ok(checked.ok()),
+    }
+}
+
+/// How many of a shard's bricks some replica has found sound.
+fn found_sound(answers: &[Result<Vec<BrickId>>]) -> usize {
+    answers.iter().flatten().flatten().collect::<BTreeSet<_>>().len()
 }
 
 impl Replicator {
@@ -45,6 +62,7 @@ impl Replicator {
             .buffer_unordered(window.max(1));
         let mut found = Verification::default();
         while let Some((bricks, answers)) = shards.next().await {
+            let answers = answers?;
             // A former replica's copy keeps a brick from being lost, but is not one of its copies.
             let sound: Vec<u64> =
                 answers.iter().take(copies).flatten().map(|sound| sound.len() as u64).collect();
@@ -52,19 +70,20 @@ impl Replicator {
             found.copies_good += sound.iter().sum::<u64>();
             found.copies_damaged += sound.iter().map(|sound| bricks - sound).sum::<u64>();
             found.copies_unreachable += bricks * (copies - sound.len()) as u64;
-            found.bricks_lost +=
-                bricks - answers.iter().flatten().flatten().collect::<BTreeSet<_>>().len() as u64;
+            found.bricks_lost += bricks - found_sound(&answers) as u64;
         }
         Ok(found)
     }
 
-    /// What each of a shard's replicas finds sound, of so many bricks.
+    /// What each of a shard's replicas finds sound, of so many bricks. It fails rather than call a
+    /// brick lost that a live replica has not been able to look at.
     async fn check_copies(
         &self,
         call: Check,
         mut replicas: Vec<Peer>,
         bricks: usize,
-    ) -> Vec<Result<Vec<BrickId>>> {
+    ) -> Result<Vec<Result<Vec<BrickId>>>> {
+        let mut first_failure = None;
         let (shard, copies) = (call.shard, self.local.catalog.copies() as usize);
         loop {
             let ask = |replica| {
@@ -73,38 +92,48 @@ impl Replicator {
                     .while_alive(replica, self.local.peers.send(replica, call.clone(), None))
             };
             let answers = join_all(replicas.iter().map(ask)).await;
+            let live = replicas.iter().zip(&answers).filter(|it| self.local.catalog.hears(it.0.id));
+            let mut failures = live.filter_map(|(peer, it)| Some((peer, it.as_ref().err()?)));
+            if let Some((peer, error)) = failures.next().filter(|_| found_sound(&answers) < bricks)
+            {
+                let is_early =
+                    first_failure.get_or_insert_with(Instant::now).elapsed() < ASK_AGAIN_FOR;
+                ensure!(
+                    is_early,
+                    Unavailable,
+                    "node {} cannot check its copies: {error}",
+                    peer.addr
+                );
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
             let members = replicas.iter().zip(&answers).take(copies);
             let short =
                 members.filter(|(_, sound)| sound.as_ref().is_ok_and(|it| it.len() < bricks));
             let short: Vec<_> = short.map(|(replica, _)| replica.clone()).collect();
             if short.is_empty() {
-                return answers;
+                return Ok(answers);
             }
             // The shard may have moved meanwhile, and its old replica rightly have deleted it.
             let Ok(located) = self.local.catalog.locate(shard.stage, Some(vec![shard.index])).await
             else {
-                return answers;
+                return Ok(answers);
             };
             replicas = located.placement.replicas(shard.index);
             if short.iter().all(|replica| replicas.contains(replica)) {
-                return answers;
+                return Ok(answers);
             }
         }
     }
 
     /// The shard's bricks that are sound here. The store raises the alarm about the others.
     pub(crate) async fn check(&self, Check { shard, manifest }: Check) -> Result<Vec<BrickId>> {
-        let manifest = self
-            .local
-            .store
-            .blocking(move |store| store.manifest(shard, manifest))
-            .await
-            .unwrap_or_default();
+        let reading =
+            self.local.store.blocking(move |store| store.manifest_uncached(shard, manifest));
         let mut sound = Vec::new();
-        for (brick, entry) in manifest.0 {
-            sound.extend(
-                self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await.map(|_| brick),
-            );
+        for (brick, entry) in unless_damaged(reading.await)?.unwrap_or_default().0 {
+            let checked = self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await;
+            sound.extend(unless_damaged(checked)?.map(|_| brick));
         }
         Ok(sound)
     }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::nodes::{POLL, held_up, suspected, watch};
 use crate::{
     client::Client,
-    model::{Node, Phase, Racks, Status},
+    model::{DeadNode, Node, Phase, Racks, Status},
     node::duration,
     output::{Output, counted, headed, size},
 };
@@ -90,7 +90,25 @@ fn nodes(status: &Status) -> String {
         ]
     };
     let headings = ["NODE", "URL", "RACK", "RELEASE", "STATE", "KEEPS", "FREE", "PACE", "CATALOG"];
-    headed(headings, status.nodes.iter().map(row))
+    headed(headings, status.nodes.iter().map(row).chain(status.dead_nodes.iter().map(dead)))
+}
+
+fn dead(node: &DeadNode) -> [String; 9] {
+    let rack = node.rack.as_deref().unwrap_or("-");
+    [&node.id, &node.url, rack, &node.release, "dead", "-", "-", "-", ""].map(String::from)
+}
+
+/// What an operator must know about the nodes that cannot serve.
+fn troubles(status: &Status) -> impl Iterator<Item = String> {
+    let listed = status.nodes.iter().map(|node| (&node.url, &node.trouble));
+    let all = listed.chain(status.dead_nodes.iter().map(|node| (&node.url, &node.trouble)));
+    let causes = all.filter_map(|(url, trouble)| {
+        Some(format!("Node {url} is running but cannot serve: {}.", trouble.as_ref()?))
+    });
+    let needed = status.dead_nodes.iter().filter(|node| node.has_last_copy);
+    causes.chain(needed.map(|node| {
+        format!("Node {} may have the last copy of some data, so keep its disk.", node.url)
+    }))
 }
 
 fn summary(status: &Status) -> String {
@@ -124,7 +142,7 @@ fn summary(status: &Status) -> String {
     });
     let racks = status.racks.map(|it| racks(status, it)).unwrap_or_default();
     let notes = status.nodes.iter().flat_map(|node| [suspected(node), held_up(node)]).flatten();
-    let notes: String = notes.map(|it| format!("\n{it}")).collect();
+    let notes: String = notes.chain(troubles(status)).map(|it| format!("\n{it}")).collect();
     format!(
         "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{notes}",
         counted(status.nodes.len(), "node")
@@ -139,7 +157,7 @@ fn racks(status: &Status, racks: Racks) -> String {
     };
     let verdict = if racks.survives_loss { "survives" } else { "would not survive" };
     let advice = match status.nodes.iter().filter(|node| node.rack.is_none()).count() {
-        0 if status.settled && (most_copies > 1 || !racks.survives_loss) => {
+        0 if status.healthy && status.settled && (most_copies > 1 || !racks.survives_loss) => {
             " Keeping them apart takes three racks of about equal size.".into()
         }
         0 => String::new(),

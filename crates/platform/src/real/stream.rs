@@ -27,7 +27,7 @@ struct Block {
 }
 
 pub(super) struct Stream {
-    /// An ordinary handle. It reads what was not prefetched, and repeats a failed read to learn why.
+    /// An ordinary handle, for all but reading.
     cached: fs::File,
     direct: Arc<fs::File>,
     workers: Arc<Threads>,
@@ -56,15 +56,18 @@ impl Stream {
     }
 }
 
-fn read_aligned(file: &fs::File, range: &Range<u64>) -> Option<(Vec<u8>, usize)> {
+fn read_aligned(file: &fs::File, range: &Range<u64>) -> io::Result<(Vec<u8>, usize)> {
     let skip = (range.start % DIRECT_ALIGN as u64) as usize;
     let needed = skip + (range.end - range.start) as usize;
     let len = needed.next_multiple_of(DIRECT_ALIGN);
     let mut memory = vec![0; len + DIRECT_ALIGN];
     let start = memory.as_ptr().align_offset(DIRECT_ALIGN);
-    let read =
-        FileExt::read_at(file, &mut memory[start..][..len], range.start - skip as u64).ok()?;
-    (read >= needed).then_some((memory, start + skip))
+    let read = FileExt::read_at(file, &mut memory[start..][..len], range.start - skip as u64)?;
+    if read < needed {
+        Err(io::ErrorKind::UnexpectedEof.into())
+    } else {
+        Ok((memory, start + skip))
+    }
 }
 
 impl File for Stream {
@@ -77,7 +80,10 @@ impl File for Stream {
             buffer.copy_from_slice(&memory[start..][..buffer.len()]);
             return Ok(());
         }
-        self.cached.read_exact_at(buffer, offset)
+        // This also repeats a prefetch that has failed. The cache could hide a bad sector.
+        let (memory, start) = read_aligned(&self.direct, &(offset..offset + buffer.len() as u64))?;
+        buffer.copy_from_slice(&memory[start..][..buffer.len()]);
+        Ok(())
     }
 
     fn prefetch(&self, range: Range<u64>) {
@@ -90,7 +96,7 @@ impl File for Stream {
         blocks.push_back((block.clone(), unread));
         let file = self.direct.clone();
         let read = Box::new(move || {
-            block.bytes.get_or_init(|| read_aligned(&file, &block.range));
+            block.bytes.get_or_init(|| read_aligned(&file, &block.range).ok());
         });
         self.workers.read_ahead(self.priority, read);
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{runtime::Handle, sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -28,6 +28,7 @@ pub struct Machine {
     /// Cancelled when the current boot ends.
     life: Arc<Mutex<CancellationToken>>,
     work_delay: Option<Duration>,
+    is_stalled: watch::Sender<bool>,
 }
 
 impl Machine {
@@ -42,6 +43,7 @@ impl Machine {
             first_boot: Arc::default(),
             life: Arc::default(),
             work_delay: None,
+            is_stalled: watch::Sender::default(),
         }
     }
 
@@ -78,7 +80,12 @@ impl Machine {
             host: host.clone(),
             disk: Arc::new(crate::named::NamedDisk(self.drive.mount_on(Some(host)))),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
-            workers: Arc::new(SimWorkers { rng, delay: self.work_delay, life }),
+            workers: Arc::new(SimWorkers {
+                rng,
+                delay: self.work_delay,
+                life,
+                is_stalled: self.is_stalled.subscribe(),
+            }),
         }
     }
 
@@ -103,6 +110,11 @@ impl Machine {
         self.crash();
         self.drive.power_cut();
         self.net.set_port(&self.addr, Some(Port::Silent));
+    }
+
+    /// Stalls the drive, and so every worker's thread, or lets them go on. The node still answers.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.is_stalled.send_replace(is_stalled);
     }
 
     /// Whether the last boot has ended.

@@ -61,6 +61,8 @@ struct State {
     faults: NetFaults,
     ports: BTreeMap<String, Port>,
     blocked: BTreeSet<(String, String)>,
+    /// The addresses that take no calls from others.
+    walled: BTreeSet<String>,
     messages: u64,
     trace: DefaultHasher,
 }
@@ -77,6 +79,7 @@ impl Net {
             faults: NetFaults::default(),
             ports: BTreeMap::new(),
             blocked: BTreeSet::new(),
+            walled: BTreeSet::new(),
             messages: 0,
             trace: DefaultHasher::new(),
         })))
@@ -105,9 +108,16 @@ impl Net {
         }
     }
 
-    /// Ends every partition.
+    /// Loses all calls to an address, as a firewall does. The replies to its own calls still arrive.
+    pub fn wall(&self, addr: &str) {
+        self.0.lock().walled.insert(addr.to_owned());
+    }
+
+    /// Ends every partition, and takes down every wall.
     pub fn heal(&self) {
-        self.0.lock().blocked.clear();
+        let mut state = self.0.lock();
+        state.blocked.clear();
+        state.walled.clear();
     }
 
     /// The number of requests and replies sent so far.
@@ -200,7 +210,8 @@ struct Call {
 impl Call {
     async fn make(self) -> Result<Bytes> {
         let Self { net, from, to, .. } = &self;
-        let delay = net.send(from, to, &self.request);
+        let is_walled = from != to && net.0.lock().walled.contains(&**to);
+        let delay = net.send(from, to, &self.request).filter(|_| !is_walled);
         let port = net.0.lock().ports.get(&**to).cloned();
         match (delay, port) {
             (Some(delay), None) => {

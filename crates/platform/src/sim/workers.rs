@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::up_to;
@@ -14,6 +15,8 @@ pub(super) struct SimWorkers {
     /// The longest that a task waits. With none, it runs inline.
     pub delay: Option<Duration>,
     pub life: CancellationToken,
+    /// While this is true, no task begins.
+    pub is_stalled: watch::Receiver<bool>,
 }
 
 impl Workers for SimWorkers {
@@ -49,6 +52,15 @@ impl Workers for SimWorkers {
                 task();
             }
         };
+        if *self.is_stalled.borrow() {
+            let mut is_stalled = self.is_stalled.clone();
+            tokio::spawn(async move {
+                if is_stalled.wait_for(|is_stalled| !is_stalled).await.is_ok() {
+                    run();
+                }
+            });
+            return;
+        }
         let Some(most) = self.delay else { return run() };
         let delay = up_to(&mut self.rng.lock(), most);
         tokio::spawn(async move {

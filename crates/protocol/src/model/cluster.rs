@@ -51,6 +51,9 @@ pub struct Status {
     pub racks: Option<Racks>,
     /// Its nodes.
     pub nodes: Vec<Node>,
+    /// The nodes that were silent for `--dead-after`, until they return or are removed.
+    #[serde(default)]
+    pub dead_nodes: Vec<DeadNode>,
 }
 
 /// How a cluster lies across racks. A node with no rack counts as being alone in one.
@@ -62,7 +65,7 @@ pub struct Racks {
     pub most_copies: u32,
     /// The most voters that one rack has.
     pub most_voters: u32,
-    /// Whether every array would be readable without any one rack, if all other nodes were well.
+    /// Whether every array would be readable if any one rack were lost now.
     pub survives_loss: bool,
 }
 
@@ -86,8 +89,10 @@ pub struct Node {
     pub rack: Option<String>,
     /// The version of Halocline that it runs.
     pub release: String,
-    /// Whether the leader has heard from it lately.
+    /// Whether the leader has heard lately that its disk works and that it can be called.
     pub alive: bool,
+    /// Why it cannot serve, if it is running and knows why.
+    pub trouble: Option<String>,
     /// Whether it holds a copy of the catalog.
     pub voter: bool,
     /// Whether it leads the catalog.
@@ -109,6 +114,23 @@ pub struct Node {
     /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
     /// the leader has heard from it.
     pub oldest_check_seconds: Option<u64>,
+}
+
+/// A node that was silent for so long that others were given its data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeadNode {
+    /// Its id.
+    pub id: String,
+    /// Where clients reached it.
+    pub url: String,
+    /// What it may have failed together with.
+    pub rack: Option<String>,
+    /// The version of Halocline that it ran.
+    pub release: String,
+    /// Why it cannot serve, if it is running and knows why.
+    pub trouble: Option<String>,
+    /// Whether it may have data of which no live node is known to have a copy.
+    pub has_last_copy: bool,
 }
 
 /// What is known of a node that two others outvoted. Ending its drain clears it.

@@ -1,7 +1,7 @@
 //! Deciding which node copies which replica set next. Repair comes first, and then drains,
 //! temporary sets, crowded racks and new nodes.
 //!
-//! Data moves only for those reasons, or off a node that has no room to repair it. An uneven load
+//! Data moves only for those reasons, or off a node that cannot repair it. An uneven load
 //! alone moves nothing, so no job can make a cluster move data without end. Each round is planned
 //! afresh from the state, does a bounded amount of work, and costs little when there is nothing to
 //! do.
@@ -62,12 +62,12 @@ struct Planner<'a> {
 }
 
 impl State {
-    /// The next steps, given the nodes that are alive and their disks, and those on which a repair
-    /// has failed for lack of room.
+    /// The next steps, given the nodes that are alive and their disks, and those that have lately
+    /// failed to fill a place.
     pub fn plan(
         &self,
         live: impl Iterator<Item = (NodeId, Space)>,
-        lacks_room: impl Fn(NodeId) -> bool,
+        cannot_fill: impl Fn(NodeId) -> bool,
         clock_ms: u64,
     ) -> Vec<Step> {
         let racks = &self.racks();
@@ -76,12 +76,13 @@ impl State {
         if is_still && self.crowded(racks).next().is_none() {
             return Vec::new();
         }
-        let (queues, gains) = (self.queues(live.collect()), BTreeMap::new());
+        let (mut queues, gains) = (self.queues(live.collect()), BTreeMap::new());
+        queues.iter_mut().filter(|(node, _)| cannot_fill(**node)).for_each(|(_, it)| it.room = 0);
         let mut planner =
             Planner { state: self, racks, queues, loads: None, gains, steps: Vec::new() };
         planner.review();
         planner.repair();
-        planner.repair_elsewhere(lacks_room);
+        planner.repair_elsewhere(cannot_fill);
         planner.drain();
         planner.move_temporary_sets();
         planner.separate();
@@ -160,21 +161,27 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Moves the place of each member that has no room to fill it to a node that has. The member's
-    /// good bricks stay readable until the move is over.
-    fn repair_elsewhere(&mut self, lacks_room: impl Fn(NodeId) -> bool) {
+    /// Moves the place of each member that cannot fill it to a node that can, or else gives it back
+    /// to a former member. The member's good bricks stay readable until the set is repaired.
+    fn repair_elsewhere(&mut self, cannot_fill: impl Fn(NodeId) -> bool) {
         let state = self.state;
         let stuck =
             self.unsettled().filter(|(_, it)| it.leaving.is_none()).filter_map(|(id, it)| {
-                Some((id, it, it.with(ReplicaState::Filling).find(|&node| lacks_room(node))?))
+                Some((id, it, it.with(ReplicaState::Filling).find(|&node| cannot_fill(node))?))
             });
         for (id, set, from) in stuck.take(CHOICES) {
             let to = self.cheapest(id, Some(from), |node, queue, crowds| {
-                let can_take = takes(state, node, queue, set) && !lacks_room(node);
-                can_take.then_some((crowds, queue.bytes))
+                takes(state, node, queue, set).then_some((crowds, queue.bytes))
             });
-            if let Some(to) = to {
-                self.try_move(id, from, to);
+            // A former member probably has most of the shards, so it needs little room.
+            let is_back = |node: &NodeId| self.queues.contains_key(node) && !cannot_fill(*node);
+            let former = set.with(ReplicaState::Former).find(is_back);
+            match (to, former) {
+                (Some(to), _) => drop(self.try_move(id, from, to)),
+                (None, Some(to)) => {
+                    self.steps.push(Step::Reinstate { set: id, epoch: set.epoch, from, to });
+                }
+                (None, None) => {}
             }
         }
     }
@@ -237,7 +244,8 @@ impl<'a> Planner<'a> {
         let target = &self.state.sets[&set.target?];
         let is_ready = |node: &NodeId| {
             let queue = self.queues.get(node).filter(|_| target.leaving != Some(*node));
-            !set.has_member(*node) && queue.is_some_and(|it| takes(self.state, *node, it, set))
+            !set.replicas.contains_key(node)
+                && queue.is_some_and(|it| takes(self.state, *node, it, set))
         };
         let to = target.with(ReplicaState::Settled).find(is_ready)?;
         let off_target = set.members().filter(|&node| !target.has_member(node));
@@ -272,7 +280,9 @@ impl<'a> Planner<'a> {
         rank: impl Fn(NodeId, &Queue, bool) -> Option<R>,
     ) -> Option<NodeId> {
         let members: Vec<_> = self.members(id).collect();
-        let outside = self.queues.iter().filter(|(node, _)| !members.contains(node));
+        // A former member can take an empty place, but nothing can be moved to it.
+        let is_barred = |node| from.is_some() && self.state.sets[&id].replicas.contains_key(node);
+        let outside = self.queues.iter().filter(|(it, _)| !members.contains(it) && !is_barred(it));
         let crowds = |node| !self.racks.is_empty() && self.crowds(id, from, node);
         let ranked: Vec<_> = outside
             .filter_map(|(&node, queue)| Some((rank(node, queue, crowds(node))?, node)))

@@ -17,8 +17,8 @@ use super::{
     variant,
 };
 use crate::{
-    Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
-    ShareList, SharedVersion, Status, UsageListing, Verdict,
+    Acted, DeadNode, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope,
+    ShareFilter, ShareList, SharedVersion, Status, Trouble, UsageListing, Verdict,
     config::Cluster,
     raft::{Entry, Membership, Meta, Position, Types, Vote},
     state::{Applied, State},
@@ -56,7 +56,7 @@ fn the_messages_of_this_protocol_have_not_changed() {
     leader_requests.extend(reads.queries.into_iter().map(LeaderRequest::Read));
     assert_every_variant(&leader_requests);
 
-    let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE)];
+    let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE), Request::CallBack];
     requests.extend(messages.into_iter().map(Request::Voter));
     requests.extend(recoveries.into_iter().map(Request::Recovery));
     requests.extend(leader_requests.into_iter().map(Request::Leader));
@@ -232,7 +232,7 @@ impl Reads {
         self.add(read::FindNode { name: peer(3).addr }, read::FoundNode { id: NODE, stamp: 8 });
         self.add(read::Holdings { inquiry }, holdings);
         self.add(read::Ready {}, true);
-        self.add(read::Status {}, status(state));
+        self.add(read::Status { missing: [NODE].into() }, status(state));
         self.add(read::Outlook { nodes: vec![peer(3).addr] }, outlook);
         self.add(read::Clock {}, 1000);
     }
@@ -261,6 +261,7 @@ fn status(state: &State) -> Status {
         peer: state.peer(NODE),
         info: state.node_info(NODE).clone(),
         alive: true,
+        trouble: None,
         voter: true,
         leader: false,
         phase: state.phase(NODE, true),
@@ -273,12 +274,19 @@ fn status(state: &State) -> Status {
         oldest_check: Some(Duration::from_secs(1)),
     };
     Status {
+        dead_nodes: vec![DeadNode {
+            peer: node.peer.clone(),
+            info: node.info.clone(),
+            trouble: Some(Trouble::DiskFails),
+            has_last_copy: false,
+        }],
         nodes: vec![node],
         copies: 3,
         ready: true,
         data_losses_tolerable: 2,
         catalog_losses_tolerable: 1,
         spread: state.rack_spread(&[NODE].into()),
+        survives_rack_loss: false,
         groups: 3,
         backlog: state.backlog(&[].into()).0,
         arrays: 2,

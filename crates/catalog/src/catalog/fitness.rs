@@ -1,0 +1,56 @@
+//! What the engine tells the leader about this node's disk, and learns of it.
+
+use std::time::Duration;
+
+use halocline_core::{Error, Result, error};
+use tokio::time::{Instant, sleep};
+
+use super::Catalog;
+use crate::{Trouble, timeouts};
+
+impl Catalog {
+    /// Tests that the node's folder is still there, and takes writes.
+    pub async fn check_disk(&self) -> Result<()> {
+        Ok(self.0.node.check_disk().await?)
+    }
+
+    /// Says whether the store cannot be listed. For as long as it cannot, the node counts as silent.
+    pub fn report_store_failure(&self, store_fails: bool) {
+        self.0.node.note_fitness(|fitness| fitness.store_fails = store_fails);
+    }
+
+    /// Says whether this node is failing at a repair that another could do. If so, the leader gives
+    /// the replica sets that it has yet to fill to other nodes, and gives it none for a while.
+    pub fn report_failure_to_fill(&self, has_failed: bool) {
+        self.0.node.replicator.lock().failed_to_fill = has_failed.then(Instant::now);
+    }
+
+    /// Tells the leader how long this node's least recently checked file has gone unchecked.
+    pub fn report_oldest_check(&self, age: Duration) {
+        self.0.node.replicator.lock().oldest_check = Some((age, Instant::now()));
+    }
+
+    /// Waits for a call's answer, unless this node's disk has stalled and the caller would do
+    /// better to ask another node. If most nodes are silent, it would not.
+    pub async fn unless_stalled<T>(&self, answer: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            answer = answer => Ok(answer),
+            stall = self.lone_stall() => Err(stall),
+        }
+    }
+
+    async fn lone_stall(&self) -> Error {
+        const STALLED: Option<Trouble> = Some(Trouble::DiskStalled);
+        loop {
+            let was_stalled = self.0.node.fitness.borrow().disk == STALLED;
+            sleep(timeouts::STALLED_CALL).await;
+            if was_stalled && self.0.node.fitness.borrow().disk == STALLED {
+                let members = self.members();
+                if 2 * members.iter().filter(|member| member.alive).count() > members.len() {
+                    return error!(Unavailable, "the disk of node {} has stalled", self.me().addr);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Testing that this node's disk still takes a write, syncs it, and gives it back.
+
+use std::{
+    io::{
+        self,
+        ErrorKind::{NotFound, QuotaExceeded, StorageFull},
+    },
+    pin::pin,
+    sync::Arc,
+};
+
+use halocline_platform::{Access, Disk};
+use tokio::time::{sleep, timeout};
+
+use super::LocalNode;
+use crate::{Trouble, files, timeouts};
+
+const PROBE: &str = "probe";
+const CONTENTS: &[u8] = b"A node writes this file again and again, to test its disk.\n";
+/// A write or a sync may fail now and then on a disk that is still of use.
+const FAILURES_IN_A_ROW: u32 = 3;
+
+impl LocalNode {
+    pub(super) async fn check_disk_periodically(self: Arc<Self>) {
+        let mut failures = 0;
+        loop {
+            let result = self.check_disk_or_stall().await;
+            failures = if result.is_ok() { 0 } else { failures + 1 };
+            if let (Err(cause), FAILURES_IN_A_ROW) = (&result, failures) {
+                tracing::warn!("this node's disk has failed its test: {cause}");
+            }
+            let trouble = (failures >= FAILURES_IN_A_ROW).then_some(Trouble::DiskFails);
+            self.note_fitness(|fitness| fitness.disk = trouble);
+            let period = timeouts::self_check(self.link.nodes());
+            sleep(if result.is_ok() { period } else { timeouts::FASTEST_HEARTBEAT }).await;
+        }
+    }
+
+    /// The wait is counted in ticks, so that a pause of the whole process is not taken for a stall.
+    async fn check_disk_or_stall(&self) -> io::Result<()> {
+        let mut check = pin!(self.check_disk());
+        for _ in 0..timeouts::ms(timeouts::DISK_STALL) / timeouts::ms(timeouts::TICK) {
+            if let Ok(result) = timeout(timeouts::TICK, &mut check).await {
+                return result;
+            }
+        }
+        self.note_fitness(|fitness| fitness.disk = Some(Trouble::DiskStalled));
+        check.await
+    }
+
+    /// Tests the disk once. A full disk passes, since it still gives what it has.
+    pub async fn check_disk(&self) -> io::Result<()> {
+        let disk = self.link.platform.disk.clone();
+        match self.link.platform.workers.io(move || probe(&*disk)).await {
+            Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn probe(disk: &dyn Disk) -> io::Result<()> {
+    // Either file shows that the folder has not been emptied, or another mounted in its place.
+    if !disk.list(files::FOLDER)?.iter().any(|name| name == PROBE || name == "identity") {
+        return Err(io::Error::new(NotFound, "the node's files have gone from its folder"));
+    }
+    let file = files::open(disk, PROBE)?;
+    file.write_at(CONTENTS, 0)?;
+    file.sync()?;
+    let file = disk.open(&format!("{}/{PROBE}", files::FOLDER), Access::Read)?;
+    let mut found = [0; CONTENTS.len()];
+    file.evict()?;
+    file.read_at(&mut found, 0)?;
+    if found == CONTENTS { Ok(()) } else { Err(io::Error::other("it did not keep a write")) }
+}
