@@ -89,9 +89,15 @@ pub const FAILED_TO_FILL: Duration = seconds(20);
 /// How far a voter's log may lag before the voter is no longer counted on.
 pub const VOTER_LAG: Duration = seconds(3);
 
-/// How often a node tests its disk, and whether it can be called.
-pub fn self_check(nodes: usize) -> Duration {
+/// How often a node tests its disk.
+pub fn disk_check(nodes: usize) -> Duration {
     seconds(2).max(2 * heartbeat_interval(nodes))
+}
+
+/// The longest between a node's tests of whether it can be called. The voters answer about a dozen
+/// a second in all.
+pub fn call_check(nodes: usize) -> Duration {
+    seconds(2).max(millis(100 * nodes as u64))
 }
 
 /// How long a voter tries to call a node that has asked for it.

@@ -44,8 +44,10 @@ impl LocalNode {
             // If no voter answers, nothing has been learnt.
             let is_callable = self.is_callable(before).await.or(before).unwrap_or(true);
             self.note_fitness(|fitness| fitness.is_callable = Some(is_callable));
-            let period = timeouts::self_check(self.link.nodes());
-            sleep(if is_callable { period } else { period / 4 }).await;
+            // A random pause spreads out the tests of nodes that started together.
+            let (nodes, draw) = (self.link.nodes(), self.link.platform.host.random() % 1000);
+            let pause = timeouts::call_check(nodes) * (1000 + draw as u32) / 2000;
+            sleep(if is_callable { pause } else { timeouts::heartbeat_interval(nodes) }).await;
         }
     }
 

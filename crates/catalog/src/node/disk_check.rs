@@ -31,7 +31,7 @@ impl LocalNode {
             }
             let trouble = (failures >= FAILURES_IN_A_ROW).then_some(Trouble::DiskFails);
             self.note_fitness(|fitness| fitness.disk = trouble);
-            let period = timeouts::self_check(self.link.nodes());
+            let period = timeouts::disk_check(self.link.nodes());
             sleep(if result.is_ok() { period } else { timeouts::FASTEST_HEARTBEAT }).await;
         }
     }
