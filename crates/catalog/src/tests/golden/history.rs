@@ -197,6 +197,7 @@ impl History {
             Step::Review(set),
             Step::Refill { set, to: eight },
             Step::Grown(eight),
+            Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });
         self.run(change::ChangeReplicas(vec![Step::Move {
