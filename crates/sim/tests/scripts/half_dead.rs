@@ -252,7 +252,8 @@ fn a_voter_whose_disk_is_full_loses_its_seat() {
         let capacity = Some(drive.files().iter().map(|(_, size)| size).sum());
         drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
         let pieces = Vec::from_iter((0..12).map(|piece| vec![piece; 256 << 10].into()));
-        let put = cluster.ask(0, async |engine| engine.catalog().put_labels(pieces, &[]).await);
+        let put =
+            cluster.ask(0, async |engine| engine.catalog().put_labels("ann", pieces, &[]).await);
         put.await.unwrap();
         cluster.sleep(5 * SECOND).await;
         for _ in 0..16 {
