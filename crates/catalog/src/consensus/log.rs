@@ -165,6 +165,16 @@ impl Log {
         self.write_durably(Vec::new(), bytes).await
     }
 
+    /// Writes the file afresh from memory, if the disk has room for that.
+    pub async fn rewrite(&self) -> io::Result<()> {
+        let place = self.writes.reserve().await.map_err(stopped)?;
+        // The lock is held until the write is queued, so that no later record can precede it.
+        let contents = self.contents.lock();
+        let (compacted, done) = (Some(contents.records()), Box::new(drop));
+        place.send(Write { records: Vec::new(), compacted, room: 0, done });
+        Ok(())
+    }
+
     fn record(&self, records: impl IntoIterator<Item = Record>) -> Vec<Bytes> {
         let mut contents = self.contents.lock();
         let apply = |record| {

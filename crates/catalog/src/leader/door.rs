@@ -10,7 +10,7 @@ use halocline_core::{Error, ErrorKind, ensure, error};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::service::Service;
@@ -43,6 +43,8 @@ pub(super) struct Door {
     credit: tokio::sync::Mutex<Credit>,
     /// The last census, and until when it will do.
     census: Mutex<(Census, Instant)>,
+    /// Whether the last small change found most voters without room.
+    pub is_shut: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,7 @@ impl Default for Door {
             in_flight: Semaphore::new(ENTRY_BYTES as usize),
             credit: Default::default(),
             census: Mutex::new((Census::default(), Instant::now())),
+            is_shut: Mutex::default(),
         }
     }
 }
@@ -93,6 +96,16 @@ impl Service {
         Ok(Some(turn))
     }
 
+    /// Keeps asking voters that had no room, so that the cluster is ready again once they have.
+    pub async fn watch_for_room(&self) {
+        loop {
+            sleep(timeouts::LOG_MAINTENANCE).await;
+            if *self.door.is_shut.lock() {
+                self.take_room(FRAME_BYTES, false).await.ok();
+            }
+        }
+    }
+
     fn count_growth(&self, change: &Change, user: &User, bytes: u64) -> Result<(), Error> {
         let state = &self.voter.metadata().state;
         if matches!(change, Change::Submit(_)) {
@@ -117,6 +130,9 @@ impl Service {
             if room.is_ok() {
                 *credit = Credit { bytes: bytes + SPARE_BYTES, overdrawn: 0 };
             }
+        }
+        if bytes <= SPARE_BYTES {
+            *self.door.is_shut.lock() = matches!(room, Err(Refusal::Final(_)));
         }
         match room {
             Ok(()) => credit.bytes -= bytes,
