@@ -16,7 +16,8 @@ pub(super) struct MeasuredDisks {
 
 impl Service {
     pub fn is_ready(&self, metadata: &Metadata) -> bool {
-        let open = self.is_established(metadata) && self.check_room(metadata).is_ok();
+        let has_room = self.check_room(metadata).is_ok() && !*self.door.is_shut.lock();
+        let open = self.is_established(metadata) && has_room;
         let liveness = self.liveness.lock();
         let mut live = metadata.state.active_nodes().filter_map(|(id, _)| liveness.live(id));
         open && live.nth(self.link.config.copies as usize - 1).is_some()

@@ -86,6 +86,6 @@ impl Leadership {
         let service = Arc::new(Service::new(link.clone(), voter, members.silent()));
         *self.service.lock() = Some(service.clone());
         link.follow(Leader { term, peer: link.me.clone() });
-        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.step_down_when_unfit());
+        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.watch_for_room(), service.step_down_when_unfit());
     }
 }
