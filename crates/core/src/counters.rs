@@ -118,6 +118,8 @@ counters! {
     JobsCancelled = "cancelled", Sum, Never;
     /// Milliseconds from submission to end, over all those jobs.
     JobMillis = "job_ms", Sum, Never;
+    /// The part of the bytes read that served only to check earlier work before it was shared.
+    BytesChecked = "bytes_checked", Sum, IfCounted;
 }
 
 /// An amount for each [`Counter`]. One that was never counted is zero.

@@ -46,6 +46,8 @@ pub const SLOW_TASK: Duration = seconds(3);
 pub const SLOW_IMPORT: Duration = seconds(300);
 /// For a witness that reads one box of an import's files.
 pub const SLOW_IMPORT_WITNESS: Duration = seconds(30);
+/// For a total that an identical job is making on the same node. After that it is made twice.
+pub const SHARED_TOTAL: Duration = seconds(30);
 /// A call that a live peer leaves unanswered is sent again after this long, and then at doubling intervals.
 pub const RESEND_AFTER: Duration = seconds(4);
 /// How long a reply that cannot leave may hold memory. Its reader has probably stalled.

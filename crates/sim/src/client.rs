@@ -53,11 +53,6 @@ impl<'a> Client<'a> {
         self.ledger.borrow_mut().disk_was_full = true;
     }
 
-    /// From now on a job that links kept stages unread may fail on a damaged tile.
-    pub fn expect_rotted_work(&self) {
-        self.ledger.borrow_mut().kept_work_has_rotted = true;
-    }
-
     /// From now on every job may reuse earlier work. Otherwise one in four may not.
     pub fn always_reuse(&self) {
         self.always_reuses.set(true);

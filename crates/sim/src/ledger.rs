@@ -8,7 +8,7 @@ use std::{
     rc::Rc,
 };
 
-use halocline_catalog::{Job, JobState, Submission, Version};
+use halocline_catalog::{Job, JobState, Version};
 use halocline_core::{Error, ErrorKind, JobId};
 use halocline_reference::Array;
 
@@ -51,8 +51,6 @@ pub struct Ledger {
     pub disk_was_full: bool,
     /// The node that miscalculates, if one does.
     pub flawed: Option<usize>,
-    /// Whether work that was kept for reuse has rotted, perhaps on all its replicas.
-    pub kept_work_has_rotted: bool,
     /// The nodes that may have lost files since repair last finished.
     pub harmed: BTreeSet<usize>,
     /// When repair last finished.
@@ -108,14 +106,6 @@ impl Ledger {
     /// Whether every job is known to have ended.
     pub fn is_idle(&self) -> bool {
         self.requests.values().all(|asked| asked.end.is_some() || asked.was_refused)
-    }
-
-    /// A job on an edited version links its earlier stages unread, so a later stage may find that
-    /// they have no sound copy. It must then fail, and commit nothing.
-    fn may_have_met_rot(&self, job: &Job) -> bool {
-        let Submission { reuse, program, input, .. } = &job.submission;
-        let links_unread = *reuse && program.stages.len() > 1 && input.reads_edited_version();
-        self.kept_work_has_rotted && links_unread
     }
 
     pub fn fault_begins(&mut self, node: usize) {
@@ -259,12 +249,6 @@ impl Ledger {
                     ErrorKind::Full => self.disk_was_full,
                     ErrorKind::Corrupt if error.message.contains("no majority settled it") => {
                         self.may_have_lacked_a_majority(request)
-                    }
-                    ErrorKind::Corrupt => {
-                        // A rotted tile fails either to decode, or the checksum of its cells.
-                        let signs = ["is malformed", "failed its checksum"];
-                        signs.iter().any(|sign| error.message.contains(sign))
-                            && self.may_have_met_rot(job)
                     }
                     _ => false,
                 };

@@ -16,8 +16,14 @@ use crate::{Client, Cluster, Setup, Summary, audit, nemesis::Nemesis, watch_copi
 
 /// What a node may get wrong, by the names that the engine gives to `Host::computed`. A reduction's
 /// results are made from totals and sums, and rounding could hide an error in those.
-const FLAWS: [&[&str]; 5] =
-    [&["cells"], &["total", "results"], &["sum", "results"], &["halo"], &["import"]];
+const FLAWS: [&[&str]; 6] = [
+    &["cells"],
+    &["total", "results"],
+    &["sum", "results"],
+    &["halo"],
+    &["import"],
+    &["held total", "held halo", "held import"],
+];
 
 /// Makes a machine change the first byte of these kinds of value, each with this `chance`.
 pub fn miscalculate(machine: &Machine, kinds: Vec<&'static str>, chance: f64, rng: Rng) {
@@ -43,19 +49,15 @@ pub async fn suspects(client: &Client<'_>) -> BTreeMap<usize, Sanction> {
 
 /// As [`run`](crate::run), with a node that miscalculates. No other node may be blamed.
 ///
-/// Only a brick's own cells are wrong just now and then. The other kinds are sampled in a large
-/// stage, which is sure to catch them only if they are always wrong.
+/// In half the runs it errs always, and in the others only now and then.
 pub fn run_flawed(seed: u64) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let cluster = Cluster::new(Setup::draw(&mut rng));
     let client = Client::new(&cluster, rng.fork());
     let (flawed, choice) = (rng.usize(..cluster.machines.len()), rng.u8(1..1 << FLAWS.len()));
     let chosen = FLAWS.iter().enumerate().filter(|(place, _)| choice >> place & 1 == 1);
-    let mut kinds: Vec<_> = chosen.flat_map(|(_, kinds)| kinds.iter().copied()).collect();
-    let mut chance = 1.0;
-    if rng.u8(..4) == 0 {
-        (kinds, chance) = (vec!["cells"], rng.f64().powi(3));
-    }
+    let kinds: Vec<_> = chosen.flat_map(|(_, kinds)| kinds.iter().copied()).collect();
+    let chance = if rng.bool() { 1.0 } else { rng.f64().powi(3) };
     info!(flawed, ?kinds, chance, "miscalculate");
     miscalculate(&cluster.machines[flawed], kinds, chance, rng.fork());
     client.ledger.borrow_mut().flawed = Some(flawed);

@@ -32,7 +32,6 @@ pub async fn rot_kept_work(client: &Client<'_>, rng: &mut Rng) {
                 let offset = rng.u64(..size) >> rng.u8(..12);
                 info!(node = machine.addr(), path, offset, "rot in kept work");
                 machine.drive().flip_bit(&path, offset).expect("the file was just listed");
-                ledger.borrow_mut().kept_work_has_rotted = true;
             }
         }
     }

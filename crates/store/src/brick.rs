@@ -1,10 +1,6 @@
 //! Reading a brick, from its own file and its layers.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use halocline_core::{
     Counter, DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure,
@@ -164,13 +160,6 @@ impl Brick {
     /// As [`Brick::tiles`], for those that are in its own file and not in a layer.
     pub fn own_tiles(&self) -> Vec<Vec<u64>> {
         self.tiles_where(|extent| extent.file == 0)
-    }
-
-    /// As [`Brick::tiles`], leaving out those whose very bytes on disk are another brick's too.
-    pub fn tiles_not_shared_with(&self, other: &Self) -> Vec<Vec<u64>> {
-        let place = |brick: &Self, it: &Extent| (brick.parts[it.file].stat.id, it.bytes.start);
-        let theirs: BTreeSet<_> = other.index.extents.iter().map(|it| place(other, it)).collect();
-        self.tiles_where(|extent| !theirs.contains(&place(self, extent)))
     }
 
     fn tiles_where(&self, is_wanted: impl Fn(&Extent) -> bool) -> Vec<Vec<u64>> {

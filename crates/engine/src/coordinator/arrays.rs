@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use halocline_catalog::{Catalog, Input, Job, Located, Source, Submission};
-use halocline_core::{Digest, NodeId, Op, Peer, Placement, Program, Result, StageId, Stored};
+use halocline_core::{NodeId, Op, Peer, Placement, Program, Result, StageId, Stored};
 
 use super::tally::Finished;
 use crate::{
     local::{insist, user_number},
-    wire::{Base, Kept, Policy, ReuseCheck, Spec},
+    wire::{Base, Kept, Policy, SourceShard, Spec},
 };
 
-/// The hashes of the manifests that one node has, by array and shard.
-pub type Manifests = BTreeMap<(Stored, u32), Digest>;
+/// What one node is to read, by array and shard.
+pub type Manifests = BTreeMap<(Stored, u32), SourceShard>;
 
 /// What the workers are told when a stage starts.
 pub struct StageSetup {
@@ -75,7 +75,6 @@ impl Arrays {
         catalog: &Catalog,
         job: &Job,
         stage_index: u32,
-        earlier_has_unchecked: bool,
     ) -> Result<StageSetup> {
         let (submission, index) = (&job.submission, stage_index as usize);
         let stage = submission.program.stages[index].clone();
@@ -112,13 +111,12 @@ impl Arrays {
         let shards = layout.shards(&stage.extent()).into_iter();
         let placement: Placement = shards.map(|it| (it, replicas_of(&placements, it))).collect();
 
-        let nodes = placement.nodes().len();
+        let manifests = self.manifests_by_node(&reads, &placement);
         let spec = Spec {
             user: user_number(&submission.user),
             reuse: submission.reuse,
             epoch: job.scrutiny.epoch,
-            policy: Policy::new(&job.scrutiny, &stage, &layout, nodes, earlier_has_unchecked),
-            reuse_check: ReuseCheck::of(submission, index),
+            policy: Policy::new(&job.scrutiny),
             lineage: submission.lineage(stage_index),
             reads: reads.iter().map(|array| (*array, self.0[array].cells)).collect(),
             stage,
@@ -127,17 +125,29 @@ impl Arrays {
             base,
             placement,
         };
-        Ok(StageSetup { spec, manifests: self.manifests_by_node(&reads) })
+        Ok(StageSetup { spec, manifests })
     }
 
-    fn manifests_by_node(&self, arrays: &BTreeSet<Stored>) -> BTreeMap<NodeId, Manifests> {
+    /// A worker that was passed over in an earlier stage is told who has that stage's shard. It
+    /// could not vote in this one otherwise.
+    fn manifests_by_node(
+        &self,
+        arrays: &BTreeSet<Stored>,
+        workers: &Placement,
+    ) -> BTreeMap<NodeId, Manifests> {
         let mut by_node = BTreeMap::<NodeId, Manifests>::new();
         for array in arrays {
             let located = &self.0[array].located;
             for (&shard, &manifest) in &located.manifests {
-                for replica in located.placement.replicas(shard) {
-                    by_node.entry(replica.id).or_default().insert((*array, shard), manifest);
+                let holders = located.placement.replicas(shard);
+                let mut tell = |node: &Peer, lenders| {
+                    let source = SourceShard { manifest, lenders };
+                    by_node.entry(node.id).or_default().insert((*array, shard), source);
+                };
+                if matches!(array, Stored::Stage(_)) {
+                    workers.replicas(shard).iter().for_each(|it| tell(it, holders.clone()));
                 }
+                holders.iter().for_each(|holder| tell(holder, Vec::new()));
             }
         }
         by_node

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     local::{LocalNode, insist, user_number},
     timeouts,
-    wire::{Coverage, Policy, RunId},
+    wire::{Policy, RunId},
 };
 
 /// A job whose fence has reached this is not passed on to another coordinator again.
@@ -56,8 +56,6 @@ pub struct JobDriver {
     participants: Participants,
     observers: Observers,
     costs: Costs,
-    /// Whether some stage so far has checked only a sample of what its nodes computed alone.
-    has_unchecked: bool,
 }
 
 impl JobDriver {
@@ -72,7 +70,6 @@ impl JobDriver {
             participants: Participants::default(),
             observers,
             costs: Costs::new(Account::new(share)),
-            has_unchecked: false,
         }
     }
 
@@ -104,24 +101,27 @@ impl JobDriver {
     async fn try_stage(&mut self, index: u32) -> ControlFlow<Ending, u32> {
         let stage = StageId { job: self.job.id, index };
         let run = RunId { stage, attempt: self.job.scrutiny.attempt };
-        let setup = self.arrays.setup(self.catalog(), &self.job, index, self.has_unchecked).await;
+        let setup = self.arrays.setup(self.catalog(), &self.job, index).await;
         let setup = match setup {
             Ok(setup) => setup,
             Err(error) => return ControlFlow::Break(self.fail(error, None).await),
         };
         let policy = setup.spec.policy.clone();
-        self.has_unchecked = policy.has_unchecked;
         let outcome = self.drive(run, setup).await;
         if let Some(dispute) = dispute_of(run, &policy, &outcome) {
             self.report(dispute).await?;
         }
         match outcome.result {
             Ok(shards) if index < self.last_stage() => {
+                self.participants.forget_cut_off();
                 self.arrays.add_stage(&self.job.submission, stage, shards);
                 ControlFlow::Continue(index + 1)
             }
             Ok(shards) => self.commit(&shards).await.map_continue(|()| index),
             Err(Halt::Stuck { error, unfinished }) => {
+                if error.is_retryable() && self.participants.find_cut_off(&self.local, run).await {
+                    return ControlFlow::Continue(index);
+                }
                 let job = &self.job.submission;
                 let stage = &job.program.stages[index as usize];
                 let bricks = unfinished.bricks(job.layout_of(index as usize), &stage.output);
@@ -134,8 +134,12 @@ impl JobDriver {
     }
 
     async fn drive(&mut self, run: RunId, setup: StageSetup) -> StageOutcome {
-        let plans =
-            shards::plan(&setup.spec, self.catalog().copies(), self.initial.uploaded.as_ref());
+        let plans = shards::plan(
+            &setup.spec,
+            self.catalog().copies(),
+            self.participants.cut_off(),
+            self.initial.uploaded.as_ref(),
+        );
         let Self { local, job, participants, observers, costs, .. } = self;
         StageDriver::new(local, job, participants, observers, costs).run(run, setup, plans).await
     }
@@ -281,7 +285,7 @@ fn dispute_of(run: RunId, policy: &Policy, outcome: &StageOutcome) -> Option<Dis
     match &outcome.result {
         Err(Halt::Tied(what)) => Some(policy.tie(run, outvoted, what.clone())),
         _ if outvoted.is_empty() => None,
-        _ if outcome.has_dissent_over_totals && policy.coverage != Coverage::Thorough => {
+        _ if outcome.has_dissent_over_totals && !policy.is_thorough => {
             Some(policy.tie(run, outvoted, what))
         }
         _ => Some(policy.dispute(run, outvoted, what)),

@@ -1,12 +1,22 @@
 //! What a job's driver remembers about its workers from one stage to the next.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use bytes::Bytes;
+use futures::future::join_all;
 use halocline_catalog::{Member, Receipt};
 use halocline_core::{NodeId, Peer};
 
 use super::tally::Tally;
-use crate::{local::LocalNode, timeouts};
+use crate::{
+    crosscheck::{CONFIRMATIONS, go_betweens},
+    local::LocalNode,
+    timeouts,
+    wire::{Assignment, Forward, Heard, RunId},
+};
 
 #[derive(Default)]
 pub struct Participants {
@@ -14,6 +24,8 @@ pub struct Participants {
     assigned: BTreeSet<Peer>,
     /// Those that were not answering while the last stage stood still. Some may have come back since.
     absent: BTreeSet<NodeId>,
+    /// Those of them that other nodes could not reach either, since a stage last finished.
+    cut_off: BTreeSet<NodeId>,
     /// The incarnations whose receipts the catalog has refused. A node that cannot reach the catalog
     /// may not know that its own has ended.
     refused: BTreeSet<(NodeId, u64)>,
@@ -46,6 +58,41 @@ impl Participants {
         let ids = self.assigned.iter().map(|peer| peer.id);
         self.absent = ids.filter(|&id| tally.has_been_absent(id)).collect();
         self.tasks_given = tally.tasks_given();
+    }
+
+    pub fn cut_off(&self) -> &BTreeSet<NodeId> {
+        &self.cut_off
+    }
+
+    pub fn forget_cut_off(&mut self) {
+        self.cut_off.clear();
+    }
+
+    /// Has go-betweens try the absent workers that the catalog still hears, as it does a node with a
+    /// single link left. True if that shows any more of them to be cut off.
+    pub async fn find_cut_off(&mut self, local: &LocalNode, run: RunId) -> bool {
+        let is_in_doubt = |Peer { id, .. }: &&Peer| {
+            self.absent.contains(id) && !self.cut_off.contains(id) && local.catalog.hears(*id)
+        };
+        let doubted: Vec<_> = self.assigned.iter().filter(is_in_doubt).cloned().collect();
+        if doubted.is_empty() {
+            return false;
+        }
+        let (tasks, hold) = (BTreeMap::new(), Duration::ZERO);
+        let nothing = Assignment { run, setup: None, tasks, seen: None, hold, is_watched: false };
+        let assignments = doubted.iter().map(|peer| (peer.clone(), nothing.clone())).collect();
+        let call = Forward { spec: Bytes::new(), assignments, max_silence: timeouts::CALL_SILENCE };
+        let go_betweens = go_betweens(&local.catalog, &doubted);
+        let answers =
+            join_all(go_betweens.iter().map(|it| local.peers.call(it, &call, None))).await;
+        let known = self.cut_off.len();
+        for (place, peer) in doubted.iter().enumerate() {
+            let heard = answers.iter().flatten().filter_map(|(heard, _)| heard.get(place));
+            if heard.filter(|it| matches!(it, Heard::Down)).count() >= CONFIRMATIONS {
+                self.cut_off.insert(peer.id);
+            }
+        }
+        self.cut_off.len() > known
     }
 
     /// Whether this node may be the one that is cut off: some worker is silent to it, and no other

@@ -1,8 +1,8 @@
 //! Deciding who computes each shard of a stage, which is a separate matter from who stores it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Op, Peer, ReplicaSet};
+use halocline_core::{NodeId, Op, Peer, ReplicaSet};
 use halocline_store::Manifest;
 
 use crate::wire::{ShardTask, Spec};
@@ -14,6 +14,8 @@ pub struct ShardPlan {
     pub replicas: ReplicaSet,
     /// The nodes that are given the task at the start. Any other node gets the shard as a copy.
     pub makers: Vec<Peer>,
+    /// The nodes that several others have failed to reach. While they are down, they owe no vote.
+    pub cut_off: BTreeSet<NodeId>,
     pub task: ShardTask,
 }
 
@@ -24,6 +26,7 @@ pub struct ShardPlan {
 pub fn plan(
     spec: &Spec,
     copies: u32,
+    cut_off: &BTreeSet<NodeId>,
     uploaded: Option<&BTreeMap<u32, Manifest>>,
 ) -> Vec<ShardPlan> {
     let plan = |index: u32| {
@@ -33,7 +36,13 @@ pub fn plan(
             (_, None) => ShardTask::Generate,
         };
         let replicas = spec.placement.replica_set(index, copies);
-        ShardPlan { index, makers: replicas.members().to_vec(), replicas, task }
+        ShardPlan {
+            index,
+            makers: replicas.members().to_vec(),
+            replicas,
+            cut_off: cut_off.clone(),
+            task,
+        }
     };
     spec.layout.shards(&spec.stage.output).into_iter().map(plan).collect()
 }

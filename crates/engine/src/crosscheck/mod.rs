@@ -5,28 +5,23 @@
 //! replicas use it. So before a node gives out such a value, it asks a *witness* to compute the same
 //! [`Subject`]. If their hashes differ it asks a second witness, and the majority wins ([`vote`]).
 //!
-//! A pass over a brick is too dear to repeat every time. In a large stage a node has each pass
-//! checked until a few of that kind have proved right, and after that a random sample. A node that
-//! is always wrong therefore gives out nothing, and one that is sometimes wrong is caught in time.
+//! Every such value is checked, except the totals that the stage's balance confirms. Its hash is
+//! taken as it is made and stays with it, so a value that changes after the vote is noticed too.
 
 mod reach;
 pub mod vote;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::future::try_join;
+use futures::{FutureExt, future::try_join};
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
-use halocline_platform::{Account, Host};
-use parking_lot::Mutex;
-pub use reach::forward_question;
+use halocline_platform::Account;
+pub use reach::{CONFIRMATIONS, forward_question, go_betweens};
 use reach::{Panel, Vote};
 use tokio::time::sleep;
 use vote::{Ballot, Decision};
@@ -34,13 +29,8 @@ use vote::{Ballot, Decision};
 use crate::{
     local::Peers,
     timeouts,
-    wire::{Coverage, GetOpinion, Policy, RunId, Subject},
+    wire::{GetOpinion, Policy, RunId, Subject},
 };
-
-/// The passes of one kind that must prove right before a node only samples them.
-const PROVEN_AFTER: u32 = 2;
-/// After that, one pass in this many is checked.
-const SAMPLE_ONE_IN: u64 = 32;
 
 /// Why a node computes something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,21 +41,9 @@ pub enum Role {
     Witness,
 }
 
-/// What it takes to compute a subject again, which decides how often that is done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cost {
-    /// Arithmetic on a few totals. It is always checked.
-    Slight,
-    /// A pass over a brick, or over part of a file.
-    Pass,
-    /// A pass for a total that the stage's balance confirms.
-    ConfirmedPass,
-}
-
 /// A value that this node is about to give out, and who could check it.
 pub struct Claim {
     pub subject: Subject,
-    pub cost: Cost,
     /// Whether it may be made from totals that only the balance checks. Two nodes can then differ
     /// because one was given a wrong total, so losing the vote does not show a node to be wrong.
     pub rests_on_balance: bool,
@@ -81,10 +59,7 @@ pub struct CrossCheck {
     policy: Policy,
     catalog: Catalog,
     peers: Peers,
-    host: Arc<dyn Host>,
     account: Account,
-    /// How many passes have proved right, by [`Subject::kind`].
-    proven: Mutex<BTreeMap<(usize, bool), u32>>,
     /// Whether this node is set aside, or has lost a vote in this run.
     is_barred: AtomicBool,
 }
@@ -95,11 +70,10 @@ impl CrossCheck {
         policy: Policy,
         catalog: Catalog,
         peers: Peers,
-        host: Arc<dyn Host>,
         account: Account,
     ) -> Self {
         let is_barred = (policy.suspects.get(&catalog.me().id) == Some(&Sanction::SetAside)).into();
-        Self { run, policy, catalog, peers, host, account, proven: Mutex::default(), is_barred }
+        Self { run, policy, catalog, peers, account, is_barred }
     }
 
     /// Whether this node is under suspicion.
@@ -107,14 +81,9 @@ impl CrossCheck {
         self.policy.suspects.contains_key(&self.catalog.me().id)
     }
 
-    /// Whether every subject of this cost is checked.
-    pub fn always_checks(&self, cost: Cost) -> bool {
-        self.is_suspect()
-            || match cost {
-                Cost::Slight => true,
-                Cost::Pass => self.policy.coverage != Coverage::Sample,
-                Cost::ConfirmedPass => self.policy.coverage == Coverage::Thorough,
-            }
+    /// Whether this node may give out a total with no witness, if the balance will confirm it.
+    pub fn trusts_balance(&self) -> bool {
+        !self.policy.is_thorough && !self.is_suspect()
     }
 
     /// Fails if this node may not compute for others. Whoever asked then turns to another replica.
@@ -124,7 +93,7 @@ impl CrossCheck {
         Ok(())
     }
 
-    /// Gives the value that `own` computes, once any check that is due has passed.
+    /// Gives the value that `own` computes, once a vote has confirmed its hash.
     ///
     /// `own` must give back its memory and its turn when it ends, since a witness may need them.
     pub async fn check<T>(
@@ -139,17 +108,23 @@ impl CrossCheck {
         }
         self.admit()?;
         let mut panel = self.panel(&claim);
-        let (value, first_vote) = if self.always_checks(claim.cost) {
-            try_join(own, panel.next_vote()).await?
-        } else {
-            // The draw comes last, because passes queue long before the first of them is proven.
-            let value = own.await?;
-            if !self.is_drawn(&claim) {
-                return self.admit().map(|()| value);
-            }
-            (value, panel.next_vote().await?)
-        };
-        self.hold_vote(&claim, panel, hash(&value), first_vote).await.map(|()| value)
+        // This node's own failure is the better message, so a witness's must not cut it short.
+        let (value, first_vote) = try_join(own, panel.next_vote().map(Ok)).await?;
+        self.hold_vote(&claim, panel, hash(&value), first_vote?).await.map(|()| value)
+    }
+
+    /// Fails unless a value that this node is giving out still has the hash that it was made with.
+    /// If it has not, this node's memory is at fault, and it names itself.
+    pub async fn ensure_intact(&self, is_intact: bool, what: &str) -> Result<()> {
+        if is_intact {
+            return Ok(());
+        }
+        let me = self.catalog.me();
+        let what = format!("{what} changed in the memory of node {}", me.addr);
+        if self.catalog.copies() > 1 && !self.is_barred.swap(true, Relaxed) {
+            self.report(self.policy.dispute(self.run, [me.id].into(), what.clone())).await;
+        }
+        Err(error!(Unavailable, "{what}"))
     }
 
     fn panel(&self, claim: &Claim) -> Panel<'_> {
@@ -164,12 +139,6 @@ impl CrossCheck {
             witnesses,
             max_wait: claim.max_wait,
         }
-    }
-
-    fn is_drawn(&self, claim: &Claim) -> bool {
-        let proven = self.proven.lock().get(&claim.subject.kind()).copied().unwrap_or(0);
-        claim.cost == Cost::Pass
-            && (proven < PROVEN_AFTER || self.host.random().is_multiple_of(SAMPLE_ONE_IN))
     }
 
     /// Succeeds if this node's hash wins. `vote` is the first witness's.
@@ -200,12 +169,10 @@ impl CrossCheck {
         let has_won = decision == Decision::Agreed(own);
         if !has_won {
             self.is_barred.store(true, Relaxed);
-        } else if ballot.voters().count() > 1 && claim.cost == Cost::Pass {
-            *self.proven.lock().entry(claim.subject.kind()).or_default() += 1;
         }
         if !has_won || !outvoted.is_empty() {
             let what = format!("{} and another node differ on {}", me.addr, claim.subject);
-            let dispute = if claim.rests_on_balance && self.policy.coverage != Coverage::Thorough {
+            let dispute = if claim.rests_on_balance && !self.policy.is_thorough {
                 self.policy.tie(self.run, outvoted, what)
             } else {
                 self.policy.dispute(self.run, outvoted, what)

@@ -182,6 +182,14 @@ impl Peers {
         self.silence_on(Channel::Control, peer, long).await;
     }
 
+    /// As [`Self::silence`], but it ends at once if the peer has been silent this long already.
+    pub async fn silence_unless_known(&self, peer: &Peer, long: Duration) {
+        self.ping_if_due(Channel::Control, peer);
+        if !self.health.lock().is_silent_for(peer.id, long) {
+            self.silence(peer, long).await;
+        }
+    }
+
     async fn silence_on(&self, channel: Channel, peer: &Peer, long: Duration) {
         loop {
             sleep(self.scale(timeouts::PING_AFTER)).await;

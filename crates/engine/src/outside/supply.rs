@@ -25,7 +25,7 @@ use super::{
     spool::Spool,
 };
 use crate::{
-    crosscheck::{Claim, Cost, CrossCheck, Role},
+    crosscheck::{Claim, CrossCheck, Role},
     local::{Budget, LocalNode, pack_tile},
     timeouts,
     wire::{EncodedCells, Subject},
@@ -41,6 +41,14 @@ const SPOOL_BYTES: u64 = 64 << 30;
 const READERS: usize = 4;
 
 type Slot = Arc<OnceCell<Arc<Spool>>>;
+
+/// A box of cells, as it was read out of the files.
+struct Grain {
+    region: Region,
+    cells: Vec<u8>,
+    /// The hash that they had then.
+    hash: Digest,
+}
 
 /// An import, as one node sees it.
 pub struct Supply {
@@ -159,16 +167,17 @@ impl Supply {
     }
 
     /// The cells of a box of the files.
-    async fn read(&self, cells: &Region, reading: &Reading) -> Result<Vec<u8>> {
-        let mut values = reading(cells.minus(&self.origin)).await?;
-        self.local.platform.host.computed("import", &mut values);
-        Ok(values)
+    async fn read(&self, region: Region, reading: &Reading) -> Result<Grain> {
+        let mut cells = reading(region.minus(&self.origin)).await?;
+        self.local.platform.host.computed("import", &mut cells);
+        let hash = move || Grain { hash: tile::hash(&cells), region, cells };
+        Ok(self.local.workers().compute(self.account.share, hash).await)
     }
 
     /// Reads a grain for the replicas. Unpacking it is arithmetic that only this node does.
-    async fn read_checked(&self, grain: Region, reading: &Reading) -> Result<(Region, Vec<u8>)> {
+    async fn read_checked(&self, region: Region, reading: &Reading) -> Result<Grain> {
         let own = async {
-            self.read(&grain, reading).await.map_err(|mut cause| {
+            self.read(region.clone(), reading).await.map_err(|mut cause| {
                 // A damaged file is the user's to replace. `Corrupt` would blame the cluster's disks.
                 if cause.kind == ErrorKind::Corrupt {
                     cause.kind = ErrorKind::Invalid;
@@ -177,20 +186,20 @@ impl Supply {
             })
         };
         let claim = Claim {
-            subject: Subject::Imported(grain.clone()),
-            cost: Cost::Pass,
+            subject: Subject::Imported(region.clone()),
             rests_on_balance: false,
             witnesses: self.witnesses.clone(),
             max_wait: timeouts::SLOW_IMPORT_WITNESS,
         };
-        let cells = self.crosscheck.check(Role::Author, claim, own, |it| tile::hash(it)).await?;
-        Ok((grain, cells))
+        let mut grain = self.crosscheck.check(Role::Author, claim, own, |it| it.hash).await?;
+        self.local.platform.host.computed("held import", &mut grain.cells);
+        Ok(grain)
     }
 
     /// The hash of a box of the files, for a node that has read it too.
     pub async fn hash_of(&self, cells: Region) -> Result<Digest> {
         let _memory = self.local.memory.witness_inputs[0].reserve(self.bytes(&cells)).await;
-        Ok(tile::hash(&self.read(&cells, &self.intake.reading(Arc::default())).await?))
+        Ok(self.read(cells, &self.intake.reading(Arc::default())).await?.hash)
     }
 
     async fn spool_load(&self, load: &Load, reading: &Reading, spool: &Arc<Spool>) -> Result<()> {
@@ -208,12 +217,18 @@ impl Supply {
             let packing =
                 workers.compute(self.account.share, move || pack(tiles, &grains, dtype, compress));
             async move {
-                let encoded_tiles = packing.await;
+                let (encoded_tiles, is_intact) = packing.await;
+                self.crosscheck.ensure_intact(is_intact, "a tile of a file").await?;
                 workers.io(move || spool.add(encoded_tiles)).await
             }
         };
         let steps = stream::iter(load.tiles().collect::<Vec<_>>()).chunks(STEP_TILES).map(step);
-        steps.buffer_unordered(self.local.workers().cores() + 1).try_collect().await
+        steps.buffer_unordered(self.local.workers().cores() + 1).try_collect::<()>().await?;
+
+        // Nobody gets a tile before this shows that all were cut from the cells which were checked.
+        let rehash = move || grains.iter().all(|grain| tile::hash(&grain.cells) == grain.hash);
+        let is_intact = self.local.workers().compute(self.account.share, rehash).await;
+        self.crosscheck.ensure_intact(is_intact, "the cells of a file").await
     }
 
     /// Drops the lots that were asked for longest ago. A replica that is down, or that has a brick
@@ -235,21 +250,28 @@ impl Supply {
     }
 }
 
-/// Cuts tiles out of the boxes that were read, and gives them their stored form.
+/// Cuts tiles out of the boxes that were read, and gives them their stored form. It also says
+/// whether a second cut of each has the hash that was stored with it.
 fn pack(
     tiles: Vec<(Vec<Packing>, Region)>,
-    grains: &[(Region, Vec<u8>)],
+    grains: &[Grain],
     dtype: DType,
     compress: bool,
-) -> Vec<(Region, EncodedCells)> {
+) -> (Vec<(Region, EncodedCells)>, bool) {
     let [mut buffer, mut scratch]: [Buffer; 2] = Default::default();
-    let pack = |(packings, tile): (Vec<Packing>, Region)| {
+    let cut = |tile: &Region, buffer: &mut Buffer| {
         let cells = buffer.reset(tile.cells() as usize * dtype.size());
-        for (grain, from) in grains {
-            copy_cells((grain, from), (&tile, cells), dtype.size());
+        for grain in grains {
+            copy_cells((&grain.region, &grain.cells), (tile, cells), dtype.size());
         }
-        let encoded_tile = pack_tile(dtype, (&tile, cells), (compress, &packings), &mut scratch);
+    };
+    let mut is_intact = true;
+    let pack = |(packings, tile): (Vec<Packing>, Region)| {
+        cut(&tile, &mut buffer);
+        let encoded_tile = pack_tile(dtype, (&tile, &buffer), (compress, &packings), &mut scratch);
+        cut(&tile, &mut scratch);
+        is_intact &= tile::hash(&scratch) == encoded_tile.hash;
         (tile, encoded_tile)
     };
-    tiles.into_iter().map(pack).collect()
+    (tiles.into_iter().map(pack).collect(), is_intact)
 }

@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, Subtree};
+use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, Subtree, ensure};
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
@@ -53,13 +53,13 @@ pub enum Subject {
 }
 
 impl Subject {
-    /// Subjects of one kind go through the same code: the formula's operator, and whether they are
-    /// made from one brick.
-    pub fn kind(&self) -> (usize, bool) {
+    /// The brick that it is made from, if a witness needs its own copy of one.
+    pub fn brick(&self) -> Option<BrickId> {
         match self {
-            Self::Partial { tree, term } => (tree.operator, matches!(term, Term::Brick(_))),
-            Self::Boundary { operator, .. } => (*operator, true),
-            Self::Imported(_) => (0, false),
+            Self::Partial { term: Term::Brick(brick), .. } | Self::Boundary { brick, .. } => {
+                Some(*brick)
+            }
+            Self::Partial { .. } | Self::Imported(_) => None,
         }
     }
 }
@@ -79,7 +79,7 @@ impl fmt::Display for Subject {
 #[derive(Serialize, Deserialize)]
 pub struct Opinion {
     pub witness: NodeId,
-    /// The hash of what it found. None if it could not compute that, as when its copy is damaged.
+    /// The hash of what it found. None if its copy of the source is damaged or missing.
     pub hash: Option<Digest>,
     pub counts: Counters,
 }
@@ -89,10 +89,30 @@ pub struct Opinion {
 pub struct Partial {
     /// One entry for each lane, which is a line of tiles along the axis.
     pub lanes: Vec<Bytes>,
+    /// The hash that the lanes had when they were made. Witnesses vote on it, and every node that
+    /// takes the partial holds the lanes against it.
+    pub hash: Digest,
     /// The sum of a hash of each brick's total in it, for the check in `worker/balance.rs`.
     pub proof: u128,
     /// The longest chain of requests that went into it, each waiting for the next.
     pub rounds: u64,
+}
+
+impl Partial {
+    /// Lanes that have just been made.
+    pub fn of(lanes: Vec<Bytes>) -> Self {
+        Self { hash: hash_lanes(&lanes), lanes, proof: 0, rounds: 0 }
+    }
+
+    /// Whether its lanes are still as they were made.
+    pub fn is_intact(&self) -> bool {
+        hash_lanes(&self.lanes) == self.hash
+    }
+}
+
+/// The hash of a total or a carry.
+pub fn hash_lanes(lanes: &[Bytes]) -> Digest {
+    Digest::of_value(&lanes.iter().map(|lane| tile::hash(lane)).collect::<Vec<_>>())
 }
 
 /// A partial, compressed for the network: its encoded lanes, and the length of each when decoded.
@@ -117,7 +137,9 @@ impl PackedPartial {
                 .map(|()| lane.into())
         };
         let lanes = self.0.lanes.iter().zip(self.1).map(unpack).collect::<Result<_>>()?;
-        Ok(Partial { lanes, ..self.0 })
+        let partial = Partial { lanes, ..self.0 };
+        ensure!(partial.is_intact(), Unavailable, "a total from another node failed its checksum");
+        Ok(partial)
     }
 }
 

@@ -1,9 +1,12 @@
 //! What a coordinator tells its workers about a stage, and what they report back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use halocline_catalog::{Job, Located, Stats, Submission, Version};
+use halocline_catalog::{Job, Located, Stats, Version};
 use halocline_core::{
     BrickId, Counters, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
 };
@@ -29,7 +32,6 @@ pub struct Spec {
     /// See [`halocline_catalog::Scrutiny::epoch`].
     pub epoch: u32,
     pub policy: Policy,
-    pub reuse_check: ReuseCheck,
     /// See [`halocline_catalog::Submission::lineage`].
     pub lineage: u64,
     pub stage: Stage,
@@ -62,8 +64,16 @@ pub struct Base {
 pub struct Setup {
     /// The [`Spec`], serialised once for all nodes.
     pub spec: Bytes,
-    /// The manifests of each of [`Spec::reads`], for the shards that this node keeps.
-    pub manifests: BTreeMap<(Stored, u32), Digest>,
+    /// The shards of each of [`Spec::reads`] that this node keeps or works on.
+    pub manifests: BTreeMap<(Stored, u32), SourceShard>,
+}
+
+/// A shard that a worker reads.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SourceShard {
+    pub manifest: Digest,
+    /// The nodes to copy it from. There are none if the worker is one of its holders.
+    pub lenders: Vec<Peer>,
 }
 
 /// The coordinator's fence, then a count. A higher number starts a failed task again.
@@ -109,6 +119,8 @@ pub struct Report {
     pub revision: u64,
     pub incarnation: u64,
     pub tasks: BTreeMap<u32, (AttemptNumber, TaskState)>,
+    /// The shards that it has failed to make because its copy of their source is damaged or missing.
+    pub lost_sources: BTreeSet<u32>,
     pub bricks_done: u64,
     pub counts: Counters,
     pub longest_wait: Duration,
@@ -134,31 +146,6 @@ pub enum Heard {
     /// A message was lost, and the node may well be alive.
     Nothing,
     Down,
-}
-
-/// Which of the tiles that a stage reuses are read and checked first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReuseCheck {
-    /// All of them.
-    EveryTile,
-    /// Those that no committed version has. The others are no less safe for having one more name.
-    UncommittedTiles,
-    /// None. The stage is not committed, and later stages check whatever they read of it.
-    NoTile,
-}
-
-impl ReuseCheck {
-    /// A job on an edited version must cost only what the edit changed, so it reads as little as
-    /// keeps unchecked work out of a commit. Any other job can afford to read everything.
-    pub fn of(job: &Submission, stage: usize) -> Self {
-        if !job.input.reads_edited_version() {
-            Self::EveryTile
-        } else if stage + 1 == job.program.stages.len() {
-            Self::UncommittedTiles
-        } else {
-            Self::NoTile
-        }
-    }
 }
 
 /// How far a running job has come.

@@ -6,6 +6,7 @@
 //!
 //! | Module | What it owns |
 //! |---|---|
+//! | [`opinions`] | This node's answers as a witness |
 //! | [`runs`], [`run`] | The stages under way on this node, and their tasks |
 //! | [`makers`] | How each kind of stage makes one brick, and whether it links, redoes or computes it |
 //! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
@@ -25,6 +26,7 @@ mod exchange;
 mod fixture;
 mod inputs;
 mod makers;
+mod opinions;
 mod plan;
 mod reuse;
 mod run;
@@ -35,7 +37,7 @@ use std::sync::Arc;
 
 use halocline_core::{Counters, Result, error};
 
-use self::{exchange::AnswerMemo, makers::Services, runs::Runs};
+use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
 use crate::{
     Outside,
     local::LocalNode,
@@ -52,6 +54,7 @@ use crate::{
 pub struct Worker {
     local: LocalNode,
     runs: Arc<Runs>,
+    opinions: Arc<Opinions>,
 }
 
 impl Worker {
@@ -69,7 +72,7 @@ impl Worker {
             replicator,
             outside,
         };
-        Self { local, runs: Arc::new(Runs::new(services)) }
+        Self { local, runs: Arc::new(Runs::new(services)), opinions: Arc::new(Opinions::new()) }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -126,12 +129,8 @@ impl Worker {
     /// Acts as a witness: computes again what another node is about to give out.
     pub(crate) async fn serve_opinion(&self, call: GetOpinion) -> Result<Opinion> {
         let run = self.runs.wait_for(call.run).await?;
-        let hash = run.until_stopped(run.maker().witness(call.subject)).await;
+        let hash = self.opinions.hash(run.clone(), call).await?;
         self.local.platform.host.reached("opinion.before_send");
-        Ok(Opinion {
-            witness: self.local.me().id,
-            hash: hash.and_then(Result::ok),
-            counts: run.take_exchange_counts(),
-        })
+        Ok(Opinion { witness: self.local.me().id, hash, counts: run.take_exchange_counts() })
     }
 }

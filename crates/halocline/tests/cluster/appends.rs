@@ -59,6 +59,13 @@ fn computed(stored: &Stored) -> f64 {
     stored.count("chunks_computed") as f64 / stored.count("chunks_total") as f64
 }
 
+impl Stored {
+    /// The bytes that its job read, besides those that it only checked before sharing them.
+    pub fn read_to_compute(&self) -> u64 {
+        self.count("bytes_read") - self.job.stats.counts.get("bytes_checked").unwrap_or(&0)
+    }
+}
+
 impl Lab {
     async fn edit(&self, name: &str, placing: &Placing, new: &Array) -> Job {
         let cells = new.bytes.clone().into();
@@ -100,7 +107,8 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
         for (((name, steps), cold), worst) in forward.iter().zip(&cold).zip(&mut worst) {
             let rerun = lab.compute(&sea, steps, name).await;
             let share = |name| rerun.count(name) as f64 / cold.count(name) as f64;
-            let shares = [computed(&rerun), share("bytes_read"), share("bytes_written")];
+            let read = rerun.read_to_compute() as f64 / cold.read_to_compute() as f64;
+            let shares = [computed(&rerun), read, share("bytes_written")];
             // Merging runs copies tiles, so some nights read and write up to a row of bricks.
             assert!(shares[0] <= 0.02 && shares[1].max(shares[2]) < 0.12, "day {day}: {shares:?}");
             worst.iter_mut().zip(shares).for_each(|(worst, share)| *worst = worst.max(share));

@@ -135,24 +135,16 @@ async fn reuse_of_part_of_a_brick_never_commits_a_damaged_tile() {
     assert!(lab.compute(&sea, &until(602), "third").await.count("chunks_reused") > 500);
 }
 
-/// A job on an edited version reads no committed tile that it reuses, so it shares unnoticed rot.
 #[tokio::test]
-async fn rot_that_a_nightly_job_shares_is_gone_round_and_repaired() {
-    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
-    spoil_output(&lab, &sea, &cumsum(), &[1], flip_a_bit).await;
-    let second = lab.commit(&sea, &cumsum(), "second").await;
-    second.check_via(&lab.via(1)).await;
-    eventually("it is repaired", async || lab.verify(&second).await.copies_damaged == 0).await;
-    lab.check_copies(&second).await;
-}
-
-#[tokio::test]
-async fn a_nightly_job_never_commits_a_copy_whose_index_is_damaged() {
-    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
-    spoil_output(&lab, &sea, &cumsum(), &[1], cut_short).await;
-    lab.check_copies(&lab.commit(&sea, &cumsum(), "second").await).await;
+async fn a_nightly_job_never_commits_a_damaged_copy() {
+    for harm in [flip_a_bit, cut_short] {
+        let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+        let sea = lab.append(&lab.put("sea", sea(1)).await, &sea(2)).await;
+        spoil_output(&lab, &sea, &cumsum(), &[1], harm).await;
+        let second = lab.commit(&sea, &cumsum(), "second").await;
+        lab.check_copies(&second).await;
+        second.check_via(&lab.via(1)).await;
+    }
 }
 
 /// The lost tile lies in a layer, which has another name in the folder of each rerun.

@@ -168,8 +168,8 @@ async fn after_an_append_a_forward_plan_computes_only_the_tail() {
     assert!(row * 8 < days);
     for (cold, steps) in cold {
         let rerun = scene.check(&steps).await.unwrap();
-        let counts = ["chunks_computed", "bytes_read"].map(|it| (rerun.count(it), cold.count(it)));
-        assert!(counts[0].0 <= row && counts[1].0 * 3 < counts[1].1, "{counts:?} for {steps}");
+        let (chunks, read) = (rerun.count("chunks_computed"), rerun.read_to_compute());
+        assert!(chunks <= row && read * 3 < cold.read_to_compute(), "{chunks}, {read} for {steps}");
     }
 }
 

@@ -13,14 +13,21 @@ use fastrand::Rng;
 use futures::future::BoxFuture;
 use halocline_catalog::{JobState, Sanction};
 use halocline_engine::Engine;
-use halocline_platform::{Channel, Handler};
+use halocline_platform::{
+    Channel, Handler,
+    sim::{DiskFaults, Machine},
+};
 use halocline_sim::{Cluster, Setup, miscalculate, suspects};
 use serde_json::{Value, json};
 
-use crate::{SECOND, chain, committed, cumsum, derive, noise, play};
+use crate::{SECOND, chain, committed, cumsum, derive, noise, play, rot::bricks};
 
 fn sum() -> Value {
     json!([{"op": "sum", "dims": ["time"]}])
+}
+
+fn smooth() -> Value {
+    json!([{"op": "smooth", "dims": ["time", "y"]}])
 }
 
 fn last_days() -> Value {
@@ -42,7 +49,7 @@ fn spoil_once(cluster: &Cluster, kind: &'static str, nth: u32) -> impl Fn() -> O
     move || Some(culprit.load(Relaxed)).filter(|&node| node != u32::MAX).map(|node| node as usize)
 }
 
-/// With bricks this large, [`noise`] has so few that every pass is checked.
+/// With bricks this large, [`noise`] has only a few.
 fn few_bricks(seed: u64) -> Setup {
     let mut setup = Setup::new(seed);
     setup.settings.brick_bytes = Some(512);
@@ -80,7 +87,11 @@ fn one_flipped_bit_is_outvoted_and_settled_where_it_happened() {
         ("total", sum()),
         ("results", sum()),
         ("total", last_days()),
-        ("halo", json!([{"op": "smooth", "dims": ["time", "y"]}])),
+        ("halo", smooth()),
+        ("halo", chain()),
+        ("held total", sum()),
+        ("held total", cumsum()),
+        ("held halo", smooth()),
     ];
     for (kind, steps) in cases {
         for nth in 0..2 {
@@ -98,7 +109,7 @@ fn one_flipped_bit_is_outvoted_and_settled_where_it_happened() {
 
 #[test]
 fn one_flipped_bit_that_cannot_be_traced_starts_the_job_again_and_blames_nobody() {
-    for (kind, steps) in [("total", cumsum()), ("sum", cumsum()), ("halo", chain())] {
+    for (kind, steps) in [("total", cumsum()), ("sum", cumsum())] {
         let cluster = Cluster::new(few_bricks(0));
         play(&cluster, async |client, source| {
             let culprit = spoil_once(&cluster, kind, 0);
@@ -107,6 +118,83 @@ fn one_flipped_bit_that_cannot_be_traced_starts_the_job_again_and_blames_nobody(
             assert_eq!((job.scrutiny.own_restarts, suspects(client).await.len()), (1, 0), "{kind}");
         });
     }
+}
+
+/// With bricks this small, each node makes many values of each kind.
+fn many_bricks(seed: u64) -> Setup {
+    let mut setup = Setup { nodes: 5, ..Setup::new(seed) };
+    setup.settings.brick_bytes = Some(128);
+    setup
+}
+
+#[test]
+fn one_late_error_in_a_large_stage_is_caught() {
+    for (kind, steps) in [("total", sum()), ("total", last_days()), ("halo", smooth())] {
+        for nth in [25, 28] {
+            let cluster = Cluster::new(many_bricks(nth.into()));
+            play(&cluster, async |client, source| {
+                let culprit = spoil_once(&cluster, kind, nth);
+                derive(client, &source, &steps).await;
+                let culprit = culprit().expect("the bit was flipped");
+                assert_eq!(suspects(client).await, BTreeMap::from([(culprit, Sanction::SetAside)]));
+            });
+        }
+    }
+}
+
+#[test]
+fn one_error_in_an_import_is_caught_before_or_after_its_check() {
+    for (kind, nth) in [("import", 28), ("import", 31), ("held import", 5)] {
+        let cluster = Cluster::new(many_bricks(0));
+        play(&cluster, async |client, _| {
+            let culprit = spoil_once(&cluster, kind, nth);
+            committed(client, client.import("c", noise(5), &[2, 4]).await).await;
+            let culprit = culprit().expect("the bit was flipped");
+            assert_eq!(suspects(client).await, BTreeMap::from([(culprit, Sanction::SetAside)]));
+        });
+    }
+}
+
+#[test]
+fn the_total_of_a_crops_last_brick_is_checked() {
+    let steps = json!([
+        cumsum()[0],
+        {"op": "shift", "dim": "time", "by": -32},
+        {"op": "isel", "ranges": {"time": {"start": 0, "stop": 32}}},
+    ]);
+    let mut named = 0;
+    for node in 0..5 {
+        let mut setup = Setup { nodes: 5, ..Setup::new(0) };
+        setup.settings.brick_bytes = Some(2048);
+        let cluster = Cluster::new(setup);
+        play(&cluster, async |client, source| {
+            miscalculate(&cluster.machines[node], vec!["total"], 1.0, Rng::with_seed(0));
+            derive(client, &source, &steps).await;
+            named += suspects(client).await.len();
+        });
+    }
+    assert!(named > 0, "no node was ever asked for a total");
+}
+
+#[test]
+fn a_wrong_replica_commits_nothing_beside_two_whose_writes_fail() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let holds = |machine: &&Machine| !bricks(machine, source.cells).is_empty();
+        let replicas: Vec<_> = cluster.machines.iter().filter(holds).collect();
+        miscalculate(replicas[0], vec!["cells"], 1.0, Rng::with_seed(0));
+        let fail = |write| {
+            let faults = DiskFaults { write, ..DiskFaults::default() };
+            replicas[1..].iter().for_each(|machine| machine.drive().set_faults(faults));
+        };
+        fail(1.0);
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        fail(0.0);
+        committed(client, job).await;
+    });
 }
 
 /// Holds back a node's reports to coordinators while the flag is set.

@@ -95,19 +95,38 @@ fn the_scrub_finds_rot_in_kept_work_before_a_later_stage_needs_it() {
     });
 }
 
-/// The ledger excuses such a failure, so this holds it to happening only once.
 #[test]
-fn a_rotted_stage_fails_at_most_one_job() {
+fn a_rotted_stage_fails_no_job() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, source| {
         client.always_reuse();
         let source = append(client, &source).await;
         let (_, job) = derive(client, &source, &against_the_mean("subtract")).await;
         rot(&cluster.machines, StageId { job: job.id, index: 0 });
-        client.expect_rotted_work();
-        client.wait(&client.derive(&source, &against_the_mean("add"), "b").await.unwrap()).await;
         let (output, _) = derive(client, &source, &against_the_mean("add")).await;
         assert_sound(&cluster, &output).await;
+    });
+}
+
+#[test]
+fn an_append_and_its_rerun_each_begin_with_three_sound_copies() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let source = append(client, &source).await;
+        let (output, _) = derive(client, &source, &cumsum()).await;
+        rot(&cluster.machines[2..4], source.cells);
+        let longer = append(client, &source).await;
+        assert_sound(&cluster, &longer).await;
+
+        repaired(client).await;
+        rot(&cluster.machines[2..4], output.cells);
+        let (rerun, job) = derive(client, &longer, &cumsum()).await;
+        assert!(job.stats.counts["bricks_reused"] > 0);
+        assert_sound(&cluster, &rerun).await;
+        for earlier in [source, output] {
+            verify(&cluster, &earlier).await;
+        }
     });
 }
 
@@ -183,7 +202,7 @@ fn the_oldest_check_stays_within_the_interval_and_is_not_reset_by_a_restart() {
 }
 
 #[test]
-fn a_rerun_reads_no_tile_that_a_committed_version_has() {
+fn a_rerun_reads_nothing_but_the_tiles_that_it_shares() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, source| {
         client.always_reuse();
@@ -194,7 +213,7 @@ fn a_rerun_reads_no_tile_that_a_committed_version_has() {
         derive(client, &source, &against_the_mean("subtract")).await;
         for _ in 0..2 {
             let (_, rerun) = derive(client, &source, &mean()).await;
-            assert_eq!(rerun.stats.counts.get("bytes_read").copied().unwrap_or(0), 0);
+            assert_eq!(rerun.stats.counts["bytes_read"], rerun.stats.counts["bytes_checked"]);
         }
     });
 }

@@ -27,9 +27,6 @@ impl Outline {
     }
 }
 
-/// A job whose fence has reached this has had two coordinators before the present one.
-const THIRD_COORDINATOR: u64 = 3;
-
 impl Tally {
     /// The nodes whose copy of some shard lost a vote.
     pub fn outvoted(&self) -> BTreeSet<NodeId> {
@@ -61,15 +58,10 @@ impl Tally {
     }
 
     /// Notes which of the nodes that are down the catalog has missed too. Their votes are given up.
-    ///
-    /// The catalog goes on hearing a node that has a single link left. So a coordinator that two
-    /// others have passed the job to takes its own view for the truth.
     pub(super) fn note_missed(&mut self, members: &[Member]) {
-        let (fence, _) = self.attempt_number;
         for (id, node) in &mut self.nodes {
             let is_heard = |member: &Member| member.peer.id == *id && member.alive;
-            node.is_missed =
-                node.is_down && (fence >= THIRD_COORDINATOR || !members.iter().any(is_heard));
+            node.is_missed = node.is_down && !members.iter().any(is_heard);
         }
         self.open.clone().into_iter().for_each(|index| self.count_votes(index));
     }
@@ -88,13 +80,15 @@ impl Tally {
         self.recount(index);
     }
 
-    /// Whether a node is still computing the shard. The coordinator's own failure to reach one does
-    /// not excuse it, since the coordinator may be the node that is cut off.
+    /// Whether some node still owes the shard a vote. Only one that counts as lost is excused: a
+    /// full disk or a failed task is no loss. Nor is the coordinator's own failure to reach it,
+    /// since the coordinator may be the node that is cut off.
     fn expects_vote(&self, index: u32) -> bool {
         let shard = &self.shards[&index];
         shard.attempts.iter().any(|(id, attempt)| {
             let node = &self.nodes[id];
-            let is_excused = (node.is_down && node.is_missed) || attempt.failure.is_some();
+            let is_gone = node.is_down && (node.is_missed || shard.cut_off.contains(id));
+            let is_excused = is_gone || node.lost_sources.contains(&index);
             !is_copy(&attempt.task) && !shard.ballot.has_voted(*id) && !is_excused
         })
     }

@@ -69,6 +69,8 @@ struct Attempt {
 
 struct Shard {
     replicas: ReplicaSet,
+    /// See [`ShardPlan::cut_off`].
+    cut_off: BTreeSet<NodeId>,
     first_task: ShardTask,
     attempts: BTreeMap<NodeId, Attempt>,
     /// What each node that computed it found, and the result of that vote.
@@ -90,6 +92,8 @@ struct WorkerState {
     is_void: bool,
     incarnation: u64,
     shards: BTreeSet<u32>,
+    /// See [`Report::lost_sources`].
+    lost_sources: BTreeSet<u32>,
     copies_asked: u32,
     bricks_done: u64,
     bytes_written: u64,
@@ -126,9 +130,10 @@ impl Tally {
             started: now,
             last_progress: now,
         };
-        for ShardPlan { index, replicas, makers, task } in plans {
+        for ShardPlan { index, replicas, makers, cut_off, task } in plans {
             let shard = Shard {
                 replicas,
+                cut_off,
                 first_task: task.clone(),
                 attempts: BTreeMap::new(),
                 ballot: Ballot::default(),
@@ -158,6 +163,7 @@ impl Tally {
             is_void: false,
             incarnation: 0,
             shards: BTreeSet::new(),
+            lost_sources: BTreeSet::new(),
             copies_asked: 0,
             bricks_done: 0,
             bytes_written: 0,
@@ -228,6 +234,7 @@ impl Tally {
         }
         (node.is_down, node.incarnation) = (false, report.incarnation);
         (node.bricks_done, node.bytes_written) = (report.bricks_done, bytes_written);
+        node.lost_sources.clone_from(&report.lost_sources);
         let (elapsed, mut refusal) = (now - self.started, None);
         for index in node.shards.clone() {
             let shard = self.shard(index);

@@ -25,14 +25,29 @@ fn members(missed: &[u64]) -> Vec<Member> {
 fn tally(start: Instant) -> Tally {
     let makers: Vec<_> = (0..3).map(peer).collect();
     let replicas = ReplicaSet::of_members(makers.clone());
-    let plan = ShardPlan { index: 0, replicas, makers, task: ShardTask::Compute };
+    let plan = ShardPlan {
+        index: 0,
+        replicas,
+        makers,
+        cut_off: BTreeSet::new(),
+        task: ShardTask::Compute,
+    };
     Tally::new(3, Suspects::new(), (1, 0), vec![plan], start)
 }
 
 impl Tally {
     fn hear(&mut self, id: u64, state: TaskState) {
+        self.hear_in(Report::default(), id, state);
+    }
+
+    fn lose_source(&mut self, id: u64) {
+        let failed = TaskState::Failed { error: error!(Corrupt, "rot"), unfinished: Vec::new() };
+        self.hear_in(Report { lost_sources: [0].into(), ..Report::default() }, id, failed);
+    }
+
+    fn hear_in(&mut self, report: Report, id: u64, state: TaskState) {
         let (attempt_number, _) = self.tasks(NodeId(id))[&0];
-        let report = Report { tasks: [(0, (attempt_number, state))].into(), ..Report::default() };
+        let report = Report { tasks: [(0, (attempt_number, state))].into(), ..report };
         assert!(self.report(NodeId(id), &report, self.started).is_ok());
     }
 
@@ -88,13 +103,40 @@ fn one_replicas_word_is_copied_only_once_the_catalog_misses_the_other_two() {
 }
 
 #[test]
-fn two_replicas_that_differ_are_a_tie_once_the_third_has_failed() {
+fn two_replicas_that_differ_are_a_tie_once_the_third_has_lost_its_source() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "one");
     tally.seal(1, "another");
     assert_eq!(tally.holders_at_end(), None);
-    tally.hear(2, TaskState::Failed { error: error!(Corrupt, "rot"), unfinished: Vec::new() });
+    tally.lose_source(2);
     assert!(matches!(tally.finished(), Err(Halt::Tied(_))));
+}
+
+#[test]
+fn a_failed_task_excuses_no_vote_unless_its_source_is_lost() {
+    for error in [error!(Full, "full"), error!(Unavailable, "a sync"), error!(Corrupt, "a halo")] {
+        let mut tally = tally(Instant::now());
+        tally.seal(0, "unconfirmed");
+        for id in [1, 2] {
+            tally.hear(id, TaskState::Failed { error: error.clone(), unfinished: Vec::new() });
+        }
+        assert!(tally.staffed(&[], Duration::ZERO).is_empty(), "{error}");
+        tally.lose_source(1);
+        assert!(tally.staffed(&[], Duration::ZERO).is_empty(), "{error}");
+        tally.lose_source(2);
+        assert_eq!(tally.staffed(&[], Duration::ZERO).len(), 2);
+    }
+}
+
+#[test]
+fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
+    let mut tally = tally(Instant::now());
+    tally.seal(0, "unconfirmed");
+    tally.attempt_number.0 = 9;
+    [1, 2].into_iter().for_each(|id| tally.lose(NodeId(id)));
+    assert!(tally.staffed(&[], 2 * SLOW_TASK).is_empty());
+    tally.shard(0).cut_off = [NodeId(1), NodeId(2)].into();
+    assert_eq!(tally.staffed(&[], 2 * SLOW_TASK), [3, 4]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod sources;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Digest, Placement, Stored};
+use halocline_core::{Counter, Placement, Result, Stored, ensure};
 use halocline_platform::Stopwatch;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +21,7 @@ pub use self::{
 use super::plan::StagePlan;
 use crate::{
     local::LocalNode,
-    wire::{RunId, Spec},
+    wire::{RunId, SourceShard, Spec},
 };
 
 pub struct Context {
@@ -42,7 +42,7 @@ impl Context {
         id: RunId,
         spec: &Spec,
         placement: Placement,
-        manifests: BTreeMap<(Stored, u32), Digest>,
+        manifests: BTreeMap<(Stored, u32), SourceShard>,
     ) -> Self {
         let plan =
             StagePlan::new(spec.stage.clone(), spec.layout.clone(), spec.lineage, spec.epoch);
@@ -65,6 +65,18 @@ impl Context {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.resources.exchange_account().compute(self.local.workers(), work).await
+    }
+
+    /// Reads all of an earlier brick from the disk, before the run shares any of it. A receipt says
+    /// that a copy is sound, and rot that nobody has noticed shows only when the tiles are read.
+    pub async fn check(&self, StoredBrick { shard, entry }: StoredBrick) -> Result<()> {
+        let _turn = self.resources.output_turn().await;
+        let account = self.resources.output_account();
+        let brick = self.local.check_brick(shard, entry, account).await?;
+        let bytes = brick.tiles().iter().map(|position| brick.stored_len(position) as u64).sum();
+        account.add(Counter::BytesChecked, bytes);
+        ensure!(!brick.is_damaged(), Unavailable, "a replica's copy is damaged");
+        Ok(())
     }
 
     /// Shows bytes that this node has computed to the host, where a fault test may change them.

@@ -121,6 +121,14 @@ impl RunProgress {
         });
     }
 
+    /// See [`Report::lost_sources`]. It is reported with the end of the shard's task.
+    pub fn note_lost_source(&self, shard: u32) {
+        self.news.send_if_modified(|news| {
+            news.lost_sources.insert(shard);
+            false
+        });
+    }
+
     pub fn is_busy(&self) -> bool {
         self.news.borrow().is_busy()
     }

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{BrickId, Digest, Layout, Result, ShardId, StageId, Stored, ensure, error};
+use halocline_core::{
+    BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
+};
 use halocline_platform::Account;
 use halocline_store::{Brick, Entry, Manifest, Store};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::{local::LocalNode, worker::plan::StagePlan};
+use crate::{local::LocalNode, replicator::Replicator, wire::SourceShard, worker::plan::StagePlan};
 
 /// A brick on this node's disk.
 #[derive(Clone, Copy)]
@@ -21,25 +23,59 @@ pub struct StoredBrick {
 pub struct LazyManifest {
     shard: ShardId,
     hash: Digest,
+    /// See [`SourceShard::lenders`].
+    lenders: Vec<Peer>,
     manifest: OnceCell<Manifest>,
 }
 
 impl LazyManifest {
+    /// The manifest of a shard that this node holds.
     pub fn new(shard: ShardId, hash: Digest) -> Self {
-        Self { shard, hash, manifest: OnceCell::new() }
+        Self { shard, hash, lenders: Vec::new(), manifest: OnceCell::new() }
+    }
+
+    async fn get(&self, store: &Store) -> Result<&Manifest> {
+        let Self { shard, hash, .. } = *self;
+        if !self.lenders.is_empty() {
+            let lacking = || error!(Unavailable, "this node lacks an earlier stage's cells");
+            return self.manifest.get().ok_or_else(lacking);
+        }
+        let read = || store.blocking(move |store| store.manifest(shard, hash));
+        self.manifest.get_or_try_init(read).await
     }
 
     pub async fn find(&self, store: &Store, brick: BrickId) -> Result<StoredBrick> {
-        let Self { shard, hash, .. } = *self;
-        let read = || store.blocking(move |store| store.manifest(shard, hash));
-        Ok(StoredBrick { shard, entry: self.manifest.get_or_try_init(read).await?.entry(brick)? })
+        Ok(StoredBrick { shard: self.shard, entry: self.get(store).await?.entry(brick)? })
+    }
+
+    /// Whether this node should hold the shard, and knows some of it to be damaged or missing.
+    pub async fn is_lost(&self, store: &Store) -> bool {
+        let is_whole = |it: &Manifest| it.0.values().all(|&entry| store.has(self.shard, entry));
+        self.lenders.is_empty() && !self.get(store).await.is_ok_and(is_whole)
+    }
+
+    /// Copies the shard here, once, unless this node is one of its holders.
+    async fn borrow(&self, replicator: &Replicator, account: &Account) -> Result<()> {
+        let Self { shard, hash, lenders, .. } = self;
+        if lenders.is_empty() {
+            return Ok(());
+        }
+        let copy = || async {
+            let manifest = replicator.fetch_manifest(*shard, *hash, lenders, account).await?;
+            for &entry in manifest.0.values() {
+                replicator.fetch_brick(*shard, entry, lenders, account).await?;
+            }
+            Ok(manifest)
+        };
+        self.manifest.get_or_try_init(copy).await.map(drop)
     }
 }
 
 pub struct Sources {
     store: Store,
     layout: Arc<Layout>,
-    /// By array and shard, for the shards that this node stores.
+    arrays: Vec<Stored>,
+    /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
     bricks_a_node: u64,
@@ -52,16 +88,17 @@ impl Sources {
         plan: &StagePlan,
         nodes: usize,
         stages: &BTreeMap<Stored, StageId>,
-        hashes: BTreeMap<(Stored, u32), Digest>,
+        shards: BTreeMap<(Stored, u32), SourceShard>,
     ) -> Self {
-        let manifests = hashes.into_iter().filter_map(|((array, index), hash)| {
-            let manifest = LazyManifest::new(stages.get(&array)?.shard(index), hash);
-            Some(((array, index), Arc::new(manifest)))
+        let manifests = shards.into_iter().filter_map(|((array, index), source)| {
+            let held = LazyManifest::new(stages.get(&array)?.shard(index), source.manifest);
+            Some(((array, index), Arc::new(LazyManifest { lenders: source.lenders, ..held })))
         });
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
         Self {
             store: local.store.clone(),
             layout: plan.layout().clone(),
+            arrays: stages.keys().copied().collect(),
             manifests: Mutex::new(manifests.collect()),
             bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.max(1) as u64,
         }
@@ -75,6 +112,30 @@ impl Sources {
         let manifest = self.manifests.lock().get(&(array, self.layout.shard_of(brick))).cloned();
         let lacking = || error!(Unavailable, "this node does not keep brick {brick}");
         manifest.ok_or_else(lacking)?.find(&self.store, brick).await
+    }
+
+    /// Every array's shard with this number.
+    fn at(&self, index: u32) -> Vec<Arc<LazyManifest>> {
+        let manifests = self.manifests.lock();
+        self.arrays.iter().filter_map(|&array| manifests.get(&(array, index)).cloned()).collect()
+    }
+
+    /// Whether this node's own copy of some source's shard is damaged or missing.
+    pub async fn has_lost(&self, index: u32) -> bool {
+        for manifest in self.at(index) {
+            if manifest.is_lost(&self.store).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Copies the earlier stages' shards with this number that other nodes made in this one's place.
+    pub async fn borrow(&self, index: u32, from: &Replicator, account: &Account) -> Result<()> {
+        for manifest in self.at(index) {
+            manifest.borrow(from, account).await?;
+        }
+        Ok(())
     }
 
     /// Opens a brick. It blocks.

@@ -15,18 +15,41 @@ pub struct Boundary {
 pub struct Band {
     pub region: Region,
     pub cells: Buffer,
+    /// The hash that the cells had when they were made.
+    hash: Digest,
 }
 
 impl Band {
-    pub fn blank(region: Region, dtype: DType) -> Self {
-        Self { cells: Buffer::new(region.cells() as usize * dtype.size()), region }
+    /// Cells that have just been made.
+    pub fn new(region: Region, cells: Buffer) -> Self {
+        Self { hash: tile::hash(&cells), region, cells }
+    }
+
+    /// A copy of some of its cells.
+    pub fn cut(&self, region: &Region, dtype: DType) -> Buffer {
+        let mut part = blank(region, dtype);
+        copy_cells((&self.region, &self.cells), (region, &mut part), dtype.size());
+        part
+    }
+
+    /// Whether these of its cells had this hash when they were made, and so when they were checked.
+    pub fn confirms(&self, region: &Region, dtype: DType, hash: Digest) -> bool {
+        if *region == self.region {
+            return hash == self.hash;
+        }
+        tile::hash(&self.cut(region, dtype)) == hash && tile::hash(&self.cells) == self.hash
     }
 }
 
+/// Room for a region's cells.
+pub fn blank(region: &Region, dtype: DType) -> Buffer {
+    Buffer::new(region.cells() as usize * dtype.size())
+}
+
 impl Boundary {
-    /// The hash of its cells.
+    /// The hash that its cells had when they were made.
     pub fn hash(&self) -> Digest {
-        Digest::of_value(&Vec::from_iter(self.bands.iter().map(|band| tile::hash(&band.cells))))
+        Digest::of_value(&Vec::from_iter(self.bands.iter().map(|band| band.hash)))
     }
 
     pub fn bytes(&self) -> usize {
@@ -34,11 +57,8 @@ impl Boundary {
         cells + size_of_val(&self.fingerprints.0[..])
     }
 
-    /// A copy of some cells. None unless they all lie in one band.
-    pub fn cut(&self, region: &Region, dtype: DType) -> Option<Buffer> {
-        let band = self.bands.iter().find(|band| band.region.contains(region))?;
-        let mut part = Band::blank(region.clone(), dtype);
-        copy_cells((&band.region, &band.cells), (region, &mut part.cells), dtype.size());
-        Some(part.cells)
+    /// The band in which all of a region lies.
+    pub fn band_of(&self, region: &Region) -> Option<&Band> {
+        self.bands.iter().find(|band| band.region.contains(region))
     }
 }

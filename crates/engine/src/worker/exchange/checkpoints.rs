@@ -8,7 +8,7 @@
 use halocline_core::{Digest, Region};
 use halocline_pass::Checkpoint;
 
-use crate::worker::reuse::StoredTotals;
+use crate::{wire::Partial, worker::reuse::StoredTotals};
 
 /// Fewer time steps than this cost less to total again than their checkpoint costs to store.
 const LEAST_STEPS: u64 = 128;
@@ -16,7 +16,7 @@ const LEAST_STEPS: u64 = 128;
 /// The latest stored checkpoint that leaves out only slabs with these prefixes.
 pub async fn latest(totals: &StoredTotals, prefixes: &[Digest]) -> Checkpoint {
     if let Some(slab) = prefixes.iter().rposition(|&key| totals.has(key))
-        && let Some(lanes) = totals.read(prefixes[slab]).await
+        && let Some(Partial { lanes, .. }) = totals.read(prefixes[slab]).await
     {
         return Checkpoint { tiles: slab as u64 + 1, lanes };
     }

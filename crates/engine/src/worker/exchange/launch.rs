@@ -14,7 +14,7 @@ use super::{
     tables::DiskTiles,
 };
 use crate::{
-    wire::HaloTimes,
+    wire::{HaloTimes, Partial},
     worker::{
         inputs::{BrickFingerprints, Carry, Halo, HaloCells, Opened, Part, Supplied},
         reuse::StoredTotals,
@@ -49,7 +49,7 @@ impl Launched {
             for checkpoint in scan.checkpoints.drain(..) {
                 let prefixes = self.fingerprints.prefixes(scan.operator);
                 let key = checkpoints::key(prefixes.expect("the scan is along time"), &checkpoint);
-                self.totals.store(key, checkpoint.lanes, None);
+                self.totals.store(key, &Partial::of(checkpoint.lanes), None);
             }
         }
         scans

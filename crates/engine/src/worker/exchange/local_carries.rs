@@ -127,7 +127,7 @@ impl LocalCarries {
         let handover = self.handovers.lock().remove(&previous)?;
         let Handover { mut before, own } = handover.await.ok()?;
         for PromisedTotal { operator, lanes, .. } in own {
-            let total = partials::with_proof(operator, previous, lanes.await.ok()?);
+            let total = partials::with_proof(operator, previous, Partial::of(lanes.await.ok()?));
             before.entry(operator).or_default().add_leaf(position[time], total);
         }
         let (context, plan) = (self.context.clone(), plan.clone());

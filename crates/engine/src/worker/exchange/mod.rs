@@ -40,6 +40,7 @@ pub use self::{
     answers::AnswerMemo,
     launch::{Launched, Purpose},
     local_carries::{ColumnTurn, PromisedTotal},
+    memo::{Memo, Weigh},
     summaries::pass_bytes,
 };
 use self::{
@@ -48,7 +49,7 @@ use self::{
 };
 use super::{
     context::Context,
-    inputs::{BrickInputs, Supplied, hash_lanes},
+    inputs::{BrickInputs, Supplied},
     plan::FormulaPlan,
     reuse::{Reuse, StoredTotals},
 };
@@ -231,7 +232,7 @@ impl Exchange {
         match subject {
             Subject::Partial { tree, term } => {
                 let evaluating = ColumnTree::new(self, tree)?.evaluate(term, Role::Witness);
-                Ok(hash_lanes(&evaluating.await?.lanes))
+                Ok(evaluating.await?.hash)
             }
             Subject::Boundary { operator, brick, bands, times } => {
                 let stencil = StencilOperator::new(self, operator)?;

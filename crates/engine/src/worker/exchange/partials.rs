@@ -1,12 +1,11 @@
 //! Arithmetic on *partials*, which are the totals and carries of scans and reductions.
 
-use bytes::Bytes;
 use halocline_core::{Action, BrickId, DType, Fold, Reduce, Scan, ScanKind};
 use halocline_kernels::Reducer;
 
 use crate::{
     wire::{Partial, Term},
-    worker::{balance::proof, context::Context, inputs::hash_lanes, plan::FormulaPlan},
+    worker::{balance::proof, context::Context, plan::FormulaPlan},
 };
 
 /// The kernel of a reduction.
@@ -37,12 +36,12 @@ pub fn join(
         }
     };
     let proof = earlier.proof.wrapping_add(later.proof);
-    Partial { lanes, proof, rounds: earlier.rounds.max(later.rounds) }
+    Partial { proof, rounds: earlier.rounds.max(later.rounds), ..Partial::of(lanes) }
 }
 
 /// A brick's total, with the proof that the balance will check.
-pub fn with_proof(operator: usize, brick: BrickId, lanes: Vec<Bytes>) -> Partial {
-    Partial { proof: proof(operator, brick, hash_lanes(&lanes)), lanes, rounds: 0 }
+pub fn with_proof(operator: usize, brick: BrickId, total: Partial) -> Partial {
+    Partial { proof: proof(operator, brick, total.hash), ..total }
 }
 
 /// The type that most of a partial's bytes have. It affects only how well they compress.

@@ -19,9 +19,9 @@ use super::{
     tree::{Asker, ColumnTree},
 };
 use crate::{
-    crosscheck::{Cost, Role},
+    crosscheck::Role,
     wire::{Partial, Portion, Term, Tree},
-    worker::inputs::{BrickInputs, Opened, hash_lanes},
+    worker::inputs::{BrickInputs, Opened},
 };
 
 /// Portions that one brick asks for at once.
@@ -113,7 +113,7 @@ impl<'a> ReduceOperator<'a> {
         role: Role,
     ) -> Result<Partial> {
         let (exchange, operator, portion) = (self.exchange, self.operator, tree.portion());
-        let Exchange { context, plan, totals, crosscheck, .. } = &**exchange;
+        let Exchange { context, plan, totals, .. } = &**exchange;
         let room = exchange.reserve_summary(operator, brick, role).await;
         let cells = plan.cells_read(operator, brick)?;
         let halos = if portion == Portion::Hash { HaloFetch::Later } else { HaloFetch::Now };
@@ -127,20 +127,19 @@ impl<'a> ReduceOperator<'a> {
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
         if portion == Portion::Hash {
             let proof = seed.map_or(0, |seed| seed.proof).wrapping_add(key.number());
-            return Ok(Partial { lanes: Vec::new(), proof, rounds });
+            return Ok(Partial { proof, rounds, ..Partial::of(Vec::new()) });
         }
 
-        let key = Digest::of_value(&(key, portion, seed.as_ref().map(|it| hash_lanes(&it.lanes))));
+        let key = Digest::of_value(&(key, portion, seed.as_ref().map(|it| it.hash)));
         let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
         let making = async {
             let _room = room;
             context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
             self.add_up(portion, vec![inputs], seed, role).await
         };
-        let claim = tree.claim(Term::Brick(brick), Cost::Pass)?;
-        let making = crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash_lanes(lanes));
-        let lanes = if is_stored { totals.get_or_make(key, making).await? } else { making.await? };
-        Ok(Partial { lanes, proof: 0, rounds })
+        let making = tree.check(Term::Brick(brick), role, making);
+        let total = if is_stored { totals.get_or_make(key, making).await? } else { making.await? };
+        Ok(Partial { rounds, ..total })
     }
 
     /// The total of a subtree, if totals are large and this node stores all its few bricks. It is
@@ -174,8 +173,7 @@ impl<'a> ReduceOperator<'a> {
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
         let inputs = try_join_all(inputs).await.ok()?;
-        let lanes = self.add_up(tree.portion(), inputs, None, role).await.ok()?;
-        Some(Partial { lanes, ..Partial::default() })
+        self.add_up(tree.portion(), inputs, None, role).await.ok()
     }
 
     /// Runs the passes that find a portion's total, over bricks that follow each other.
@@ -185,7 +183,7 @@ impl<'a> ReduceOperator<'a> {
         bricks: Vec<BrickInputs>,
         seed: Option<Partial>,
         role: Role,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
         let (lanes, groups) = portions::ranges(portion)?;
@@ -205,7 +203,8 @@ impl<'a> ReduceOperator<'a> {
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0);
         let added = summarise(context, first, role, bytes, || adding, Adding::advance).await?;
-        Ok(added.into_totals().into_iter().map(|lane| context.computed("total", lane)).collect())
+        let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
+        Ok(Partial::of(lanes.collect()))
     }
 
     /// Turns the total of a tree's root into its results.
@@ -230,7 +229,7 @@ impl<'a> ReduceOperator<'a> {
                 Ok(Bytes::copy_from_slice(results))
             };
             let lanes = lanes.iter().zip(&total.lanes).map(conclude).collect::<Result<_>>()?;
-            Ok(Partial { lanes, ..total })
+            Ok(Partial { rounds: total.rounds, ..Partial::of(lanes) })
         });
         concluding.await
     }

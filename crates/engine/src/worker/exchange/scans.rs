@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{Action, BrickId, Counter, Digest, Result, error};
 use halocline_pass::Goal;
@@ -13,9 +12,9 @@ use super::{
     tree::{Asker, ColumnTree},
 };
 use crate::{
-    crosscheck::{Cost, Role},
+    crosscheck::Role,
     wire::{Partial, Portion, Term, Tree},
-    worker::inputs::{BrickInputs, Carry, Opened, Supplied, hash_lanes},
+    worker::inputs::{BrickInputs, Carry, Opened, Supplied},
 };
 
 /// One scan of a run's formula.
@@ -65,7 +64,7 @@ impl<'a> ScanOperator<'a> {
         role: Role,
     ) -> Result<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
-        let Exchange { context, plan, totals, crosscheck, .. } = &**exchange;
+        let Exchange { context, plan, totals, .. } = &**exchange;
         let room = exchange.reserve_summary(operator, brick, role).await;
         let cells = plan.cells_read(operator, brick)?;
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
@@ -73,39 +72,48 @@ impl<'a> ScanOperator<'a> {
         let plain_key =
             inputs.add(operator, cells, Supplied::Carry(Carry { seed, ..Carry::default() }));
 
-        // Only the balance checks a confirmed total, and its job may end before that happens. So
-        // such totals are stored under another key than cross-checked ones. Either kind can stand
-        // in for a pass, but it then gets whatever check that pass would have had.
+        // A job may end before its balance is drawn. So the totals that are left to the balance are
+        // stored under another key than cross-checked ones. Either kind can stand in for a pass, but
+        // it then gets whatever check that pass would have had.
         let checked_key = Digest::of_value(&(plain_key, "cross-checked"));
-        let is_confirmed = plan.confirmed_column(operator, brick).is_some();
-        let cost = if is_confirmed { Cost::ConfirmedPass } else { Cost::Pass };
+        let needs_witness = self.needs_witness(brick);
         let (key, other_key) =
-            if is_confirmed { (plain_key, checked_key) } else { (checked_key, plain_key) };
+            if needs_witness { (checked_key, plain_key) } else { (plain_key, checked_key) };
         let making = async {
             let _room = room;
             if role == Role::Author {
-                if let Some(lanes) = totals.reuse(other_key).await {
-                    return Ok(lanes);
+                if let Some(total) = totals.reuse(other_key).await {
+                    return Ok(total);
                 }
                 context.resources.exchange_account().add(Counter::TotalsComputed, 1);
             }
             self.add_up(inputs, role).await
         };
-        let claim = tree.claim(Term::Brick(brick), cost)?;
-        let making = crosscheck.check(role, claim, making, |lanes: &Vec<_>| hash_lanes(lanes));
-        let lanes = match role {
+        let making = async {
+            if needs_witness {
+                tree.check(Term::Brick(brick), role, making).await
+            } else {
+                making.await
+            }
+        };
+        let total = match role {
             Role::Author => totals.get_or_make(key, making).await?,
             Role::Witness => making.await?,
         };
-        Ok(if is_confirmed {
-            Partial { rounds, ..partials::with_proof(operator, brick, lanes) }
-        } else {
-            Partial { lanes, proof: 0, rounds }
+        let total = Partial { rounds, ..total };
+        Ok(match plan.confirmed_column(operator, brick) {
+            Some(_) => partials::with_proof(operator, brick, total),
+            None => total,
         })
     }
 
+    fn needs_witness(&self, brick: BrickId) -> bool {
+        let Exchange { plan, crosscheck, .. } = &**self.exchange;
+        !(crosscheck.trusts_balance() && plan.is_left_to_balance(self.operator, brick))
+    }
+
     /// Runs the pass that finds a brick's total.
-    async fn add_up(&self, inputs: BrickInputs, role: Role) -> Result<Vec<Bytes>> {
+    async fn add_up(&self, inputs: BrickInputs, role: Role) -> Result<Partial> {
         let (context, brick) = (&self.exchange.context, inputs.brick());
         let opened = Opened::for_summary(inputs, context).await?;
         let pass = self.exchange.launch(opened, Purpose::Summary(Goal::Total)).await?.pass;
@@ -119,17 +127,17 @@ impl<'a> ScanOperator<'a> {
         );
         let mut scans = running.await?.take_finished_scans().into_iter();
         let scan = scans.find(|scan| scan.operator == self.operator).expect("the scan has ended");
-        Ok(scan.total.into_iter().map(|lane| context.computed("total", lane.into())).collect())
+        let lanes = scan.total.into_iter().map(|lane| context.computed("total", lane.into()));
+        Ok(Partial::of(lanes.collect()))
     }
 
     /// Lets the total that an output's pass is about to find serve as the brick's summary too, if
     /// this is the node that would be asked for it.
     pub fn offer(&self, brick: BrickId, total: &PromisedTotal) {
-        let (Exchange { context, plan, crosscheck, answers, .. }, operator) =
-            (&**self.exchange, self.operator);
+        let (Exchange { context, plan, answers, .. }, operator) = (&**self.exchange, self.operator);
         let is_summariser = context.routes.replicas(brick).first() == Some(context.local.me());
         // Such a total has no witness, so it serves only if the balance is check enough.
-        if !is_summariser || crosscheck.always_checks(Cost::ConfirmedPass) {
+        if !is_summariser || self.needs_witness(brick) {
             return;
         }
         let Ok(column) = plan.column(operator, brick) else { return };
@@ -138,7 +146,9 @@ impl<'a> ScanOperator<'a> {
         let making = async move {
             let lanes = lanes.map(|lanes| {
                 exchange.context.resources.exchange_account().add(Counter::TotalsComputed, 1);
-                lanes.map_err(|_| error!(Unavailable, "brick {brick} was not finished"))
+                lanes
+                    .map(Partial::of)
+                    .map_err(|_| error!(Unavailable, "brick {brick} was not finished"))
             });
             Ok(partials::with_proof(
                 operator,

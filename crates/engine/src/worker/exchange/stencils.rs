@@ -20,11 +20,11 @@ use halocline_pass::Goal;
 use super::{
     Exchange, HaloFetch, Purpose,
     answers::BoundaryPart,
-    boundary::{Band, Boundary},
+    boundary::{Band, Boundary, blank},
     summaries::{pass_bytes, summarise},
 };
 use crate::{
-    crosscheck::{Claim, Cost, Role},
+    crosscheck::{Claim, Role},
     timeouts,
     wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, Subject},
     worker::inputs::{Halo, HaloCells, Opened},
@@ -136,7 +136,7 @@ impl<'a> StencilOperator<'a> {
     /// Answers a request for a halo from the brick's boundary, which is made if nobody has asked yet.
     pub async fn serve(&self, call: GetHalo) -> Result<HaloReply> {
         let GetHalo { operator, brick, region, times, taker, .. } = call;
-        let Exchange { context, plan, answers, .. } = &**self.exchange;
+        let Exchange { context, plan, answers, crosscheck, .. } = &**self.exchange;
         let (part, bands) = self.bands_for(brick, &region, times)?;
         let exchange = self.exchange.clone();
         let making = async move {
@@ -146,18 +146,24 @@ impl<'a> StencilOperator<'a> {
 
         let (dtype, time) = (self.dtype, plan.time_axis());
         let compress = context.local.settings.compress && taker != context.local.me().id;
+        let host = context.local.platform.host.clone();
         let cut = move || {
             let fingerprints = boundary.fingerprints.cut_to(&region.0[time]);
             let Some(region) = times.clip(&region, time) else {
-                return Ok(HaloReply { fingerprints, cells: None });
+                return Ok((HaloReply { fingerprints, cells: None }, true));
             };
             let outside =
                 || error!(Internal, "the halo asked for is not on brick {brick}'s boundary");
-            let cells = boundary.cut(&region, dtype).ok_or_else(outside)?;
-            let cells = Some(EncodedCells::pack(dtype, &region, &cells, compress));
-            Result::<_>::Ok(HaloReply { fingerprints, cells })
+            let band = boundary.band_of(&region).ok_or_else(outside)?;
+            let mut cells = band.cut(&region, dtype);
+            host.computed("held halo", &mut cells);
+            // The taker holds the cells against this hash, and the band ties that to the vote.
+            let cells = EncodedCells::pack(dtype, &region, &cells, compress);
+            let is_intact = band.confirms(&region, dtype, cells.hash);
+            Result::<_>::Ok((HaloReply { fingerprints, cells: Some(cells) }, is_intact))
         };
-        let reply = context.compute_for_exchange(cut).await?;
+        let (reply, is_intact) = context.compute_for_exchange(cut).await?;
+        crosscheck.ensure_intact(is_intact, "a halo").await?;
         context.local.platform.host.reached("halo.before_send");
         Ok(reply)
     }
@@ -199,8 +205,7 @@ impl<'a> StencilOperator<'a> {
         }
         let claim = Claim {
             subject: Subject::Boundary { operator, brick, bands, times },
-            cost: Cost::Pass,
-            rests_on_balance: plan.depth(operator) > 0,
+            rests_on_balance: false,
             witnesses: context.routes.replicas(brick),
             max_wait: plan.max_wait(operator, timeouts::SLOW_SUMMARY),
         };
@@ -234,20 +239,22 @@ impl<'a> StencilOperator<'a> {
         let pass = exchange.launch(opened, Purpose::Summary(goal)).await?.pass;
         let bytes = pass_bytes(&pass);
         let start = move || {
-            let bands: Vec<_> = boxes.into_iter().map(|it| Band::blank(it, dtype)).collect();
+            let bands: Vec<_> = boxes.into_iter().map(|it| (blank(&it, dtype), it)).collect();
             (pass, bands, dtype.size())
         };
         let running = summarise(context, brick, role, bytes, start, |(pass, bands, size)| {
             pass.advance(|_, tile| {
-                for band in bands.iter_mut() {
-                    copy_cells((&tile.region, &tile.cells), (&band.region, &mut band.cells), *size);
+                for (cells, region) in bands.iter_mut() {
+                    copy_cells((&tile.region, &tile.cells), (region, cells), *size);
                 }
             })
         });
-        let (_, mut bands, _) = running.await?;
-        for band in &mut bands {
-            context.local.platform.host.computed("halo", &mut band.cells);
-        }
+        let (_, bands, _) = running.await?;
+        let bands = bands.into_iter().map(|(mut cells, region)| {
+            context.local.platform.host.computed("halo", &mut cells);
+            Band::new(region, cells)
+        });
+        let bands = bands.collect();
         Ok(Boundary { fingerprints, bands })
     }
 }

@@ -14,10 +14,9 @@ use tokio::time::timeout;
 
 use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, terms};
 use crate::{
-    crosscheck::{Claim, Cost, Role},
+    crosscheck::{Claim, Role},
     timeouts,
     wire::{GetPartial, Partial, Portion, Subject, Term, Tree},
-    worker::inputs::hash_lanes,
 };
 
 /// The nodes that may witness a sum of two terms besides its owners. It needs none of their bricks.
@@ -109,14 +108,33 @@ impl<'a> ColumnTree<'a> {
             }
             nodes.rotate_left(1);
         }
-        let call = GetPartial { run: context.id, tree: self.tree, term };
-        let (packed, counts) = context.local.peers.any(nodes, &call, max_wait, account).await?;
-        account.merge(&counts);
-        let dtype = partials::dtype(&self.exchange.plan, self.tree.operator, term);
-        let mut partial = context.compute_for_exchange(move || packed.unpack(dtype)).await?;
+        let mut partial = self.fetch(term, nodes, max_wait, account).await?;
         partial.rounds += 1;
         account.add(Counter::MostRounds, partial.rounds);
         Ok(partial)
+    }
+
+    /// Gets a term from one of these nodes. If it arrives changed, the next of them is asked first.
+    async fn fetch(
+        &self,
+        term: Term,
+        mut nodes: Vec<Peer>,
+        max_wait: Duration,
+        account: &Account,
+    ) -> Result<Partial> {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let call = GetPartial { run: context.id, tree: self.tree, term };
+        let dtype = partials::dtype(plan, self.tree.operator, term);
+        let mut retries = 1..nodes.len();
+        loop {
+            let asking = context.local.peers.any(nodes.clone(), &call, max_wait, account);
+            let (packed, counts) = asking.await?;
+            account.merge(&counts);
+            match context.compute_for_exchange(move || packed.unpack(dtype)).await {
+                Err(_) if retries.next().is_some() => nodes.rotate_left(1),
+                unpacked => return unpacked,
+            }
+        }
     }
 
     fn evaluators(&self, term: Term) -> Evaluators {
@@ -141,27 +159,41 @@ impl<'a> ColumnTree<'a> {
         Evaluators { nodes, max_wait: plan.max_wait(self.tree.operator, for_one) }
     }
 
-    /// What the cross-check needs to know of a term that this node computes.
-    pub fn claim(&self, term: Term, cost: Cost) -> Result<Claim> {
-        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.tree.operator);
+    /// Gives the term that `making` computes, once a witness has found the same.
+    pub async fn check(
+        &self,
+        term: Term,
+        role: Role,
+        making: impl Future<Output = Result<Partial>>,
+    ) -> Result<Partial> {
+        let (Exchange { context, plan, crosscheck, .. }, operator) =
+            (&**self.exchange, self.tree.operator);
         let Evaluators { nodes: mut witnesses, max_wait } = self.evaluators(term);
-        if cost == Cost::Slight {
-            witnesses.extend(context.routes.nodes_besides(&witnesses, SPARE_WITNESSES));
-        }
         let adds_totals = match term {
             Term::Brick(brick) => plan.column(operator, brick)?.seed().is_some(),
-            _ => true,
+            _ => {
+                if !self.reduction().is_some_and(|reduction| reduction.has_large_totals()) {
+                    witnesses.extend(context.routes.nodes_besides(&witnesses, SPARE_WITNESSES));
+                }
+                true
+            }
         };
         let is_scan = self.reduction().is_none();
-        let rests_on_balance = (is_scan && adds_totals) || plan.depth(operator) > 0;
+        let rests_on_balance = is_scan && adds_totals && !plan.feeds_exchange(operator);
         let subject = Subject::Partial { tree: self.tree, term };
-        Ok(Claim { subject, cost, rests_on_balance, witnesses, max_wait })
+        let claim = Claim { subject, rests_on_balance, witnesses, max_wait };
+        crosscheck.check(role, claim, making, |partial| partial.hash).await
     }
 
     /// Evaluates a term for a brick or for another block, unless this node has miscalculated.
     pub async fn give_out(&self, term: Term) -> Result<Partial> {
-        self.exchange.crosscheck.admit()?;
-        self.evaluate(term, Role::Author).await
+        let Exchange { context, crosscheck, .. } = &**self.exchange;
+        crosscheck.admit()?;
+        let mut partial = self.evaluate(term, Role::Author).await?;
+        if let Some(lane) = partial.lanes.first_mut() {
+            *lane = context.computed("held total", lane.to_vec());
+        }
+        crosscheck.ensure_intact(partial.is_intact(), "a total").await.map(|()| partial)
     }
 
     /// Evaluates a term on this node, once for each role.
@@ -201,9 +233,7 @@ impl<'a> ColumnTree<'a> {
         if self.tree.portion == Portion::Hash {
             return making.await;
         }
-        let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
-        let claim = self.claim(term, if is_large { Cost::Pass } else { Cost::Slight })?;
-        self.exchange.crosscheck.check(role, claim, making, |it| hash_lanes(&it.lanes)).await
+        self.check(term, role, making).await
     }
 
     async fn make_inner(&self, term: Term, role: Role) -> Result<Partial> {

@@ -10,8 +10,8 @@ use halocline_core::{Action, Digest, Operator, Region, Result, Scan, Stencil};
 use halocline_kernels::tile;
 use halocline_store::Contents;
 
-use super::{BrickInputs, Carry, Halo, Part, Supplied, hash_lanes};
-use crate::wire::{Fingerprints, SlabFingerprint};
+use super::{BrickInputs, Carry, Halo, Part, Supplied};
+use crate::wire::{Fingerprints, SlabFingerprint, hash_lanes};
 
 /// The fingerprints of every operator in one brick. Both maps are by operator.
 #[derive(Default)]

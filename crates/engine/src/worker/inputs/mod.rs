@@ -10,14 +10,12 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use halocline_core::{Action, BrickId, Digest, Operator, Region};
-use halocline_kernels::tile;
 use halocline_store::Buffer;
 
 pub use self::{fingerprints::BrickFingerprints, opened::Opened};
 use super::{context::StoredBrick, plan::FormulaPlan};
-use crate::wire::{EncodedCells, Fingerprints, Partial};
+use crate::wire::{EncodedCells, Fingerprints, Partial, hash_lanes};
 
 /// One brick of some of a formula's operators.
 pub struct BrickInputs {
@@ -150,9 +148,4 @@ impl BrickInputs {
         let inputs: Vec<_> = inputs.iter().filter_map(|it| Some(self.parts.get(it)?.key)).collect();
         self.plan.cache_key(operator, "part", cells, &(inputs, supplied))
     }
-}
-
-/// The hash of a total or a carry.
-pub fn hash_lanes(lanes: &[Bytes]) -> Digest {
-    Digest::of_value(&lanes.iter().map(|lane| tile::hash(lane)).collect::<Vec<_>>())
 }

@@ -60,7 +60,7 @@ impl BrickPlan {
         let Some(split) = Split::of(&tiling, time, &work.slab_keys, &brick.contents().slabs) else {
             return Ok(Self::Full(work));
         };
-        if !reuse.approves(previous, key).await {
+        if !reuse.approves(previous).await {
             return Ok(Self::Full(work));
         }
         let kept = Box::new(Inheritance { brick, tiles: split.kept_tiles });

@@ -21,7 +21,7 @@ use super::{
     context::{Context, Made},
     exchange::{AnswerMemo, Exchange},
     plan::FormulaPlan,
-    reuse::{Inspector, KeyLocks, Reuse},
+    reuse::{KeyLocks, Reuse},
 };
 use crate::{
     Outside,
@@ -45,6 +45,7 @@ pub struct Services {
 /// Makes the bricks of one run.
 pub struct Maker {
     context: Arc<Context>,
+    replicator: Replicator,
     kind: Kind,
 }
 
@@ -60,15 +61,11 @@ enum Kind {
 impl Maker {
     pub fn new(services: &Services, context: Arc<Context>, spec: Spec) -> Result<Self> {
         let (local, account) = (&services.local, context.resources.exchange_account().clone());
-        let (catalog, peers, host) =
-            (local.catalog.clone(), local.peers.clone(), local.platform.host.clone());
-        let crosscheck = CrossCheck::new(context.id, spec.policy, catalog, peers, host, account);
+        let (catalog, peers) = (local.catalog.clone(), local.peers.clone());
+        let crosscheck = CrossCheck::new(context.id, spec.policy, catalog, peers, account);
         // A node that has miscalculated may have stored wrong work.
         let may_reuse = spec.reuse && !crosscheck.is_suspect();
-        let inspector = may_reuse.then(|| {
-            Inspector::new(context.clone(), services.replicator.clone(), spec.reuse_check)
-        });
-        let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), inspector));
+        let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), may_reuse));
 
         let shared = context.clone();
         let kind = match spec.stage.op {
@@ -89,13 +86,14 @@ impl Maker {
                 Kind::Patch(Box::new(PatchMaker::new(
                     shared,
                     services.reader.clone(),
+                    services.replicator.clone(),
                     base,
                     written,
                 )))
             }
             Op::Upload => Kind::Upload,
         };
-        Ok(Self { context, kind })
+        Ok(Self { context, replicator: services.replicator.clone(), kind })
     }
 
     /// Puts a shard's bricks in the order in which to start them, if `at_once` are made at a time.
@@ -111,15 +109,34 @@ impl Maker {
         if let Some(made) = self.context.progress.made(brick) {
             return Ok(made);
         }
-        let made = match &self.kind {
-            Kind::Formula(maker) => maker.make(shard, brick).await?,
-            Kind::Generate(maker) => maker.make(shard, brick).await?,
-            Kind::Import(maker) => maker.make(shard, brick).await?,
-            Kind::Patch(maker) => maker.make(shard, brick).await?,
-            Kind::Upload => return Err(error!(Internal, "an upload's cells must be sent")),
-        };
-        self.context.progress.note_made(brick, made.clone());
-        Ok(made)
+        let made = self.make_anew(shard, brick).await;
+        match &made {
+            Ok(made) => self.context.progress.note_made(brick, made.clone()),
+            Err(_) if self.has_lost_source(shard.index).await => {
+                self.context.progress.note_lost_source(shard.index);
+            }
+            Err(_) => {}
+        }
+        made
+    }
+
+    async fn make_anew(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
+        let Context { sources, resources, .. } = &*self.context;
+        sources.borrow(shard.index, &self.replicator, resources.output_account()).await?;
+        match &self.kind {
+            Kind::Formula(maker) => maker.make(shard, brick).await,
+            Kind::Generate(maker) => maker.make(shard, brick).await,
+            Kind::Import(maker) => maker.make(shard, brick).await,
+            Kind::Patch(maker) => maker.make(shard, brick).await,
+            Kind::Upload => Err(error!(Internal, "an upload's cells must be sent")),
+        }
+    }
+
+    /// Whether this node's copy of what a shard is made from is damaged or missing. That counts as
+    /// the loss of a node, and so is the one failure that excuses it from a vote.
+    async fn has_lost_source(&self, index: u32) -> bool {
+        self.context.sources.has_lost(index).await
+            || matches!(&self.kind, Kind::Patch(maker) if maker.has_lost_base(index).await)
     }
 
     pub fn exchange(&self) -> Result<&Arc<Exchange>> {
@@ -136,11 +153,17 @@ impl Maker {
         }
     }
 
-    /// Computes again what another node is about to give out, and gives its hash.
-    pub async fn witness(&self, subject: Subject) -> Result<Digest> {
-        match subject {
+    /// Computes again what another node is about to give out, and gives its hash. None if this node
+    /// has lost the source.
+    pub async fn witness(&self, subject: Subject) -> Result<Option<Digest>> {
+        let shard = subject.brick().map(|brick| self.context.plan.layout().shard_of(brick));
+        let hash = match subject {
             Subject::Imported(cells) => self.importer()?.witness(cells).await,
             _ => self.exchange()?.witness(subject).await,
+        };
+        match (hash, shard) {
+            (Err(_), Some(shard)) if self.has_lost_source(shard).await => Ok(None),
+            (hash, _) => hash.map(Some),
         }
     }
 }

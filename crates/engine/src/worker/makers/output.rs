@@ -12,9 +12,10 @@ use tokio::sync::oneshot;
 
 use crate::{
     local::Producer,
+    wire::hash_lanes,
     worker::{
         exchange::{Launched, PromisedTotal, pass_bytes},
-        inputs::{BrickInputs, hash_lanes},
+        inputs::BrickInputs,
     },
 };
 

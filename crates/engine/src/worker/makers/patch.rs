@@ -15,6 +15,7 @@ use super::write::write;
 use crate::{
     local::Producer,
     reader::Reader,
+    replicator::Replicator,
     wire::Base,
     worker::context::{Context, LazyManifest, Made, Origin, StoredBrick},
 };
@@ -55,6 +56,7 @@ impl PatchPlan {
 pub struct PatchMaker {
     context: Arc<Context>,
     reader: Reader,
+    replicator: Replicator,
     base: Version,
     /// The base's manifests, by shard.
     manifests: BTreeMap<u32, LazyManifest>,
@@ -63,12 +65,19 @@ pub struct PatchMaker {
 }
 
 impl PatchMaker {
-    pub fn new(context: Arc<Context>, reader: Reader, base: Base, written: Region) -> Self {
+    pub fn new(
+        context: Arc<Context>,
+        reader: Reader,
+        replicator: Replicator,
+        base: Base,
+        written: Region,
+    ) -> Self {
         let Base { version: base, manifests: hashes } = base;
         let manifest = |(index, hash)| (index, LazyManifest::new(base.cells.shard(index), hash));
         Self {
             context,
             reader,
+            replicator,
             manifests: hashes.into_iter().map(manifest).collect(),
             base,
             written,
@@ -139,10 +148,28 @@ impl PatchMaker {
         self.context.local.store.blocking(move |_| open()).await
     }
 
+    /// One of the base's bricks, once it has been read and found sound, or else copied afresh from
+    /// the other replicas. The new version must not begin with fewer good copies than it cites.
     async fn base_brick(&self, brick: BrickId) -> Result<StoredBrick> {
+        let Context { local, routes, resources, .. } = &*self.context;
         let index = self.base.layout.shard_of(brick);
         let lacking = || error!(Corrupt, "the version lacks shard {index}");
-        self.manifests.get(&index).ok_or_else(lacking)?.find(&self.context.local.store, brick).await
+        let old = self.manifests.get(&index).ok_or_else(lacking)?.find(&local.store, brick).await?;
+        if self.context.check(old).await.is_err() {
+            let (replicas, account) = (routes.replica_set(index), resources.output_account());
+            self.replicator.fetch_brick(old.shard, old.entry, replicas.all(), account).await?;
+            self.context.check(old).await?;
+        }
+        Ok(old)
+    }
+
+    /// Whether this node's copy of the base's shard is needed, and is damaged or missing.
+    pub async fn has_lost_base(&self, index: u32) -> bool {
+        let Context { local, plan, .. } = &*self.context;
+        match self.manifests.get(&index).filter(|_| self.base.layout == **plan.layout()) {
+            Some(manifest) => manifest.is_lost(&local.store).await,
+            None => false,
+        }
     }
 }
 

@@ -18,6 +18,8 @@ pub struct FormulaPlan {
     /// Each operator's [outline](Operator::outline) and [depth](Formula::depths).
     outlines: Vec<Digest>,
     depths: Vec<usize>,
+    /// Whether each operator's cells go into some scan, stencil or reduction.
+    feeds_exchange: Vec<bool>,
     /// The stored arrays that it gathers from.
     tables: BTreeMap<Stored, Kept>,
 }
@@ -28,7 +30,15 @@ impl FormulaPlan {
         let depths = formula.depths();
         ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
         let outlines = formula.operators.iter().map(Operator::outline).collect();
-        Ok(Self { stage, formula, outlines, depths, tables })
+        let mut feeds_exchange = vec![false; formula.operators.len()];
+        for (place, Operator { action, inputs, .. }) in formula.operators.iter().enumerate().rev() {
+            let exchanges =
+                matches!(action, Action::Scan(_) | Action::Stencil(_) | Action::Reduce(_));
+            if exchanges || feeds_exchange[place] {
+                inputs.iter().for_each(|&input| feeds_exchange[input] = true);
+            }
+        }
+        Ok(Self { stage, formula, outlines, depths, feeds_exchange, tables })
     }
 
     pub fn stage(&self) -> &StagePlan {
@@ -98,6 +108,18 @@ impl FormulaPlan {
             return None;
         }
         Column::of(self.layout(), self.operator(operator), output, brick)
+    }
+
+    /// Whether other totals or halos are made from an operator's cells.
+    pub fn feeds_exchange(&self, operator: usize) -> bool {
+        self.feeds_exchange[operator]
+    }
+
+    /// Whether the balance sees every use of a brick's total in a scan, so that it needs no witness.
+    /// It sees only the carries of the output's own passes.
+    pub fn is_left_to_balance(&self, operator: usize, brick: BrickId) -> bool {
+        !self.feeds_exchange(operator)
+            && self.confirmed_column(operator, brick).is_some_and(|it| it.dependants() > 0)
     }
 
     /// The cache key of something that an operator makes. `what` keeps different things apart.

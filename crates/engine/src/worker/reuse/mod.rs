@@ -1,6 +1,5 @@
 //! Finding earlier work on this node's disk. If a run may not reuse any, nothing here finds any.
 
-mod check;
 mod locks;
 mod totals;
 
@@ -10,7 +9,6 @@ use halocline_core::{BrickId, Digest, ShardId};
 use halocline_store::{Entry, Key, Size};
 
 pub use self::{
-    check::Inspector,
     locks::{KeyLock, KeyLocks},
     totals::StoredTotals,
 };
@@ -33,27 +31,23 @@ impl Placed {
 pub struct Reuse {
     context: Arc<Context>,
     locks: Arc<KeyLocks>,
-    /// None if the run is to ignore earlier work.
-    inspector: Option<Inspector>,
+    /// False if the run is to ignore earlier work.
+    is_allowed: bool,
 }
 
 impl Reuse {
-    pub fn new(context: Arc<Context>, locks: Arc<KeyLocks>, inspector: Option<Inspector>) -> Self {
-        Self { context, locks, inspector }
-    }
-
-    fn is_allowed(&self) -> bool {
-        self.inspector.is_some()
+    pub fn new(context: Arc<Context>, locks: Arc<KeyLocks>, is_allowed: bool) -> Self {
+        Self { context, locks, is_allowed }
     }
 
     /// Waits for any other job that is making this key here, and keeps others waiting in turn.
     pub async fn lock(&self, cache_key: Digest) -> Option<KeyLock> {
-        if self.is_allowed() { Some(self.locks.lock(cache_key).await) } else { None }
+        if self.is_allowed { Some(self.locks.lock(cache_key).await) } else { None }
     }
 
     /// The latest brick on this node with the same lineage key, some of whose slabs may still hold.
     pub fn previous_output(&self, brick: BrickId) -> Option<StoredBrick> {
-        if !self.is_allowed() {
+        if !self.is_allowed {
             return None;
         }
         let Context { local, plan, .. } = &*self.context;
@@ -61,12 +55,9 @@ impl Reuse {
         Some(StoredBrick { shard, entry })
     }
 
-    /// Whether an earlier brick is sound enough to go into the one with this key, whole or in part.
-    pub async fn approves(&self, earlier: StoredBrick, key: Key) -> bool {
-        match &self.inspector {
-            Some(inspector) => inspector.approves(earlier, key.lineage_key).await,
-            None => false,
-        }
+    /// Whether an earlier brick may go into one of the run's, whole or in part.
+    pub async fn approves(&self, earlier: StoredBrick) -> bool {
+        self.is_allowed && self.context.check(earlier).await.is_ok()
     }
 
     /// Links an earlier brick with the same cache key into a shard. None if there is no sound one.
@@ -74,7 +65,7 @@ impl Reuse {
         let Context { local, sources, resources, .. } = &*self.context;
         let (found, from) = local.store.find(key.cache_key)?;
         let earlier = StoredBrick { shard: from, entry: found };
-        if !self.approves(earlier, key).await {
+        if !self.approves(earlier).await {
             return None;
         }
         let entry = Entry { key, ..found };

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use halocline_core::{Counter, Digest, Result};
 use halocline_store::{decode_total, encode_total};
+use tokio::time::timeout;
 
 use super::{KeyLock, Reuse};
-use crate::worker::context::Context;
+use crate::{timeouts, wire::Partial, worker::context::Context};
 
 /// A larger total costs more to store than to make again.
 const MOST_STORED_BYTES: usize = 4 << 20;
@@ -26,43 +27,51 @@ impl StoredTotals {
     pub async fn get_or_make(
         &self,
         key: Digest,
-        make: impl Future<Output = Result<Vec<Bytes>>>,
-    ) -> Result<Vec<Bytes>> {
-        let lock = self.0.lock(key).await;
-        let lanes = match self.reuse(key).await {
-            Some(lanes) => lanes,
+        make: impl Future<Output = Result<Partial>>,
+    ) -> Result<Partial> {
+        // The holder may be waiting for a witness, and that for the memory which this caller holds.
+        let lock = timeout(timeouts::SHARED_TOTAL, self.0.lock(key)).await.ok().flatten();
+        let total = match self.reuse(key).await {
+            Some(total) => total,
             None => make.await?,
         };
-        self.store(key, lanes.clone(), lock);
-        Ok(lanes)
+        self.store(key, &total, lock);
+        Ok(total)
     }
 
     /// Reads a total, and counts it as reused in the job's stats.
-    pub async fn reuse(&self, key: Digest) -> Option<Vec<Bytes>> {
-        let lanes = self.read(key).await?;
+    pub async fn reuse(&self, key: Digest) -> Option<Partial> {
+        let total = self.read(key).await?;
         self.0.context.resources.exchange_account().add(Counter::TotalsReused, 1);
-        Some(lanes)
+        Some(total)
     }
 
     /// Whether [`read`](Self::read) is likely to find this key. It does no I/O.
     pub fn has(&self, key: Digest) -> bool {
-        self.0.is_allowed() && self.0.context.local.totals.has(key)
+        self.0.is_allowed && self.0.context.local.totals.has(key)
     }
 
-    pub async fn read(&self, key: Digest) -> Option<Vec<Bytes>> {
-        if !self.0.is_allowed() {
+    pub async fn read(&self, key: Digest) -> Option<Partial> {
+        if !self.0.is_allowed {
             return None;
         }
         let local = self.0.context.local.clone();
-        let read = move || decode_total(&local.totals.get(key)?);
+        let read = move || {
+            let mut lanes = decode_total(&local.totals.get(key)?)?;
+            let hash = lanes.pop()?;
+            Some(Partial::of(lanes)).filter(|total| total.hash.0[..] == hash)
+        };
         self.0.context.local.workers().io(read).await
     }
 
-    /// Stores a value in the background, and then gives up the lock.
-    pub fn store(&self, key: Digest, lanes: Vec<Bytes>, lock: Option<KeyLock>) {
-        if lanes.iter().map(Bytes::len).sum::<usize>() > MOST_STORED_BYTES {
+    /// Stores a value in the background, and then gives up the lock. Its hash follows its lanes, so
+    /// that one which has changed since it was made is never read back.
+    pub fn store(&self, key: Digest, total: &Partial, lock: Option<KeyLock>) {
+        if total.lanes.iter().map(Bytes::len).sum::<usize>() > MOST_STORED_BYTES {
             return;
         }
+        let mut lanes = total.lanes.clone();
+        lanes.push(Bytes::copy_from_slice(&total.hash.0));
         let Context { local, id, resources, .. } = &*self.0.context;
         let (node, job, account) =
             (local.clone(), id.stage.job, resources.exchange_account().clone());
