@@ -141,8 +141,8 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
     if request is None or not request.args.get("reuse", True):
         return 0
     sent, ended = ledger.first_sent(request), ledger.ending(job["id"])[0].end
-    if ledger.miscalculations(sent, ended):
-        return 0  # Once a node has been outvoted, no earlier work is reused.
+    if ledger.may_have_dropped_work(ledger.first_sent(ledger.starters[parent["id"]]), ended):
+        return 0  # Work that may rest on a named node's values is not finished work.
     purged = any(
         r.purge and r.end >= sent and r.start <= ended for r in ledger.removals[job["output"]]
     )

@@ -96,6 +96,26 @@ class Ledger:
         overlapping = (fault for fault in self.faults if fault.start <= end and start <= fault.end)
         return [fault for fault in overlapping if fault.args["kind"] == "miscalculate"]
 
+    def may_have_dropped_work(self, start: float, end: float) -> bool:
+        """Whether a node that miscalculated can have been named or cleared within a span."""
+        spans = (span for it in self.miscalculations(start, end) for span in self._changes(it))
+        return any(after <= end and start <= before for after, before in spans)
+
+    def _changes(self, fault: Call) -> list[tuple[float, float]]:
+        """The spans in which `status` shows a fault's node to have been named, and cleared."""
+
+        def names_it(status: Call) -> bool:
+            return any(
+                n["suspicion"] and n["url"] == fault.args["url"] for n in status.reply["nodes"]
+            )
+
+        statuses = [call for call in self.calls if call.op == "status" and call.ok]
+        during = [call for call in statuses if fault.start <= call.end and call.start <= fault.end]
+        if not (naming := list(filter(names_it, during))):
+            return []
+        unnamed = max([fault.start, *(it.start for it in during if it.end < naming[0].start)])
+        return [(unnamed, naming[0].end), (naming[-1].start, fault.end)]
+
     def ending(self, job: int) -> tuple[Call, Json]:
         """The first sighting of a job's outcome, or the last one if it never ended."""
         seen = self.sightings[job]

@@ -105,3 +105,31 @@ def test_a_sound_node_that_is_named(calls: list[Call]) -> None:
     assert broken(calls) == {"wrongly-suspected"}
     for url, rules in [(named["url"], set()), (other["url"], {"wrongly-suspected"})]:
         assert broken([*calls, miscalculation(url, status.start, status.end)]) == rules
+
+
+@pytest.mark.parametrize(
+    ("seen", "rules"),
+    [
+        pytest.param({"before": False, "after": False}, {"no-reuse"}, id="never named"),
+        pytest.param({"after": False, "later": True}, {"no-reuse"}, id="named afterwards"),
+        pytest.param({"before": False, "after": True}, set(), id="named meanwhile"),
+        pytest.param({"before": True}, set(), id="perhaps cleared meanwhile"),
+        pytest.param({"before": True, "after": True}, {"no-reuse"}, id="named throughout"),
+    ],
+)
+def test_no_reuse_is_excused_only_by_a_named_node(
+    calls: list[Call], seen: dict[str, bool], rules: set[str]
+) -> None:
+    """A node miscalculates throughout. `seen` says whether it is named in each look at `status`."""
+    resubmit, status = last(calls, "resubmit"), last(calls, "status")
+    for job in sightings(calls, resubmit.reply["output"], "committed"):
+        job["stats"]["chunks_reused"] = 0
+    ended = max(call.end for call in calls)
+    times = {"before": 0, "after": ended + 1, "later": ended + 2}
+    planted = [miscalculation(status.reply["nodes"][0]["url"], 0, ended + 3)]
+    for when, is_named in seen.items():
+        look = replace(copy.deepcopy(status), start=times[when], end=times[when])
+        look.reply["nodes"][0]["suspicion"] = {"job": None, "set_aside": True} if is_named else None
+        planted.append(look)
+    others = [call for call in calls if call.op != "status"]
+    assert broken([*others, *planted]) == rules

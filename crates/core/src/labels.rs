@@ -164,13 +164,13 @@ impl Labels {
 mod json_text {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
 
-    use super::Attrs;
+    use crate::{Attrs, parse_stored_json};
 
     pub fn serialize<S: Serializer>(attrs: &Attrs, to: S) -> Result<S::Ok, S::Error> {
         to.serialize_str(&serde_json::to_string(attrs).map_err(ser::Error::custom)?)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Attrs, D::Error> {
-        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+        parse_stored_json(&String::deserialize(from)?).map_err(de::Error::custom)
     }
 }

@@ -1,6 +1,6 @@
 //! Plans as people read them.
 
-use halocline_core::{DType, Operand, Step, Values};
+use halocline_core::{Cells, DType, Operand, Step, Values};
 use serde_json::Value;
 
 use crate::{inline, lower::BinaryOp, types::Weak};
@@ -79,15 +79,20 @@ fn call(step: &Step, named: &dyn Fn(usize) -> String) -> String {
 
 /// `values(depth=40)`, or for a single number `float32(0.5)`.
 fn array(Values { dims, shape, dtype, data, .. }: &Values) -> String {
+    // A number is shown as it was written, since rounding it to its type would be arithmetic
+    // that no other node checks.
+    if let ([], Cells::List(list)) = (&dims[..], data)
+        && let [number] = &list[..]
+    {
+        return format!("{dtype}({})", Weak::from(number));
+    }
     if dims.is_empty()
         && let Ok(cell) = inline::cells(data, *dtype)
         && cell.len() == dtype.size()
     {
-        return match Weak::of_cell(*dtype, &cell) {
-            Weak::Float(number) if *dtype == DType::Float32 => {
-                format!("{dtype}({})", number as f32)
-            }
-            number => format!("{dtype}({number})"),
+        return match (dtype, cell[..].try_into()) {
+            (DType::Float32, Ok(bytes)) => format!("{dtype}({})", f32::from_le_bytes(bytes)),
+            _ => format!("{dtype}({})", Weak::of_cell(*dtype, &cell)),
         };
     }
     let lengths: Vec<_> = dims.iter().zip(shape).map(|(dim, len)| format!("{dim}={len}")).collect();

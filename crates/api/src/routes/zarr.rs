@@ -19,6 +19,7 @@ use headers::{AcceptRanges, ContentRange, HeaderMapExt, Range};
 use hyper::ext::ReasonPhrase;
 use quick_cache::{Weighter, sync::Cache};
 
+use super::dates;
 use crate::{Api, blocking, extract::Path, failure::Failure, grant, present};
 
 const CACHE_BYTES: u64 = 96 << 20;
@@ -47,6 +48,7 @@ impl Default for Views {
 pub(super) async fn view(api: &Api, version: &Version) -> Result<Arc<ZarrView>> {
     let build = async {
         let (stored, version) = (api.catalog().labels(&version.labels).await?, version.clone());
+        dates::confirm(api, &version, &stored).await?;
         blocking(move || {
             let labels = present::labels(&version, &stored)?;
             let view = ZarrView::new(&version.name, &version.schema.shown(), &labels)?;

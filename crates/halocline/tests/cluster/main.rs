@@ -9,6 +9,7 @@ mod beyond;
 mod bits;
 mod cases;
 mod damage;
+mod digits;
 mod extremes;
 mod faults;
 mod full;

@@ -67,14 +67,16 @@ async fn a_job_that_is_run_again_is_planned_rightly_again() {
 }
 
 /// Uploads one cell for each of these times, with an attribute that is no binary fraction.
-async fn upload_times(client: &Client, placing: &Placing, times: &[f64]) {
+async fn upload_times(client: &Client, placing: &Placing, unit: &str, times: &[f64]) {
     let (dims, shape) = (vec!["time".to_owned()], [times.len() as u64]);
     let bytes = times.iter().flat_map(|time| time.to_le_bytes()).collect();
     let time = Coord {
         name: "time".into(),
         dims: dims.clone(),
         values: CoordValues::Numbers(DType::Float64, bytes),
-        attrs: [("units".to_owned(), json!("days since 2000-01-01"))].into_iter().collect(),
+        attrs: [("units".to_owned(), json!(format!("{unit} since 2000-01-01")))]
+            .into_iter()
+            .collect(),
     };
     let mut labels = Labels { coords: vec![time], ..Labels::default() };
     if placing.append_dim.is_none() {
@@ -95,6 +97,18 @@ async fn labels_that_one_node_works_out_are_checked() {
         lab.via(1).labels(committed(&lab.end(job).await).unwrap()).await.unwrap()
     };
     let expected = generate(&lab, lab.via(1)).await;
+
+    // An append converts its times, and these lie just short of halfway between two microseconds.
+    let hour = |i: u32| ((f64::from(i) * 1e7 + 0.5) / 3_600e6).next_down();
+    let hours = Vec::from_iter((1..200).map(hour));
+    let append = Placing { append_dim: Some("time".into()), region: None };
+    upload_times(&lab.client, &Placing::default(), "days", &[0.0]).await;
+    upload_times(&lab.client, &append, "hours", &hours).await;
+    let series = lab.client.array("series", None).await.unwrap();
+    let appended = lab.client.labels(&series).await.unwrap();
+    assert_eq!(appended.attrs["accuracy"], json!(0.3));
+    lab.client.remove("series", false).await.unwrap();
+
     lab.spoil(ODD).await;
     assert_eq!(generate(&lab, lab.via(ODD)).await, expected);
     lab.check_named_for_request().await;
@@ -103,14 +117,12 @@ async fn labels_that_one_node_works_out_are_checked() {
         let sound = lab.via(1).with_given_nodes_only();
         sound.labels(&sound.array("series", None).await.unwrap()).await.unwrap()
     };
-    upload_times(&lab.via(ODD), &Placing::default(), &[0.0]).await;
+    upload_times(&lab.via(ODD), &Placing::default(), "days", &[0.0]).await;
     assert_eq!(stored().await.attrs["accuracy"], json!(0.3));
     lab.check_named_for_request().await;
 
-    // An append stores the attributes again, as its node has read them.
-    let append = Placing { append_dim: Some("time".into()), region: None };
-    upload_times(&lab.via(ODD), &append, &[1.0]).await;
-    assert_eq!(stored().await.attrs["accuracy"], json!(0.3));
+    upload_times(&lab.via(ODD), &append, "hours", &hours).await;
+    assert_eq!(stored().await, appended);
     lab.check_named_for_request().await;
 }
 

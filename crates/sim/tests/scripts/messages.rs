@@ -17,7 +17,10 @@ use halocline_platform::{Channel, Handler, sim::NetFaults};
 use halocline_sim::{Client, Cluster, Setup, repaired};
 use parking_lot::Mutex;
 
-use crate::{SECOND, committed, cumsum, derive, everything, noise, on_reached, play};
+use crate::{
+    SECOND, committed, cumsum, derive, everything, miscalculation::spoil_once, noise, on_reached,
+    play,
+};
 
 /// Answers as the engine would, and lets a test see or change each reply.
 struct Tap<F>(Engine, F);
@@ -48,7 +51,7 @@ fn every_message_may_arrive_twice() {
 }
 
 #[test]
-fn a_wrong_brick_is_never_committed() {
+fn a_carry_that_changes_on_its_way_is_never_used() {
     // A node marks the step just before it replies with a carry, and the tap then spoils that one.
     let spoil = Arc::new(AtomicBool::new(false));
     let armed = spoil.clone();
@@ -66,11 +69,23 @@ fn a_wrong_brick_is_never_committed() {
     // With so few bricks, each carry goes straight to one replica.
     play(&cluster, async |client, source| {
         let fired = Arc::new(AtomicBool::new(false));
+        let flag = fired.clone();
         on_reached(&cluster, move |_, step| {
-            if step == "carry.before_send" && !fired.swap(true, Relaxed) {
+            if step == "carry.before_send" && !flag.swap(true, Relaxed) {
                 spoil.store(true, Relaxed);
             }
         });
+        let (_, job) = derive(client, &source, &cumsum()).await;
+        assert!(fired.load(Relaxed));
+        assert_eq!(job.stats.counts["disagreements"], 0);
+    });
+}
+
+#[test]
+fn a_wrong_brick_is_never_committed() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let _culprit = spoil_once(&cluster, "cells", 0);
         let steps = cumsum();
         let (_, job) = derive(client, &source, &steps).await;
         assert_eq!(job.stats.counts["disagreements"], 1);

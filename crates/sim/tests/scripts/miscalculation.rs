@@ -35,7 +35,7 @@ fn last_days() -> Value {
 }
 
 /// Changes the `nth` value of a kind that any node computes. Gives that node, once there is one.
-fn spoil_once(cluster: &Cluster, kind: &'static str, nth: u32) -> impl Fn() -> Option<usize> {
+pub fn spoil_once(cluster: &Cluster, kind: &'static str, nth: u32) -> impl Fn() -> Option<usize> {
     let (seen, culprit) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicU32::new(u32::MAX)));
     for (node, machine) in (0..).zip(&cluster.machines) {
         let (seen, culprit) = (seen.clone(), culprit.clone());
