@@ -4,7 +4,7 @@
 //! earlier jobs are copied into each job's description.
 
 use halocline_catalog::Version;
-use halocline_core::{Attrs, is_unnamed};
+use halocline_core::{Attrs, is_unnamed, parse_stored_json};
 use halocline_planner::describe;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,7 @@ pub fn record(version: &Version, attrs: &mut Attrs) {
 }
 
 fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
-    let Ok(Description { origin, mut earlier }) = serde_json::from_str(description) else {
+    let Ok(Description { origin, mut earlier }) = parse_stored_json(description) else {
         return Vec::new();
     };
     let Origin::Derive { source, version, steps } = origin else { return earlier };

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
-use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error};
+use halocline_core::{
+    Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, parse_stored_json,
+};
 use halocline_planner::Explained;
 
 use crate::{
@@ -39,7 +41,7 @@ pub fn stage(stage: Explained) -> PlannedStage {
 
 /// Reads a job's [description](history::description).
 pub fn origin(description: &str) -> Result<Origin> {
-    serde_json::from_str(description)
+    parse_stored_json(description)
         .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
 }
 

@@ -4,6 +4,7 @@ mod access;
 mod arrays;
 mod browsers;
 mod cluster;
+mod dates;
 mod edit;
 mod files;
 mod hardware;

@@ -31,6 +31,7 @@ mod scan;
 mod schema;
 mod stencil;
 mod step;
+mod stored_json;
 mod tree;
 
 pub use canvas::Canvas;
@@ -58,4 +59,5 @@ pub use step::{
     Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals, Values, Weights,
     WrittenCoord,
 };
+pub use stored_json::parse_stored_json;
 pub use tree::{Column, Subtree};

@@ -115,11 +115,6 @@ impl Store {
         self.bricks.lock().in_lineage(lineage_key).last()
     }
 
-    /// Every brick with this [`Key::lineage_key`](crate::Key), oldest first. It does not block.
-    pub fn all_in(&self, lineage_key: u64) -> Vec<(Entry, ShardId)> {
-        self.bricks.lock().in_lineage(lineage_key).collect()
-    }
-
     /// Opens a brick, even if it is known to be damaged. Its other tiles may still be read.
     pub fn brick(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
         self.open_brick(shard, entry, Access::Read, account)

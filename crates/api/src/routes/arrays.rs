@@ -64,6 +64,9 @@ pub async fn labels(
 ) -> Reply<impl IntoResponse> {
     let version = api.catalog().open(&name, which.version).await?;
     let stored = api.catalog().labels(&version.labels).await?;
+    if which.dates {
+        super::dates::confirm(&api, &version, &stored).await?;
+    }
     // The values are held as base64, and again in the JSON text.
     let dates = if which.dates { date_bytes(&stored) } else { 0 };
     let room = api.engine.reserve(3 * present::label_bytes(&stored) + dates).await;

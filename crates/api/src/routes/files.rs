@@ -7,7 +7,7 @@ use halocline_engine::Work;
 use halocline_formats::Question;
 use halocline_outside::Import;
 
-use super::{edit, jobs::Wait, space::ttl_if_given, submit::Order};
+use super::{dates, edit, jobs::Wait, space::ttl_if_given, submit::Order};
 use crate::{
     Api, blocking,
     extract::{LARGE_JSON, Payload, Query},
@@ -77,10 +77,10 @@ pub async fn export(
     Payload(NewExport { source, version, url }, _): Payload<NewExport>,
 ) -> Reply<Json<Export>> {
     let version = api.catalog().open(&source, Some(version)).await?;
-    let (bytes_total, labelled, catalog) =
-        (version.schema.bytes(), version.clone(), api.catalog().clone());
+    let (bytes_total, labelled, node) = (version.schema.bytes(), version.clone(), api.clone());
     let labels = async move {
-        let stored = catalog.labels(&labelled.labels).await?;
+        let stored = node.catalog().labels(&labelled.labels).await?;
+        dates::confirm(&node, &labelled, &stored).await?;
         blocking(move || present::labels(&labelled, &stored)).await
     };
     let export = halocline_outside::Export { user: user.name, version, url: url.into() };

@@ -142,7 +142,7 @@ pub async fn generate(
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
     let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
-    let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
+    let job = Order { user, request_id, output, reuse: true, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::{
+    dates,
     edit::Addition,
     plans::{self, Detail},
     submit, uploads,
@@ -46,6 +47,8 @@ pub enum Task {
     Attributes(Vec<String>),
     /// Fits new cells' labels to those of an array.
     Edit { base: Pin, addition: Box<Addition> },
+    /// Works out the dates of a version's times.
+    Dates(Pin),
 }
 
 impl Task {
@@ -58,6 +61,7 @@ impl Task {
         let what = match self {
             Self::Plan { .. } => "a plan",
             Self::Generate { .. } | Self::Attributes(_) | Self::Edit { .. } => "an array's labels",
+            Self::Dates(_) => "an array's dates",
         };
         let question = postcard::to_extend(&self, postcard::to_stdvec(RELEASE)?)?;
         drop(self);
@@ -71,6 +75,7 @@ impl Task {
             Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
             Self::Attributes(texts) => uploads::repeat(&texts),
             Self::Edit { base, addition } => Ok(addition.fit(api, base.open(api).await?).await?.1),
+            Self::Dates(pin) => dates::hash(api, pin.open(api).await?).await,
         }
     }
 }

@@ -6,7 +6,6 @@
 //!
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
-mod committed;
 mod copy;
 mod copy_small;
 mod garbage;
@@ -18,10 +17,9 @@ mod verify;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use committed::Committed;
 use garbage::Sorted;
 use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
-use halocline_core::{Counter, Result, ShardId, StageId};
+use halocline_core::{Counter, Result, ShardId};
 use parking_lot::Mutex;
 use repair::{Left, RepairState};
 use tokio::{
@@ -81,13 +79,12 @@ fn state_of_sets(directives: &Directives) -> (u64, u64) {
 pub struct Replicator {
     local: LocalNode,
     alarms: Arc<Alarms>,
-    committed: Arc<Committed>,
 }
 
 impl Replicator {
     /// Starts its background loops. The store raises `alarms`.
     pub(crate) fn start(local: LocalNode, alarms: Arc<Alarms>) -> Self {
-        let replicator = Self { local, alarms, committed: Arc::default() };
+        let replicator = Self { local, alarms };
         tokio::spawn(replicator.clone().give_inventories());
         tokio::spawn(replicator.clone().reconcile_forever());
         tokio::spawn(replicator.clone().scrub());
@@ -97,11 +94,6 @@ impl Replicator {
     /// Has it look for garbage soon, because work may have been written after its job ended.
     pub(crate) fn expect_leftovers(&self) {
         self.alarms.bell.notify_one();
-    }
-
-    /// Whether a stage is a version's. False if the catalog cannot say.
-    pub(crate) async fn is_committed(&self, stage: StageId) -> bool {
-        self.committed.contains(stage, &self.local.catalog).await
     }
 
     async fn reconcile_forever(self) {
@@ -176,7 +168,6 @@ impl Replicator {
         // An alarm that came before its shard was committed could not be reported then.
         let committed_since = state.suspect.iter().filter(|shard| !known.held.contains(shard));
         committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
-        self.committed.update(&held);
         *known = Known { held, discards: Some(holdings.discards) };
 
         let left = match holdings.only {
