@@ -147,21 +147,17 @@ async fn a_nightly_job_never_commits_a_damaged_copy() {
     }
 }
 
-/// The lost tile lies in a layer, which has another name in the folder of each rerun.
+/// Nobody has noticed the loss, and the rerun would share the tile in a layer.
 #[tokio::test]
-async fn a_rerun_computes_again_a_tile_that_is_known_to_be_lost() {
+async fn a_rerun_computes_again_a_tile_that_is_lost() {
     let lab = Lab::start("--nodes 5").await;
     let days = |seed, days| Cases::new(seed).sea(DType::Float64, [days, 16, 16], [1, 16, 16]);
     let sea = lab.append(&lab.put("sea", days(1, 400)).await, &days(2, 1)).await;
     spoil_output(&lab, &sea, &cumsum(), &[0, 1, 2, 3, 4], flip_a_bit).await;
     let sea = lab.append(&sea, &days(3, 1)).await;
-    let unaware = lab.commit(&sea, &cumsum(), "second").await;
-    assert_eq!(lab.verify(&unaware).await.bricks_lost, 1);
-
-    let rerun = lab.commit(&sea, &cumsum(), "third").await;
+    let rerun = lab.commit(&sea, &cumsum(), "second").await;
     lab.check_copies(&rerun).await;
     lab.check(&rerun).await;
-    eventually("the rerun mends it", async || lab.verify(&unaware).await.copies_damaged == 0).await;
 }
 
 #[tokio::test]

@@ -58,11 +58,13 @@ async fn a_node_that_plans_wrongly_does_not_submit_its_plan() {
 #[tokio::test]
 async fn a_job_that_is_run_again_is_planned_rightly_again() {
     let mut lab = Lab::start("--nodes 5").await;
-    let sea = lab.put("sea", sea(1)).await;
-    let first = lab.compute(&sea, &times(0.3), "out").await;
+    let sea = lab.put("sea", Cases::new(1).sea(DType::Float32, [8, 16, 16], [4, 2, 2])).await;
+    // The stored digits are read rightly on any node, but the odd one casts them wrongly.
+    let steps = times(16_777_217.0);
+    let first = lab.compute(&sea, &steps, "out").await;
     lab.spoil(ODD).await;
     let job = lab.via(ODD).run_again(first.job.id, false, Duration::ZERO).await.unwrap();
-    lab.check_bits(job, &sea, &times(0.3)).await;
+    lab.check_bits(job, &sea, &steps).await;
     lab.check_named_for_request().await;
 }
 
