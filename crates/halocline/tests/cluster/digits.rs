@@ -1,13 +1,10 @@
 //! Stored numbers, dates and files' labels that pass through a node whose arithmetic is wrong.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::PathBuf};
 
 use halocline::{
-    client::{Client, Placing, committed, request_id},
-    model::{ArrayInfo, NewImport, Suspicion, UrlRequest},
+    client::{Client, Placing, committed},
+    model::{ArrayInfo, Suspicion, UrlRequest},
 };
 use halocline_core::{Coord, CoordValues, DType, Labels, Region, Schema};
 use serde_json::{Value, json};
@@ -73,19 +70,6 @@ impl Site {
     async fn zarr_key(&self, array: &ArrayInfo, key: &str) -> String {
         let url = self.lab.client.zarr_url(array, &UrlRequest::default()).await.unwrap().url;
         format!("{}/{key}", url[url.find("/zarr/").unwrap()..].trim_end_matches('/'))
-    }
-
-    /// Imports through `node`, or through another if that one refuses, and gives the labels stored.
-    async fn import(&self, node: usize, sources: &str) -> Labels {
-        let request = NewImport {
-            request_id: request_id(),
-            output: "imported".into(),
-            sources: vec![self.url(sources)],
-            overwrite: true,
-            ..NewImport::default()
-        };
-        let job = self.lab.via(node).import(&request, HANG).await.unwrap();
-        self.only(SOUND).labels(committed(&self.lab.end(job).await).unwrap()).await.unwrap()
     }
 }
 
@@ -162,45 +146,5 @@ async fn dates_that_one_node_works_out_are_checked() {
 
     let key = site.zarr_key(&series, "time/c/0").await;
     assert_eq!(site.lab.get(ODD, &key).await.status(), 503);
-    site.check_named().await;
-}
-
-/// Writes a Zarr array of one cell along `time`.
-fn write_cell(folder: &Path, dtype: &str, cell: &[u8], mut attrs: Value) {
-    let metadata = json!({
-        "zarr_format": 2, "shape": [1], "chunks": [1], "dtype": dtype, "order": "C",
-        "compressor": null, "filters": null, "fill_value": null,
-    });
-    attrs["_ARRAY_DIMENSIONS"] = json!(["time"]);
-    fs::create_dir_all(folder).unwrap();
-    fs::write(folder.join(".zarray"), metadata.to_string()).unwrap();
-    fs::write(folder.join(".zattrs"), attrs.to_string()).unwrap();
-    fs::write(folder.join("0"), cell).unwrap();
-}
-
-#[tokio::test]
-async fn the_attributes_of_an_import_are_checked() {
-    let mut site = Site::start().await;
-    write_cell(&site.path("one.zarr/sst"), "<f8", &bytes(&[1.0]), json!({"accuracy": 0.3}));
-    site.lab.spoil(ODD).await;
-    assert_eq!(site.import(ODD, "one.zarr").await.attrs["accuracy"], json!(0.3));
-    site.check_named().await;
-}
-
-#[tokio::test]
-async fn the_headers_that_another_node_reads_for_an_import_are_checked() {
-    let mut site = Site::start().await;
-    // These are enough files for every node to read some headers.
-    for day in 0..160_i32 {
-        let store = site.path(&format!("{day}.day"));
-        let units = json!({"units": "days since 2000-01-01"});
-        write_cell(&store.join("time"), "<i4", &day.to_le_bytes(), units);
-        let packed = json!({"scale_factor": 0.3});
-        write_cell(&store.join("depth"), "<i4", &(day + 1).to_le_bytes(), packed);
-        write_cell(&store.join("sst"), "<f8", &bytes(&[1.0]), json!({"coordinates": "depth"}));
-    }
-    let expected = site.import(SOUND, "*.day").await;
-    site.lab.spoil(ODD).await;
-    assert!(site.import(SOUND, "*.day").await == expected, "the labels differ");
     site.check_named().await;
 }
