@@ -13,6 +13,10 @@ const USUAL_BYTES: usize = 16 << 10;
 /// The total size of the large records that are kept whole. Older ones are abridged.
 const LARGE_BYTES: usize = 64 << 20;
 
+/// What the empty `body` of an earlier release's job takes. That release did not count it, and its
+/// log must replay to the same state. The field cannot be skipped, since jobs travel in postcard too.
+const ABSENT_BODY_BYTES: usize = 6;
+
 /// Both lists are oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Ended {
@@ -30,7 +34,9 @@ impl State {
                 formula.operators = Vec::new();
             }
         }
-        let (bytes, ended) = (encoded_len(&self.jobs[&id]) as usize, &mut self.ended);
+        let job = &self.jobs[&id];
+        let absent = if job.submission.body.is_none() { ABSENT_BODY_BYTES } else { 0 };
+        let (bytes, ended) = (encoded_len(job) as usize - absent, &mut self.ended);
         ended.all.push_back(id);
         if bytes > USUAL_BYTES {
             ended.large.push_back((id, bytes));
