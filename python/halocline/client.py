@@ -206,15 +206,18 @@ class Client(AccessCalls, Space):
         seed: int = 0,
         *,
         ttl: Ttl | None = None,
+        overwrite: bool = False,
     ) -> Array:
         """Makes seeded, noisy float32 sea temperatures with land and gaps, on the nodes.
 
-        `shape` is like `{"time": 640, "lat": 512, "lon": 1024}`.
+        `shape` is like `{"time": 640, "lat": 512, "lon": 1024}`. Without `overwrite`, it refuses
+        to replace an imported array that has times.
         """
         dims, lengths = list(shape), list(shape.values())
         request = {"request_id": request_id(), "output": name, "dims": dims, "shape": lengths}
-        grid = {"chunks": chunk_lengths(chunks, dims, lengths), "seed": seed, "ttl": ttl_text(ttl)}
-        record = self._session.call("POST", route("generate"), request | grid)
+        grid = {"chunks": chunk_lengths(chunks, dims, lengths), "seed": seed}
+        options = {"ttl": ttl_text(ttl), "overwrite": bool(overwrite)}
+        record = self._session.call("POST", route("generate"), request | grid | options)
         return Job(self._session, record).result()
 
     def delete(self, name: str, purge: bool = False) -> None:

@@ -131,16 +131,21 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Calls `function(plan, ...)`."""
         return function(self, *args, **named)
 
-    def submit(self, output: str, reuse: bool = True, *, ttl: Ttl | None = None) -> Job:
+    def submit(
+        self, output: str, reuse: bool = True, *, ttl: Ttl | None = None, overwrite: bool = False
+    ) -> Job:
         """Starts a job that commits the result as the next version of `output`.
 
         Returns once the cluster has recorded the job. With `reuse=False`, it ignores all
         earlier work, for measuring. With a `ttl` such as `"7d"`, the result is removed that long
-        after its commit.
+        after its commit. Without `overwrite`, it refuses to drop times of an imported array that
+        it does not read.
         """
         if not isinstance(output, str):
             raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
-        return self._submit(output=output, reuse=reuse, ttl=ttl_text(ttl))
+        return self._submit(
+            output=output, reuse=reuse, ttl=ttl_text(ttl), overwrite=bool(overwrite)
+        )
 
     def compute(self) -> xr.DataArray:
         """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""

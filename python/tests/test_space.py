@@ -60,6 +60,7 @@ def test_anyone_reads_and_only_the_owner_changes(ann: Client, bob: Client, clien
     assert_same(bob[name].cummax("time").submit(fresh()).result().read(), peak)
     attempts: list[Callable[[], object]] = [
         lambda: bob.put(name, NOISE, DIMS),
+        lambda: bob.put(name, NOISE[:1], DIMS),
         lambda: bob.put(name, NOISE[:1], append_dim="time"),
         lambda: bob.put(name, NOISE[:1], region={"time": slice(0, 1)}),
         lambda: bob.generate(name, {"time": 4}),

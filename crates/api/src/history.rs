@@ -21,10 +21,25 @@ struct Description {
     origin: Origin,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<String>,
+    /// Whether the job read the name that it wrote, and that was an [archive](is_archive).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    changes_archive: bool,
 }
 
-/// The description of a job, with the history of the versions that it reads.
-pub fn description(origin: Origin, sources: &[Version]) -> String {
+/// Whether a version's cells came from outside the cluster, so that no rerun brings them back. A
+/// change in place keeps that so, since the version that it was made from expires.
+pub fn is_archive(version: &Version) -> bool {
+    match serde_json::from_str(&version.description) {
+        Ok(Description { origin: Origin::Generate { .. }, .. }) => false,
+        Ok(Description { origin: Origin::Derive { .. }, changes_archive, .. }) => changes_archive,
+        _ => true,
+    }
+}
+
+/// The description of a job that writes `output`, with the history of the versions that it reads.
+pub fn description(origin: Origin, sources: &[Version], output: &str) -> String {
+    let changes_archive = matches!(origin, Origin::Derive { .. })
+        && sources.iter().any(|source| source.name == output && is_archive(source));
     let mut earlier = Vec::new();
     for line in sources.iter().flat_map(lines) {
         if !earlier.contains(&line) {
@@ -39,7 +54,8 @@ pub fn description(origin: Origin, sources: &[Version]) -> String {
     if let Some(last) = too_old {
         earlier.splice(..=last, [LEFT_OUT.to_owned()]);
     }
-    serde_json::to_string(&Description { origin, earlier }).expect("plain data always serialises")
+    let description = Description { origin, earlier, changes_archive };
+    serde_json::to_string(&description).expect("plain data always serialises")
 }
 
 /// Adds a line for each job that led to a version, after any history that came with the data.
@@ -56,7 +72,7 @@ pub fn record(version: &Version, attrs: &mut Attrs) {
 }
 
 fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
-    let Ok(Description { origin, mut earlier }) = serde_json::from_str(description) else {
+    let Ok(Description { origin, mut earlier, .. }) = serde_json::from_str(description) else {
         return Vec::new();
     };
     let Origin::Derive { source, version, steps } = origin else { return earlier };

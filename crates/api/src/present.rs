@@ -67,6 +67,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
 pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
     attrs.shift_remove(Labels::SOURCE_VARIABLE);
+    attrs.shift_remove(Labels::LATER_MEANINGS);
     // Release 0.1.0 stored a file's valid range as it was, even in packed units.
     Labels::drop_valid_range(&mut attrs);
     if matches!(origin(&version.description)?, Origin::Derive { .. } | Origin::Edit { .. }) {

@@ -26,6 +26,7 @@ impl Client {
             output: Some(output.into()),
             reuse: true,
             ttl: None,
+            overwrite: false,
         }
     }
 
@@ -41,6 +42,7 @@ impl Client {
             seed,
             field: Default::default(),
             ttl: None,
+            overwrite: false,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::{DType, Region, Result, Schema, copy_cells, ensure, limits};
 pub type Attrs = serde_json::Map<String, serde_json::Value>;
 
 /// Attributes, besides a valid range, that are true only of the values that they were written for.
-const VALUE_ATTRS: [&str; 7] = [
+const VALUE_ATTRS: [&str; 8] = [
     "actual_range",
     "actual_min",
     "actual_max",
@@ -17,6 +17,7 @@ const VALUE_ATTRS: [&str; 7] = [
     "data_max",
     "least_significant_digit",
     Labels::SOURCE_VARIABLE,
+    Labels::LATER_MEANINGS,
 ];
 
 /// Leaves out the attributes that other values make false.
@@ -85,6 +86,10 @@ impl Coord {
 impl Labels {
     /// The stored attribute that records which variable the cells came from. Users never see it.
     pub const SOURCE_VARIABLE: &str = "halocline:variable";
+
+    /// The stored attribute that records the units and names which only later parts of an array
+    /// had. Users never see it.
+    pub const LATER_MEANINGS: &str = "halocline:later_meanings";
 
     /// The attributes that tell a reader to mask the values outside a range.
     pub const VALID_RANGE: [&str; 4] =

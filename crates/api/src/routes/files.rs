@@ -50,6 +50,7 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
         no_valid_range: request.no_valid_range,
         onto,
         assume_same: request.assume_same,
+        ..Question::default()
     };
     let Import { op, schema, labels, files, variable: found, has_range } =
         api.gateway.plan(&api.engine, &user.name, &sources, question).await?;

@@ -4,13 +4,14 @@ use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use halocline_catalog::{self as catalog, Ttl, User};
 use halocline_core::{
-    DType, Digest, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error,
-    limits, unnamed,
+    DType, Digest, ErrorKind, Field, JobId, Labels, Op, Program, Result, Schema, check_name,
+    ensure, error, limits, unnamed,
 };
 use halocline_engine::{Request, Work};
 use halocline_planner::Calculation;
 
 use super::{
+    edit::spare_archive,
     jobs::Wait,
     plans::{PLAN_JSON, Prepared, prepare},
     space::ttl_if_given,
@@ -37,10 +38,20 @@ pub struct Order {
 impl Order {
     /// Records the job that `prepared` describes, unless this request has already started one.
     pub async fn place(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { user: User { name: user, admin: is_admin }, request_id, output, reuse, ttl } =
-            self;
+        let Self { user, request_id, output, reuse, ttl } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
+        let prepared = match prepared {
+            // Advice to overwrite is of no use to someone who may not change the name.
+            Err(refusal) if refusal.kind == ErrorKind::Conflict => {
+                match api.catalog().usage_of(&output).await {
+                    Ok(usage) => user.check_may_change(&output, &usage.owner).and(Err(refusal)),
+                    Err(_) => Err(refusal),
+                }
+            }
+            prepared => prepared,
+        };
+        let User { name: user, admin: is_admin } = user;
         let (origin, work) = match prepared {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
@@ -50,7 +61,7 @@ impl Order {
             Work::Edit(edit) => std::slice::from_ref(&edit.base),
             Work::Create { .. } | Work::Replace { .. } => &[],
         };
-        let description = history::description(origin, sources);
+        let description = history::description(origin, sources, &output);
         let request = Request { request_id, user, is_admin, output, description, reuse, ttl, work };
         api.engine.coordinator().submit(request).await
     }
@@ -119,9 +130,11 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
-    let Submit { request_id, source, version, steps, output, reuse, ttl } = submit;
+    let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
-    let prepared = derived(&api, Plan { source, version, steps }, json, output.is_some()).await;
+    let preparing = derived(&api, Plan { source, version, steps }, json, output.is_some());
+    let spared = output.as_deref().filter(|_| !overwrite);
+    let prepared = spare_archive(&api, spared, None, preparing).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let job = Order { user, request_id, output, reuse, ttl }.place(&api, prepared).await?;
     drop(room);
@@ -137,11 +150,13 @@ pub async fn generate(
     Query(wait): Query<Wait>,
     Payload(generate, _): Payload<Generate>,
 ) -> Reply<Json<Job>> {
-    let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl } = generate;
+    let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl, overwrite } =
+        generate;
     let ttl = ttl_if_given(ttl)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
-    let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
+    let preparing = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed);
+    let prepared = spare_archive(&api, (!overwrite).then_some(&output), None, preparing).await;
     let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
@@ -159,22 +174,26 @@ pub async fn resubmit(
     let first = api.catalog().job(JobId(id)).await?;
     first.check_user(&user)?;
     let first = first.submission;
-    let prepared = match present::origin(&first.description)? {
-        Origin::Derive { source, version, steps } => {
-            let plan = Plan { source, version: Some(version), steps };
-            derived(&api, plan, first.description.into(), true).await
-        }
-        Origin::Generate { seed, field } => {
-            generated(&api, first.program.output, field, seed).await
-        }
-        Origin::Import { .. } => Err(error!(
-            Invalid,
-            "job {id} is an import; start it again, and it will reuse what it finished"
-        )),
-        Origin::Upload | Origin::Edit { .. } => {
-            Err(error!(Invalid, "job {id} is an upload; import or put it again"))
+    let origin = present::origin(&first.description)?;
+    let preparing = async {
+        match origin {
+            Origin::Derive { source, version, steps } => {
+                let plan = Plan { source, version: Some(version), steps };
+                derived(&api, plan, first.description.into(), true).await
+            }
+            Origin::Generate { seed, field } => {
+                generated(&api, first.program.output, field, seed).await
+            }
+            Origin::Import { .. } => Err(error!(
+                Invalid,
+                "job {id} is an import; start it again, and it will reuse what it finished"
+            )),
+            Origin::Upload | Origin::Edit { .. } => {
+                Err(error!(Invalid, "job {id} is an upload; import or put it again"))
+            }
         }
     };
+    let prepared = spare_archive(&api, Some(&first.output), Some(JobId(id)), preparing).await;
     let order = Order { user, request_id, output: first.output, reuse, ttl: first.ttl };
     wait.on_new(&api, order.place(&api, prepared).await?).await
 }

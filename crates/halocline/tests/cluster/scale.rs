@@ -150,6 +150,7 @@ async fn middle_rows(lab: &Lab, array: &ArrayInfo) -> Array {
 async fn generate(lab: &Lab, shape: [u64; 3], chunks: [u64; 3]) -> ArrayInfo {
     let request = Generate {
         ttl: None,
+        overwrite: false,
         request_id: request_id(),
         output: "sea".into(),
         dims: DIMS.map(String::from).to_vec(),

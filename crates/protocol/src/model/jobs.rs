@@ -45,6 +45,9 @@ pub struct Submit {
     pub reuse: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
+    /// Replaces an imported array although it has times that the result lacks.
+    #[serde(default)]
+    pub overwrite: bool,
 }
 
 fn yes() -> bool {
@@ -77,6 +80,9 @@ pub struct Generate {
     pub field: Field,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
+    /// Replaces an imported array although it has times.
+    #[serde(default)]
+    pub overwrite: bool,
 }
 
 /// Runs a job's request again, on the same source versions, as a new job.
