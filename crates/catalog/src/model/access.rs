@@ -1,6 +1,6 @@
 //! Who may call the cluster: tokens, and versions that are shared by a URL.
 
-use halocline_core::{Digest, StageId};
+use halocline_core::{Digest, Result, StageId, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
@@ -15,6 +15,18 @@ pub struct User {
     pub name: String,
     /// Whether they are the administrator.
     pub admin: bool,
+}
+
+impl User {
+    /// Refuses anyone but a name's owner or an administrator.
+    pub fn check_may_change(&self, name: &str, owner: &str) -> Result<()> {
+        ensure!(
+            self.name == owner || self.admin,
+            Denied,
+            "{name:?} belongs to {owner:?}, and only they or an administrator may change it"
+        );
+        Ok(())
+    }
 }
 
 /// What is kept of a token.

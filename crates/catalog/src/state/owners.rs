@@ -33,13 +33,7 @@ impl State {
 
     /// Refuses to let a user change another's name.
     pub(super) fn check_owner(&self, user: &User, name: &str) -> Result<()> {
-        let owner = self.owner(name).unwrap_or(&user.name);
-        ensure!(
-            user.name == owner || user.admin,
-            Denied,
-            "{name:?} belongs to {owner:?}, and only they or an administrator may change it"
-        );
-        Ok(())
+        user.check_may_change(name, self.owner(name).unwrap_or(&user.name))
     }
 
     /// The old owner's running jobs are refused when they come to commit.
