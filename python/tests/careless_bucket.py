@@ -2,7 +2,7 @@
 
 import hashlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -21,6 +21,8 @@ class Careless:
     writes: list[str] = field(default_factory=list)
     #: Keys whose writes are acknowledged and not kept.
     forgotten: set[str] = field(default_factory=set)
+    #: Called with the key of each read, before it is answered.
+    before_read: Callable[[str], object] = lambda _: None
 
     def listing(self, prefix: str, delimiter: str | None) -> bytes:
         entries = set()
@@ -50,6 +52,7 @@ def careless() -> Iterator[Careless]:
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
 
         @property
         def key(self) -> str:
@@ -64,6 +67,7 @@ def careless() -> Iterator[Careless]:
 
         def do_GET(self) -> None:
             query = dict(parse_qsl(urlsplit(self.path).query))
+            state.before_read(self.key)
             contents = state.objects.get(self.key)
             if "list-type" in query:
                 self.answer(200, state.listing(query.get("prefix", ""), query.get("delimiter")), {})

@@ -102,7 +102,7 @@ def test_a_zarr_export_with_a_chunk_out_of_place_or_no_coordinate_is_refused(
 
     site.run("export", "lone", store, "--overwrite")
     shutil.rmtree(store / "time")
-    assert_refused(site, store, 'coordinate "time" is missing')
+    assert_refused(site, store, '"time" is missing')
 
 
 @pytest.mark.parametrize("name", CHUNKS)
@@ -129,10 +129,9 @@ def test_an_export_that_was_changed_on_purpose_is_imported_as_the_message_says(
     store = tmp_path / "a.zarr"
     site.run("export", "lone", store, "--isel", "time=0:80")
     DATA[80:].drop_vars("site").to_dataset(name="lone").to_zarr(store, append_dim="time")
-    assert_refused(site, store, "delete its halocline-manifest.json files")
-    for manifest in store.glob("*/halocline-manifest.json"):
-        manifest.unlink()
-    assert_restored(site, store)
+    assert_refused(site, store, "import a copy made by xarray")
+    xr.load_dataset(store).to_zarr(tmp_path / "b.zarr")
+    assert_restored(site, tmp_path / "b.zarr")
 
 
 @pytest.mark.parametrize("scheme", ["", "file://"], ids=["client", "nodes"])

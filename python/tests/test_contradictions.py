@@ -238,3 +238,53 @@ def test_a_flag_keeps_its_meaning(site: Site, way: str) -> None:
     first = flags([1, 2], "sea land")
     assert 'flag 1 is "land", not "sea"' in site.join(way, flags([1, 2], "land sea"), first)
     assert not site.join(way, flags([3, 2, 1], "ice Land sea"), first)
+
+
+def day(index: int, name: str | None = None, y: str | None = None, **attrs: str) -> xr.DataArray:
+    """One day of an array that has only these labels."""
+    coords = {"t": [index], "y": ("y", [1.0], {"units": y} if y else {})}
+    return xr.DataArray([[1.0]], coords, ("t", "y"), name, attrs)
+
+
+@pytest.mark.parametrize("way", ["append", "region", "series", "appended series"])
+@pytest.mark.parametrize(
+    ("label", "second", "third"),
+    [("units", "Pa", "hPa"), ("y", "m", "km"), ("standard_name", "salinity", "age")],
+)
+def test_an_array_without_a_label_is_held_to_that_of_a_later_part(
+    site: Site, way: str, label: str, second: str, third: str
+) -> None:
+    name, put = fresh(), site.client.put
+    later, contrary = day(2, "p", **{label: second}), day(3, "p", **{label: third})
+    if way == "region":
+        put(name, xr.concat([day(index, "p") for index in range(3)], "t"))
+        put(name, later, region="auto")
+    elif way == "append":
+        put(name, day(1, "p"))
+        put(name, later, append_dim="t")
+    else:
+        for index, part in enumerate([day(1, "p"), later]):
+            part.to_netcdf(site.folder / f"{name}-{index}.nc")
+        flags = ["--concat-dim=t"]
+        if way == "appended series":
+            put(name, day(0, "p"))
+            flags.append("--append-dim=t")
+        site.cluster.run("import", site.folder / f"{name}-*.nc", name, *flags)
+    for placing in [{"append_dim": "t"}, {"region": {"t": slice(0, 1)}}]:
+        with pytest.raises(halocline.Invalid, match=f'"{third}", not "{second}"'):
+            put(name, contrary, **placing)  # type: ignore[arg-type]
+    # The record outlasts a part without the label, is never shown, and follows the user's word.
+    array = put(name, day(3, "p"), append_dim="t")
+    assert array.attrs == array.to_xarray().y.attrs == {}
+    assert set((array + array).attrs) == set()
+    with pytest.raises(halocline.Invalid, match=f'"{third}", not "{second}"'):
+        put(name, contrary.assign_coords(t=[4]), append_dim="t")
+    put(name, contrary.assign_coords(t=[4]), append_dim="t", assume_same=True)
+    put(name, contrary.assign_coords(t=[5]), append_dim="t")
+
+
+def test_an_array_without_a_variable_is_held_to_that_of_a_later_part(site: Site) -> None:
+    site.client.put(name := fresh(), day(0))
+    site.client.put(name, day(1, "thetao"), append_dim="t")
+    with pytest.raises(halocline.Invalid, match='variable is "so", not "thetao"'):
+        site.client.put(name, day(2, "so"), append_dim="t")

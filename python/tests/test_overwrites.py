@@ -102,15 +102,15 @@ def test_a_name_without_times_or_that_was_removed_may_be_replaced(client: halocl
     assert client.put(name, TONIGHT).version == 4
 
 
-def test_bare_cells_replace_an_array_unless_they_look_like_some_of_its_times(
+def test_bare_cells_replace_an_array_only_if_they_look_like_all_of_its_times(
     client: halocline.Client,
 ) -> None:
     client.put(name := fresh(), ARCHIVE)
-    for part in [TONIGHT.values, TONIGHT.values[0], ARCHIVE.values[1:]]:
+    for part in [TONIGHT.values, TONIGHT.values[0], ARCHIVE.values[1:], np.arange(2)]:
         with pytest.raises(halocline.Conflict, match="--overwrite"):
             client.put(name, part)
     assert client.put(name, TONIGHT.values, overwrite=True).shape == TONIGHT.shape
-    for whole in [ARCHIVE.values, np.arange(2)]:
+    for whole in [ARCHIVE.values, sea(times=11).values]:
         client.put(name := fresh(), ARCHIVE)
         assert client.put(name, whole).shape == whole.shape
 
@@ -185,7 +185,101 @@ def test_times_that_arrive_while_an_import_runs_are_not_dropped(
     assert client[name].shape == ((3,) if exists else (1,))
 
 
+@pytest.mark.parametrize("exists", [False, True])
+def test_cells_without_times_drop_none_that_arrive_while_they_are_sent(
+    site: Cluster, client: halocline.Client, exists: bool
+) -> None:
+    name = fresh()
+    if exists:
+        Upload(site, name, [1, 2]).finish()
+    slow = Upload(site, name, [1, 2], labels={})
+    Upload(site, name, [3], append_dim="time" if exists else None).finish()
+    assert slow.finish()["error"]["kind"] == "conflict"
+    assert client[name].shape == ((3,) if exists else (1,))
+
+
 def test_of_two_imports_of_the_same_times_the_last_wins(site: Cluster) -> None:
     name = fresh()
     first, second = Upload(site, name, [1, 2]), Upload(site, name, [1, 2])
     assert [second.finish()["state"], first.finish()["state"]] == ["committed"] * 2
+
+
+@pytest.mark.parametrize("part", [TONIGHT, TONIGHT[0]], ids=["a step", "a map"])
+def test_times_without_a_coordinate_are_kept_too(
+    client: halocline.Client, write: Write, part: xr.DataArray
+) -> None:
+    write(name := fresh(), ARCHIVE.drop_vars("time"), False)
+    with pytest.raises(halocline.Conflict, match=r"--append-dim time.*--overwrite"):
+        write(name, part.drop_vars("time"), False)
+    write(name, ARCHIVE.drop_vars("time") + 1, False)
+    write(name, part.drop_vars("time"), True)
+    assert client[name].shape == part.shape
+
+
+def test_an_array_that_has_been_appended_to_keeps_its_length(client: halocline.Client) -> None:
+    client.put(name := fresh(), np.ones((1, 3)), ["step", "x"])
+    client.put(name, np.ones((1, 3)), ["step", "x"], append_dim="step")
+    with pytest.raises(halocline.Conflict, match="--append-dim step"):
+        client.put(name, np.ones((1, 3)), ["step", "x"])
+
+
+def test_synthetic_cells_replace_only_what_can_be_made_again(
+    site: Cluster, client: halocline.Client
+) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    shape = {"time": 9000, "lat": 2}
+    with pytest.raises(halocline.Conflict, match=r"synthetic.*--overwrite"):
+        client.generate(name, shape)
+    assert client.generate(name, shape, overwrite=True).version == 2
+    assert client.generate(name, {"time": 1}).version == 3
+    client.put(name, ARCHIVE, overwrite=True)
+    assert "synthetic" in site.run("generate", name, "--shape=time=2", check=False).stderr
+    site.run("generate", name, "--shape=time=2", "--overwrite")
+
+
+def test_a_job_drops_no_times_of_an_archive_that_it_does_not_read(
+    site: Cluster, client: halocline.Client
+) -> None:
+    archive, tonight = client.put(fresh(), ARCHIVE), client.put(fresh(), TONIGHT)
+    name = archive.name
+    # An archive that has been corrected in place is still the only copy.
+    for _ in range(2):
+        for plan in [tonight + 1, tonight.mean("time")]:
+            with pytest.raises(halocline.Conflict, match=r"drop times.*--overwrite"):
+                plan.submit(name)
+        (client[name] + 1).submit(name).result()
+    command = ["cumsum", tonight.name, name, "--dim=time"]
+    assert "lack 10 of the 10" in site.run(*command, check=False).stderr
+    site.run(*command, "--overwrite")
+    client.put(name, ARCHIVE, overwrite=True)
+    assert (tonight + 1).submit(name, overwrite=True).result().shape == TONIGHT.shape
+
+
+def test_reruns_and_changes_in_place_need_no_overwrite(client: halocline.Client) -> None:
+    archive, name = client.put(fresh(), sea(times=11)), fresh()
+    # The output comes back from a backup, is brought up to date, and then follows a moving window.
+    client.put(name, ARCHIVE)
+    for times in [slice(0, 11), slice(1, 5), slice(2, 6)]:
+        archive.isel(time=times).cumsum("time").submit(name).result()
+    assert client[name].version == 4
+    assert archive.isel(time=slice(5, None)).submit(archive.name).result().shape[0] == 6
+
+
+def test_an_output_that_was_changed_in_place_is_no_archive(client: halocline.Client) -> None:
+    archive, name = client.put(fresh(), sea(times=11)), fresh()
+    for times in [slice(0, 5), slice(1, 6)]:
+        output = archive.isel(time=times).cumsum("time").submit(name).result()
+        (output + 1).submit(name).result()
+    assert client[name].version == 4
+
+
+def test_a_resubmit_spares_only_an_archive_that_is_newer_than_its_job(
+    site: Cluster, client: halocline.Client
+) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    job = (client.put(fresh(), TONIGHT) + 1).submit(name, overwrite=True)
+    job.result()
+    client.restore(name, 1)
+    site.run("resubmit", job.id)
+    client.put(name, ARCHIVE, overwrite=True)
+    assert "drop times" in site.run("resubmit", job.id, check=False).stderr

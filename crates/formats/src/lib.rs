@@ -18,12 +18,14 @@ mod series;
 mod write;
 
 pub use cf::{
-    DateParts, Frequency, Ticks, chain, dates, duration, is_time, label, positions, time_step,
+    DateParts, Frequency, Lacked, Meaning, Ticks, chain, dates, duration, is_time, is_time_name,
+    label, lacked, positions, time_step, times,
 };
 pub use grid::default_chunks;
-pub use integrity::Checksum;
+pub use integrity::FileSums;
 pub use locate::locate;
 pub use numbers::{cast, common_type};
-pub use read::LEFT_OUT;
-pub use series::{Header, Labelled, Pass, Question, Reader, Series, Source, Survey};
+pub use series::{
+    Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source, Survey,
+};
 pub use write::{NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png};

@@ -5,22 +5,22 @@
 //! whoever writes it, and none is ever replaced, so an export can be repeated or taken up anywhere.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     io,
     path::{Path, PathBuf},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
 use halocline_catalog::Version;
-use halocline_core::{Error, Labels, Region, Result, Schema, StageId, ensure};
+use halocline_core::{Digest, Error, Labels, Region, Result, Schema, StageId, ensure};
 use halocline_engine::{Chore, Engine};
 use halocline_formats::{
-    Checksum, ZarrStore,
-    files::{Files, fault},
+    FileSums, ZarrStore,
+    files::{Files, Stamp, fault},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -57,11 +57,16 @@ pub struct Exported {
 struct RunningExport {
     news: watch::Sender<Result<Exported>>,
     asked: Notify,
+    /// The state of the store's files when it was finished.
+    files: OnceLock<Digest>,
 }
+
+/// The name, the number and the cells of a version, and where it goes.
+type Key = (String, u64, StageId, PathBuf);
 
 /// The exports that this node sees through.
 #[derive(Default)]
-pub(crate) struct Running(Mutex<BTreeMap<(StageId, PathBuf), Arc<RunningExport>>>);
+pub(crate) struct Running(Mutex<BTreeMap<Key, Arc<RunningExport>>>);
 
 /// Some cells of a store, for one node to write.
 #[derive(Serialize, Deserialize)]
@@ -80,16 +85,19 @@ impl Gateway {
         labels: impl Future<Output = Result<Labels>> + Send + 'static,
         wait: Duration,
     ) -> Result<Exported> {
-        let key = (export.version.cells, export.url.clone());
+        let Export { version: Version { name, number, cells, .. }, url, .. } = &export;
+        let key = (name.clone(), *number, *cells, url.clone());
+        self.forget_if_changed(&key).await?;
         let start = || {
             let (gateway, engine, key) = (self.clone(), engine.clone(), key.clone());
             let news = watch::Sender::new(Ok(Exported::default()));
-            let entry = Arc::new(RunningExport { news, asked: Notify::new() });
+            let entry =
+                Arc::new(RunningExport { news, asked: Notify::new(), files: OnceLock::new() });
             let running = entry.clone();
             tokio::spawn(async move {
-                let RunningExport { news, asked } = &*running;
+                let RunningExport { news, asked, .. } = &*running;
                 let writing = async {
-                    let ended = gateway.write_store(&engine, export, labels, news).await;
+                    let ended = gateway.write_store(&engine, export, labels, &running).await;
                     news.send_modify(|news| *news = ended);
                     std::future::pending().await
                 };
@@ -116,12 +124,25 @@ impl Gateway {
         news
     }
 
+    /// Forgets a finished export whose store has changed since, so that it is done again. Whoever
+    /// asks now may not be the client that started it.
+    async fn forget_if_changed(&self, key: &Key) -> Result<()> {
+        let Some(entry) = self.exports.0.lock().get(key).cloned() else { return Ok(()) };
+        if let Some(&finished) = entry.files.get() {
+            let url = key.3.clone();
+            if state(&self.blocking(move |gateway| gateway.files_at(&url)).await?) != finished {
+                self.exports.forget(key, &entry);
+            }
+        }
+        Ok(())
+    }
+
     async fn write_store(
         &self,
         engine: &Engine,
         Export { user, version, url }: Export,
         labels: impl Future<Output = Result<Labels>>,
-        news: &watch::Sender<Result<Exported>>,
+        RunningExport { news, files, .. }: &RunningExport,
     ) -> Result<Exported> {
         let (name, schema) = (&version.name, version.schema.shown());
         let store = ZarrStore::new(name, &schema, &labels.await?)?;
@@ -141,37 +162,54 @@ impl Gateway {
         let mut answers = pin!(engine.ingest().share_out(&user, parts.into_iter().map(chore)));
         let mut written = HashMap::new();
         while let Some(answer) = answers.try_next().await? {
-            written.extend(postcard::from_bytes::<Vec<(Vec<u64>, Checksum)>>(&answer)?);
+            written.extend(postcard::from_bytes::<Vec<(Vec<u64>, FileSums)>>(&answer)?);
             done += 1;
             let bytes = (u128::from(schema.bytes()) * done / count) as u64;
             news.send_modify(|news| *news = Ok(Exported { bytes, is_finished: false }));
         }
         let mark = mark.clone();
-        self.blocking(move |gateway| gateway.finish_store(&mark, store, &written)).await?;
+        let finishing = self.blocking(move |gateway| gateway.finish_store(&mark, store, &written));
+        let finished = finishing.await?;
+        files.get_or_init(|| finished);
         Ok(Exported { bytes: schema.bytes(), is_finished: true })
     }
 
-    /// Writes the metadata, if every file that the nodes have reported is there.
+    /// Writes the metadata, if every file that the nodes have reported is there. Gives the state of
+    /// the store, once it has seen all of it.
     fn finish_store(
         &self,
         mark: &Mark,
         store: ZarrStore,
-        written: &HashMap<Vec<u64>, Checksum>,
-    ) -> Result<()> {
+        written: &HashMap<Vec<u64>, FileSums>,
+    ) -> Result<Digest> {
         let url = &mark.url;
-        let found = self.places.walk(&url.join(&mark.name)).map_err(failed(url))?;
-        let found: HashSet<_> = found.into_iter().map(|(path, _)| path).collect();
-        let lost = written.keys().filter(|index| !found.contains(&url.join(store.key(index))));
-        let (lost, all) = (lost.count(), written.len());
+        let mut keys: Vec<_> = written.keys().map(|index| store.key(index)).collect();
+        self.check_there(url, &keys)?;
+        mark.check(&self.places)?;
+        for (key, bytes) in store.description(written)? {
+            self.put(url, &key, bytes)?;
+            keys.push(key);
+        }
+        self.check_there(url, &keys)
+    }
+
+    /// The state of a store, if it has all these files.
+    fn check_there(&self, url: &Path, keys: &[String]) -> Result<Digest> {
+        let found = self.files_at(url)?;
+        let lost = keys.iter().filter(|key| !found.contains_key(&url.join(key))).count();
         ensure!(
             lost == 0,
             Invalid,
-            "{lost} of the {all} files that the nodes wrote are not in {}; check that every node \
+            "{lost} of the {} files that the nodes wrote are not in {}; check that every node \
              has the storage mounted and that nothing deletes from it, and export again",
+            keys.len(),
             url.display()
         );
-        mark.check(&self.places)?;
-        store.description(written)?.into_iter().try_for_each(|(key, it)| self.put(url, &key, it))
+        Ok(state(&found))
+    }
+
+    fn files_at(&self, url: &Path) -> Result<BTreeMap<PathBuf, Stamp>> {
+        Ok(self.places.walk(url).map_err(failed(url))?.into_iter().collect())
     }
 
     pub(crate) async fn check_mark(&self, mark: Mark) -> Result<()> {
@@ -189,7 +227,7 @@ impl Gateway {
             self.blocking(move |gateway| {
                 let (store, part, cells) = &*shared;
                 let file = store.encode(&index, (&part.cells, cells))?;
-                gateway.put(&part.mark.url, &file.key, file.bytes).map(|()| (index, file.checksum))
+                gateway.put(&part.mark.url, &file.key, file.bytes).map(|()| (index, file.sums))
             })
         };
         Ok(postcard::to_stdvec(&try_join_all(files.map(write)).await?)?.into())
@@ -203,9 +241,13 @@ impl Gateway {
 }
 
 impl Running {
-    fn forget(&self, key: &(StageId, PathBuf), entry: &Arc<RunningExport>) {
+    fn forget(&self, key: &Key, entry: &Arc<RunningExport>) {
         self.0.lock().retain(|other, its| other != key || !Arc::ptr_eq(its, entry));
     }
+}
+
+fn state(files: &BTreeMap<PathBuf, Stamp>) -> Digest {
+    Digest::of_value(&Vec::from_iter(files.values()))
 }
 
 pub(crate) fn taken(url: &Path) -> String {

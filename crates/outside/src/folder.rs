@@ -11,21 +11,42 @@ use std::{
 
 use bytes::Bytes;
 use cap_std::{ambient_authority, fs::Dir};
-use halocline_formats::files::{Blob, Entry, Files, LocalFile, if_there};
+use halocline_formats::files::{Blob, Entry, Files, LocalFile, if_there, outage};
 
 use crate::places::{Place, denied};
 
 /// It is looked up at each use, since it may be mounted after the node has started.
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    pub root: PathBuf,
+    /// Every location that is a folder, and whether nodes may write there.
+    pub all: Vec<(PathBuf, bool)>,
+}
 
 impl Folder {
     /// The folder, and the path in it that `path` leads to.
     fn enter(&self, path: &Path) -> io::Result<(Dir, PathBuf)> {
-        let root = self.0.canonicalize().map_err(|cause| {
-            io::Error::other(format!("a node cannot open {}: {cause}", self.0.display()))
-        })?;
+        let root = self.real_root()?;
         let path = Path::new(".").join(self.follow(&root, path)?);
         Ok((Dir::open_ambient_dir(root, ambient_authority())?, path))
+    }
+
+    fn real_root(&self) -> io::Result<PathBuf> {
+        let lost = |cause| outage(format!("a node cannot open {}: {cause}", self.root.display()));
+        self.root.canonicalize().map_err(lost)
+    }
+
+    /// Refuses a path, which has no links, if the innermost location that it is really in is read-only.
+    fn check_writable(&self, path: &Path) -> io::Result<()> {
+        let path = self.real_root()?.join(path);
+        let mut around = Vec::new();
+        for (root, is_writable) in &self.all {
+            let root = if_there(root.canonicalize())?.filter(|root| path.starts_with(root));
+            around.extend(root.map(|root| (root.components().count(), *is_writable)));
+        }
+        match around.into_iter().max() {
+            Some((_, true)) => Ok(()),
+            _ => Err(denied("a link leads into a location where the nodes may only read")),
+        }
     }
 
     /// Resolves the links in as much of a path as exists.
@@ -73,6 +94,7 @@ impl Files for Folder {
 impl Place for Folder {
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
         let (root, path) = self.enter(path)?;
+        self.check_writable(&path)?;
         let folder = path.parent().unwrap_or(&path);
         root.create_dir_all(folder)?;
         let draft = folder.join(format!(".draft-{:x}", fastrand::u128(..)));

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use halocline_catalog::Version;
-use halocline_core::{Result, ensure};
+use halocline_core::{Digest, Error, Result, ensure, error};
 use halocline_formats::files::Files;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ use crate::{
 
 /// It lies among the array's chunks, where no reader looks.
 const NAME: &str = ".halocline-export";
+/// How the name starts of a file that says who wants a place in a bucket.
+const BID: &str = ".halocline-bid-";
 /// A longer file is no mark, and no more than this is read of it.
 const MOST_BYTES: u64 = 4 << 10;
 
@@ -44,13 +46,15 @@ impl Mark {
             (path(url, name), format!("{name}@{number} {} {created_ms} ", cells.job));
         let claim = || {
             places.check_writable(url)?;
-            if is_empty(places, url, name)? {
+            if is_empty(places, url, name)? && bid(places, &path, &start)? {
                 places.put(&path, format!("{start}{:032x}\n", fastrand::u128(..)).into())?;
             }
             read(places, &path)
         };
         let text = claim().map_err(failed(url))?;
-        ensure!(text.starts_with(start.as_bytes()), Conflict, "{}", taken(url));
+        if !text.starts_with(start.as_bytes()) {
+            return Err(refusal(url, version, &text));
+        }
         Ok(Self { url: url.to_owned(), name: name.clone(), text })
     }
 
@@ -66,6 +70,37 @@ impl Mark {
         );
         Ok(())
     }
+}
+
+/// The refusal of a place that has another mark, or none.
+fn refusal(url: &Path, version: &Version, mark: &[u8]) -> Error {
+    let mark = String::from_utf8_lossy(mark);
+    match mark.split(' ').next().filter(|it| it.starts_with(&format!("{}@", version.name))) {
+        Some(other) if other != format!("{}@{}", version.name, version.number) => error!(
+            Conflict,
+            "{}. It was given to {other}; if that export was interrupted, export {other} to finish it",
+            taken(url)
+        ),
+        _ => error!(Conflict, "{}", taken(url)),
+    }
+}
+
+/// Whether this version may write the mark. In a bucket that ignores the condition on a write, the
+/// last of two marks would replace the first. There each version leaves a bid, and then looks for
+/// any other, so that at most one goes on.
+fn bid(places: &Places, mark: &Path, version: &str) -> io::Result<bool> {
+    if !mark.starts_with("s3:") {
+        return Ok(true);
+    }
+    let (name, text) =
+        (format!("{BID}{}", Digest::of(version.as_bytes())), Bytes::from(version.to_owned()));
+    let own = mark.with_file_name(&name);
+    places.put(&own, text.clone())?;
+    if places.refuses_again(&own, text)? {
+        return Ok(true);
+    }
+    let found = places.list(mark.parent().unwrap_or(mark))?;
+    Ok(found.iter().all(|it| it.name == Path::new(&name)))
 }
 
 fn path(url: &Path, name: &str) -> PathBuf {
@@ -85,5 +120,7 @@ fn is_empty(places: &Places, url: &Path, name: &str) -> io::Result<bool> {
     let (inner, outer) = (places.list(&url.join(name))?, places.list(url)?);
     Ok(places.open(url)?.is_none()
         && outer.iter().all(|it| it.is_folder && it.name == Path::new(name))
-        && inner.iter().all(|it| it.name.to_string_lossy().starts_with(".draft-")))
+        && inner.iter().all(|it| {
+            [".draft-", BID].iter().any(|own| it.name.to_string_lossy().starts_with(own))
+        }))
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::Result;
-use halocline_formats::files::{Blob, Entry, Files, Stamp};
+use halocline_formats::files::{Blob, Entry, Files, Stamp, check_path};
 use tokio::runtime::Handle;
 
 use crate::{Locations, bucket::Bucket, config::Target, folder::Folder};
@@ -34,9 +34,13 @@ pub fn denied(why: &str) -> io::Error {
 impl Places {
     /// Requests to buckets will run on `runtime`.
     pub fn new(locations: &Locations, runtime: &Handle) -> Result<Self> {
+        let folders = locations.all.iter().filter_map(|location| match location.target() {
+            Ok(Target::Folder(root)) => Some((root, location.write)),
+            _ => None,
+        });
         let allowed = locations.all.iter().map(|location| {
             let place: Box<dyn Place> = match location.target()? {
-                Target::Folder(root) => Box::new(Folder(root)),
+                Target::Folder(root) => Box::new(Folder { root, all: folders.clone().collect() }),
                 Target::Bucket { name, prefix } => {
                     Box::new(Bucket::new(location, name, prefix, runtime)?)
                 }
@@ -49,6 +53,7 @@ impl Places {
     /// The innermost location that a URL is in, and the path within it. Paths are compared name by
     /// name, so `/data/sea` does not let in `/data/seal`.
     fn find<'a>(&self, url: &'a Path) -> io::Result<(&Allowed, &'a Path)> {
+        check_path(url)?;
         if !url.components().all(|part| matches!(part, Component::Normal(_))) {
             return Err(denied("nodes take a file:// or s3:// URL, with no `..` in it"));
         }
@@ -66,6 +71,14 @@ impl Places {
                 Err(denied("the nodes may only read there; their operator can set `write = true`"))
             }
         }
+    }
+
+    /// Whether the place of a file that has these bytes refuses to have it written again.
+    pub fn refuses_again(&self, url: &Path, bytes: Bytes) -> io::Result<bool> {
+        self.check_writable(url)?;
+        self.find(url)
+            .and_then(|(allowed, path)| allowed.place.create(path, bytes))
+            .map(|is_new| !is_new)
     }
 
     /// Sees that a file has these bytes, without ever replacing one. False if it has others.
@@ -143,7 +156,11 @@ mod tests {
             assert_eq!(kind(put(path, "2").map(drop)), refused, "{path}");
         }
         assert!(places.open(&at("sea/a")).is_err());
-        assert!(put("sea/kept/b", "2").is_err());
+        symlink("kept", at("sea/latest")).unwrap();
+        for path in ["sea/kept/b", "sea/latest/b", "sea/latest/new/b"] {
+            assert_eq!(kind(put(path, "2").map(drop)), Some(io::ErrorKind::PermissionDenied));
+        }
+        assert_eq!(fs::read_dir(at("sea/kept")).unwrap().count(), 1);
         assert_eq!(fs::read_dir(at("seal")).unwrap().count(), 1);
 
         assert!(places.open(&url("sea/near")).unwrap().is_some());

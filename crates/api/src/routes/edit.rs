@@ -1,15 +1,19 @@
 //! Aiming new cells at an array that exists.
 
+mod archive;
 mod overwrite;
 
 use std::collections::BTreeMap;
 
 use halocline_catalog::Version;
-use halocline_core::{Digest, ErrorKind, Labels, Region, Result, Schema, ensure, error, limits};
+use halocline_core::{
+    Attrs, Digest, ErrorKind, Labels, Region, Result, Schema, ensure, error, limits,
+};
 use halocline_engine::{Edit, Work};
-use halocline_formats::Labelled;
+use halocline_formats::{Labelled, LaterMeanings};
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::spare_archive;
 use super::witness::{Pin, Task};
 use crate::{
     Api, blocking,
@@ -56,14 +60,11 @@ pub async fn aim(
         Work::Create { op, schema, labels } if is_edit => (op, schema, labels),
         Work::Create { op, schema, mut labels } => {
             record_variable(&mut labels, variable.as_deref());
-            let replacing = if overwrite {
-                None
+            let work = if overwrite {
+                Work::Create { op, schema, labels }
             } else {
-                overwrite::check(api, name, &schema, &labels).await?
-            };
-            let work = match replacing {
-                Some(replacing) => Work::Replace { op, schema, labels, replacing },
-                None => Work::Create { op, schema, labels },
+                let replacing = overwrite::check(api, name, &schema, &labels).await?;
+                Work::Replace { op, schema, labels, replacing }
             };
             return Ok((origin, work));
         }
@@ -122,23 +123,29 @@ impl Addition {
             let own = present::labels(&base, &stored)?;
             // A job's output shares its source's stored labels, and is another variable.
             let is_output = matches!(present::origin(&base.description)?, Origin::Derive { .. });
-            let recorded = stored
-                .attrs
-                .get(Labels::SOURCE_VARIABLE)
-                .and_then(|it| it.as_str())
-                .filter(|_| !is_output);
+            let records = if is_output { &Attrs::new() } else { &stored.attrs };
+            let recorded = records.get(Labels::SOURCE_VARIABLE).and_then(|it| it.as_str());
+            let (later, sent_later) =
+                (LaterMeanings::read(records), LaterMeanings::read(&sent_labels.attrs));
             // Cells that bear the array's own name are taken to be its variable.
             let sent_name = variable.as_deref();
             let known = if sent_name == Some(&base.name) { sent_name } else { recorded };
-            let has = Labelled { schema: &base.schema, labels: &own, variable: known };
-            let new = Labelled { schema: &sent, labels: &sent_labels, variable: sent_name };
+            let has =
+                Labelled { schema: &base.schema, labels: &own, variable: known, later: &later };
+            let new = Labelled {
+                schema: &sent,
+                labels: &sent_labels,
+                variable: sent_name,
+                later: &sent_later,
+            };
             let refuse = |what, cause| error!(Invalid, "cannot {what} {:?}: {cause}", base.name);
             if !assume_same {
                 let what = if append_dim.is_some() { "append to" } else { "write to" };
                 has.check_meaning(new, append_dim.as_deref())
                     .map_err(|cause| refuse(what, cause))?;
             }
-            let (schema, labels, written) = match &append_dim {
+            let later_now = has.later_meanings(new);
+            let (schema, mut labels, written) = match &append_dim {
                 Some(dim) => {
                     let (schema, mut labels, written) =
                         has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
@@ -151,9 +158,18 @@ impl Addition {
                 None => {
                     let given = indices.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
                     let written = has.region(new, &given.collect());
-                    (base.schema.clone(), None, written.map_err(|cause| refuse("write to", cause))?)
+                    let written = written.map_err(|cause| refuse("write to", cause))?;
+                    // It shares the stored labels, unless their hidden records would be wrong.
+                    let mut labels = (is_output || later_now != later).then(|| own.clone());
+                    if let Some(labels) = &mut labels {
+                        record_variable(labels, recorded);
+                    }
+                    (base.schema.clone(), labels, written)
                 }
             };
+            if let Some(labels) = &mut labels {
+                later_now.write(&mut labels.attrs);
+            }
             let fitted = Fitted { schema, labels, written };
             let hash = Digest::of_value(&fitted);
             Ok((fitted, hash))

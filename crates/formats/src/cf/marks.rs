@@ -6,7 +6,7 @@ use halocline_core::{Attrs, DType};
 use serde_json::Value;
 
 /// What the NetCDF library stores in a float that was never written.
-const FLOAT_FILL: f64 = 9.969_209_968_386_869e36;
+pub const FLOAT_FILL: f64 = 9.969_209_968_386_869e36;
 
 const SIGNS: [(DType, DType); 4] = [
     (DType::Int8, DType::UInt8),

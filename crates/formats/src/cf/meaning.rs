@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Attrs, Coord, Result, ensure};
+use halocline_core::{Attrs, Coord, Result, ensure, error};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -14,6 +14,7 @@ pub const ASSUME_SAME: &str =
 
 /// The labels by which two variables can contradict each other. One that is absent contradicts none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Meaning {
     name: Option<String>,
     standard_name: Option<String>,
@@ -23,13 +24,17 @@ pub struct Meaning {
     calendar: Option<String>,
     positive: Option<String>,
     grid_digest: Option<String>,
+    /// The hash of each coordinate that was too large to keep, by its name.
+    grid_hashes: BTreeMap<String, String>,
     /// What each of its `flag_values` stands for.
     flags: BTreeMap<i64, String>,
 }
 
 impl Meaning {
-    /// The attribute that stands for the coordinates which were too large to keep.
-    pub const GRID_DIGEST: &str = "coordinates_left_out_digest";
+    /// The attribute that stands for the ends of the coordinates which were too large to keep.
+    pub const GRID_ENDS: &str = "coordinates_left_out_digest";
+    /// The attribute that has a word `name=hash` for each of those, whole.
+    pub const GRID_HASHES: &str = "coordinates_left_out_hashes";
 
     /// That of a variable.
     pub fn of(name: Option<&str>, attrs: &Attrs) -> Self {
@@ -45,7 +50,11 @@ impl Meaning {
             units: attr("units").or(number.map(ToString::to_string)),
             calendar: attr("calendar"),
             positive: attr("positive"),
-            grid_digest: attr(Self::GRID_DIGEST),
+            grid_digest: attr(Self::GRID_ENDS),
+            grid_hashes: (text(attrs, Self::GRID_HASHES).unwrap_or_default().split_whitespace())
+                .filter_map(|word| word.rsplit_once('='))
+                .map(|(name, hash)| (name.into(), hash.into()))
+                .collect(),
             flags: flags(attrs),
         }
     }
@@ -59,6 +68,48 @@ impl Meaning {
     /// That of a coordinate which is converted first if it counts time.
     pub fn of_joined(coord: &Coord) -> Self {
         if counts_time(coord) { Self::default() } else { Self::of_coord(coord) }
+    }
+
+    /// Takes each label that it lacks from another description of the same cells.
+    pub fn complete(&mut self, other: &Self) {
+        let mut other = other.clone();
+        for (own, other) in self.texts().into_iter().zip(other.texts()) {
+            *own = own.take().or(other.take());
+        }
+        other.flags.append(&mut self.flags);
+        self.flags = other.flags;
+        if self.grid_hashes.is_empty() {
+            self.grid_hashes = other.grid_hashes;
+        }
+    }
+
+    /// The labels that it has and `known` lacks.
+    pub fn beyond(mut self, known: &Self) -> Self {
+        let mut known = known.clone();
+        for (own, known) in self.texts().into_iter().zip(known.texts()) {
+            own.take_if(|_| known.is_some());
+        }
+        self.flags.retain(|value, _| !known.flags.contains_key(value));
+        self.grid_hashes.retain(|_, _| known.grid_hashes.is_empty());
+        self
+    }
+
+    /// The hash of a coordinate that was too large to keep.
+    pub fn grid_hash(&self, name: &str) -> Option<&str> {
+        self.grid_hashes.get(name).map(String::as_str)
+    }
+
+    fn texts(&mut self) -> [&mut Option<String>; 8] {
+        [
+            &mut self.name,
+            &mut self.standard_name,
+            &mut self.long_name,
+            &mut self.cell_methods,
+            &mut self.units,
+            &mut self.calendar,
+            &mut self.positive,
+            &mut self.grid_digest,
+        ]
     }
 
     /// Refuses to be another quantity than `due`, or in other units.
@@ -96,21 +147,27 @@ impl Meaning {
                 ensure!(letters(own) == letters(due), Invalid, "{}", refuse(&what, (own, due)));
             }
         }
+        // In the order of their names, so that `lat` and `lon` are `latitude` and `longitude`.
+        let [own, others] = [self, due].map(|it| Vec::from_iter(it.grid_hashes.values()));
         ensure!(
-            both(&self.grid_digest, &due.grid_digest).is_none_or(|(own, due)| own == due),
+            both(&self.grid_digest, &due.grid_digest).is_none_or(|(own, due)| own == due)
+                && (own == others || own.is_empty() || others.is_empty()),
             Invalid,
             "its coordinates that are too large to keep have other values; \
              store it as another array, {ASSUME_SAME}"
         );
-        self.check_scale("its", due)
+        self.check_scale(due).map_err(|cause| error!(Invalid, "its {cause}, {ASSUME_SAME}"))
     }
 
     /// Refuses a coordinate whose numbers mean something else than those of `due`.
     pub fn check_coord(&self, name: &str, due: &Self) -> Result<()> {
-        self.check_scale(&format!("for the coordinate {name:?}, its"), due)
+        self.check_scale(due).map_err(|cause| {
+            error!(Invalid, "for the coordinate {name:?}, its {cause}, {ASSUME_SAME}")
+        })
     }
 
-    fn check_scale(&self, whose: &str, other: &Self) -> Result<()> {
+    /// Refuses other units, another calendar or another direction. The message reads on from "its".
+    pub fn check_scale(&self, other: &Self) -> Result<()> {
         if let Some((own, due)) = both(&self.units, &other.units) {
             let [mine, theirs] =
                 [self, other].map(|it| it.calendar.as_deref().unwrap_or("standard"));
@@ -119,23 +176,19 @@ impl Meaning {
                     ensure!(
                         own.calendar == due.calendar,
                         Invalid,
-                        "{whose} calendar is {mine}, not {theirs}; convert it first, {ASSUME_SAME}"
+                        "calendar is {mine}, not {theirs}; convert it first"
                     );
                     own.ticks == due.ticks
                 }
                 None => same_unit(own, due),
             };
-            ensure!(
-                agree,
-                Invalid,
-                "{whose} units are {own:?}, not {due:?}; convert the values first, {ASSUME_SAME}"
-            );
+            ensure!(agree, Invalid, "units are {own:?}, not {due:?}; convert the values first");
         }
         if let Some((own, due)) = both(&self.positive, &other.positive) {
             ensure!(
                 own.eq_ignore_ascii_case(due),
                 Invalid,
-                "{whose} positive direction is {own:?}, not {due:?}; convert the values first, {ASSUME_SAME}"
+                "positive direction is {own:?}, not {due:?}; convert the values first"
             );
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The CF conventions: packed values, units, calendars and times.
 
 mod calendar;
+mod clock;
 mod dates;
 mod decode;
 mod join;
@@ -15,10 +16,11 @@ mod units;
 mod written;
 
 pub use calendar::Calendar;
+pub use clock::{Lacked, holds_times, indexes, is_time_name, lacked, times};
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
 pub use join::{Position, chain, counts_time, is_alike, label, positions};
-pub use marks::Declared;
+pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::portable;

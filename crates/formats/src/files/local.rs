@@ -13,6 +13,9 @@ use halocline_core::Digest;
 
 use super::{Blob, Entry, Files, Stamp, changed};
 
+/// Linux's number for the file systems that programs provide.
+const FUSE: u64 = 0x6573_5546;
+
 /// Every file that this process can read.
 pub struct LocalFiles;
 
@@ -53,6 +56,8 @@ pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 pub struct LocalFile {
     file: File,
     size: u64,
+    /// Its inode, if every machine gives it the same one.
+    number: Option<u64>,
     stamp: Stamp,
 }
 
@@ -60,13 +65,17 @@ impl LocalFile {
     /// Notes the file's present state.
     pub fn new(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
-        Ok(Self { file, size: metadata.len(), stamp: stamp(&metadata) })
+        // Each mount of a FUSE file system may number the files in its own way.
+        let is_fuse = u64::try_from(rustix::fs::fstatfs(&file)?.f_type) == Ok(FUSE);
+        let number = (!is_fuse).then(|| metadata.ino());
+        Ok(Self { file, size: metadata.len(), number, stamp: stamp(&metadata, number) })
     }
 }
 
-/// A copy can keep the time of modification, but nothing can keep the time of change.
-fn stamp(of: &Metadata) -> Stamp {
-    let state = (of.len(), of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec());
+/// A copy can keep the time of modification, but nothing can keep the time of change. Two files
+/// can have even that in common, and then only their numbers differ.
+fn stamp(of: &Metadata, number: Option<u64>) -> Stamp {
+    let state = (number, of.len(), of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec());
     Digest::of_value(&state).number() as u64
 }
 
@@ -82,7 +91,7 @@ impl Blob for LocalFile {
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; len];
         let read = self.file.read_exact_at(&mut bytes, offset);
-        if stamp(&self.file.metadata()?) != self.stamp {
+        if stamp(&self.file.metadata()?, self.number) != self.stamp {
             return Err(changed());
         }
         read.map(|()| bytes.into())

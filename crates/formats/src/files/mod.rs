@@ -21,6 +21,9 @@ pub(crate) use pinned::{Pinned, Pins};
 /// The most files in one Zarr array. It also ends a walk round a loop of links.
 const WALK_FILES: usize = 1 << 24;
 
+/// The longest path or pattern, as on Linux. Some work on one grows with the square of its length.
+const PATH_BYTES: usize = 4096;
+
 /// Tells one state of a file from any other.
 pub type Stamp = u64;
 
@@ -68,6 +71,13 @@ pub fn changed() -> io::Error {
         "it changed during the import, or the nodes do not all have the same storage mounted; \
          import again once it is at rest",
     )
+}
+
+/// Refuses a path or a pattern that is longer than any file's.
+pub fn check_path(path: &Path) -> io::Result<()> {
+    let bytes = path.as_os_str().len();
+    let refusal = || format!("a path or a pattern has at most {PATH_BYTES} bytes, not {bytes}");
+    if bytes <= PATH_BYTES { Ok(()) } else { Err(io::Error::other(refusal())) }
 }
 
 /// [`Files::walk`], a folder at a time.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use glob::{MatchOptions, Pattern};
 use halocline_core::{Result, ensure, error, limits};
 
-use super::{Files, about_file, fault};
+use super::{Files, about_file, check_path, fault};
 
 /// As in a shell, `*` passes over hidden files, such as a download that has not finished.
 const OPTIONS: MatchOptions = MatchOptions {
@@ -16,6 +16,7 @@ const OPTIONS: MatchOptions = MatchOptions {
 
 /// The paths that a pattern matches, sorted. A path that exists is never taken for a pattern.
 pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
+    check_path(pattern).map_err(|cause| fault(&cause))?;
     let is_wild = |path: &Path| path.to_str().is_some_and(|text| text.contains(['*', '?', '[']));
     let exists = || {
         files.open(pattern).is_ok_and(|file| file.is_some())

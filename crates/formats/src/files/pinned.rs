@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::{Digest, Error, Result};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, Entry, Files, Stamp, changed, fault, panics::contain};
@@ -33,12 +34,21 @@ fn key(path: &Path) -> u64 {
 pub struct Pinned {
     files: Arc<dyn Files>,
     pins: Option<Arc<Pins>>,
+    /// With no pins, the state in which each path was first found.
+    seen: Mutex<BTreeMap<PathBuf, Option<Stamp>>>,
     failure: Arc<OnceLock<Error>>,
 }
 
 impl Pinned {
     pub fn new(files: Arc<dyn Files>, pins: Option<Arc<Pins>>) -> Arc<Self> {
-        Arc::new(Self { files, pins, failure: Arc::default() })
+        Arc::new(Self { files, pins, seen: Mutex::default(), failure: Arc::default() })
+    }
+
+    /// Fails unless every path that has been opened within these folders is still as it was.
+    pub fn check_unchanged(&self, folders: &[PathBuf]) -> io::Result<()> {
+        let seen: Vec<_> = self.seen.lock().keys().cloned().collect();
+        let mut within = seen.iter().filter(|path| folders.iter().any(|it| path.starts_with(it)));
+        within.try_for_each(|path| self.open(path).map(drop))
     }
 
     /// The result of some parsing, unless a read has failed or the parser has panicked.
@@ -56,10 +66,11 @@ impl Files for Pinned {
     fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
         let file = self.files.open(path).and_then(|file| {
             let stamp = file.as_ref().map(|file| file.stamp());
-            match &self.pins {
-                Some(pins) if pins.0.get(&key(path)).copied() != stamp => Err(changed()),
-                _ => Ok(file),
-            }
+            let due = match &self.pins {
+                Some(pins) => pins.0.get(&key(path)).copied(),
+                None => *self.seen.lock().entry(path.to_owned()).or_insert(stamp),
+            };
+            if stamp == due { Ok(file) } else { Err(changed()) }
         });
         let watched = |file| Arc::new(Watched { file, failure: self.failure.clone() }) as _;
         Ok(noted(&self.failure, file)?.map(watched))
@@ -71,6 +82,10 @@ impl Files for Pinned {
 
     fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
         self.files.resolve(folder)
+    }
+
+    fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
+        noted(&self.failure, self.files.walk(folder))
     }
 }
 

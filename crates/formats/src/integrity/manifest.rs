@@ -7,7 +7,7 @@ use bytes::Bytes;
 use halocline_core::Region;
 use serde::{Deserialize, Serialize};
 
-use super::Checksum;
+use super::{Checksum, FileSums};
 
 /// What an export wrote for one array. It lies in the array's folder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,10 +16,17 @@ pub struct Manifest {
     pub metadata: Checksum,
     /// The arrays beside it that are its coordinates.
     pub coordinates: Vec<String>,
+    /// The checksum of the manifest of each of those. Release 0.2.0 wrote none.
+    #[serde(default)]
+    pub coordinate_manifests: Vec<Checksum>,
     /// The number of files along each axis. None of them may be absent.
     pub grid: Vec<u64>,
     /// The checksum that each file ends with, in C order: a lone chunk's, or a shard's index's.
     pub files: Vec<Checksum>,
+    /// The hash of each file, since shards with other cells can have the same index. Release 0.2.0
+    /// wrote none.
+    #[serde(default)]
+    pub hashes: Vec<u32>,
 }
 
 impl Manifest {
@@ -28,7 +35,7 @@ impl Manifest {
 
     /// What to do about a store that differs from its manifests.
     pub const ADVICE: &str = "restore another copy of the export, or, if it was changed on \
-                              purpose, delete its halocline-manifest.json files";
+                              purpose, import a copy made by xarray";
 
     pub fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("a manifest is numbers and text").into()
@@ -41,11 +48,18 @@ impl Manifest {
         (count == Some(manifest.files.len() as u64)).then_some(manifest)
     }
 
-    /// The checksum of the file with a key such as `c/0/1`, if the export wrote one.
-    pub fn checksum(&self, key: &str) -> Option<Checksum> {
+    /// Whether these bytes are what the export wrote under a key such as `c/0/1`.
+    pub fn has(&self, key: &str, bytes: &[u8]) -> bool {
+        self.place(key).zip(FileSums::of(bytes)).is_some_and(|(place, found)| {
+            self.files[place] == found.end
+                && (self.hashes.is_empty() || self.hashes.get(place) == Some(&found.hash))
+        })
+    }
+
+    fn place(&self, key: &str) -> Option<usize> {
         let index = key.split('/').skip(1).map(|i| i.parse().ok()).collect::<Option<Vec<u64>>>()?;
         let is_inside =
             index.len() == self.grid.len() && index.iter().zip(&self.grid).all(|(i, end)| i < end);
-        is_inside.then(|| self.files[Region::of_shape(&self.grid).place(&index) as usize])
+        is_inside.then(|| Region::of_shape(&self.grid).place(&index) as usize)
     }
 }

@@ -8,8 +8,25 @@ pub mod codecs;
 mod manifest;
 pub mod trailer;
 
+use halocline_core::Digest;
 pub use manifest::Manifest;
 use serde::{Deserialize, Serialize};
+
+/// What a [`Manifest`] records of one file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileSums {
+    /// The checksum that it ends with: a lone chunk's, or a shard's index's.
+    pub(crate) end: Checksum,
+    pub(crate) hash: u32,
+}
+
+impl FileSums {
+    /// None if the file is too short to end with a checksum.
+    pub(crate) fn of(bytes: &[u8]) -> Option<Self> {
+        // A CRC would not do: that of pieces which each end with their own depends only on their lengths.
+        Some(Self { end: Checksum::at_end(bytes)?, hash: Digest::of(bytes).number() as u32 })
+    }
+}
 
 /// A CRC-32C.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

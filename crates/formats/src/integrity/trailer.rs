@@ -67,6 +67,16 @@ pub fn checked(file: Arc<dyn Blob>) -> io::Result<Arc<dyn Blob>> {
     Ok(Arc::new(checked))
 }
 
+/// Refuses a file of `size` bytes, with no trailer after the `len` that it uses, if the rest is just
+/// the room for one. That is an export whose end has been zeroed, or was never copied.
+pub fn check_not_lost(size: u64, len: u64) -> io::Result<()> {
+    let trailer = len.div_ceil(BLOCK_BYTES) * Checksum::BYTES as u64 + FOOTER_BYTES as u64;
+    match size.checked_sub(len) == Some(trailer) {
+        true => Err(mismatch("the checksums at its end are lost, so its last cells may be too")),
+        false => Ok(()),
+    }
+}
+
 struct Checked {
     file: Arc<dyn Blob>,
     len: u64,

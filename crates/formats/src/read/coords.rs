@@ -1,21 +1,17 @@
 //! A variable's coordinates and attributes.
 
-use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result, limits};
+use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result};
 
 use super::{
-    about,
+    Joined, about,
     dataset::{Content, Dataset, Variable},
     roles,
 };
 use crate::{
     cf::{self, Ranges},
     grid,
+    series::room,
 };
-
-/// The attribute that names the coordinates for which there was no room.
-pub const LEFT_OUT: &str = "coordinates_left_out";
-/// What is kept back for attributes, and for a series' times.
-const SPARE_BYTES: u64 = 2 << 20;
 
 /// Reads as many coordinates as labels have room for, smallest first. It also gives, for each,
 /// the number of its cells that a valid range masked.
@@ -23,23 +19,23 @@ pub fn labels(
     dataset: &Dataset,
     variable: &Variable,
     ranges: Ranges,
+    joined: Option<Joined>,
 ) -> Result<(Labels, Vec<u64>)> {
     let coords = roles::coordinates(dataset, variable)?;
     let bytes = |coord: &Variable| {
         let decoder = dataset.decoder(coord, Ranges::Ignore);
-        grid::bytes(&coord.shape, decoder.map_or(size_of::<String>(), |it| it.dtype.size()))
+        let own =
+            grid::bytes(&coord.shape, decoder.map_or(size_of::<String>(), |it| it.dtype.size()));
+        // Each file of a series adds as much again to a grid that grows.
+        let grows =
+            |it: &Joined| coord.dims.len() > 1 && coord.dims.iter().any(|dim| dim == it.dim);
+        own.saturating_mul(joined.filter(grows).map_or(1, |it| it.files))
     };
-    // Latitude is of no use without longitude, so those of one size stay or go together.
-    let fits = |coord: &&Variable| {
-        let sizes = coords.iter().map(|other| bytes(other)).filter(|&size| size <= bytes(coord));
-        sizes.fold(SPARE_BYTES, u64::saturating_add) <= limits::LABEL_BYTES as u64
-    };
+    let fits =
+        |coord: &&Variable| room::fits(bytes(coord), coords.iter().map(|other| bytes(other)));
     let (kept, left_out): (Vec<_>, Vec<_>) = coords.iter().copied().partition(fits);
     let mut attrs = cf::decoded_attrs(&variable.attrs);
-    if !left_out.is_empty() {
-        let names: Vec<_> = left_out.iter().map(|coord| coord.name()).collect();
-        attrs.insert(LEFT_OUT.into(), names.join(" ").into());
-    }
+    left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
     let (mut coords, mut masked) = (Vec::new(), Vec::new());
     for coord in kept {
         let mut values = values(dataset, coord, ranges).map_err(about(coord))?;

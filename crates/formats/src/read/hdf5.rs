@@ -6,7 +6,7 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use halocline_core::{DType, Region, Result};
 use hdf5_reader::{
-    Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem,
+    Dataset, Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem,
     error::Error,
     filters::{FILTER_DEFLATE, FILTER_SHUFFLE, deflate, shuffle},
 };
@@ -14,12 +14,14 @@ use netcdf_reader::{NcOpenOptions, nc4::attributes::is_internal_attribute};
 use serde_json::Value;
 
 use super::{
+    chunk_index,
     codecs::{self, Decompress},
     damaged,
     dataset::{Content, Variable},
     halves::{Half, is_half},
     misread,
     stored::{Fetch, Stored, bytes_of},
+    unwritten::Unwritten,
 };
 use crate::{cf, grid, numbers::with_type};
 
@@ -41,11 +43,17 @@ pub fn options() -> NcOpenOptions {
 }
 
 /// Opens a variable's cells.
-pub fn numbers(hdf5: &Hdf5File, variable: &Variable, dtype: DType) -> Result<Stored> {
+pub fn numbers(
+    hdf5: &Hdf5File,
+    cells: &Dataset,
+    variable: &Variable,
+    dtype: DType,
+) -> Result<Stored> {
+    misread::refuse(hdf5, cells)?;
+    chunk_index::check(hdf5, cells)?;
+    let unwritten = Unwritten::find(hdf5, cells, variable, dtype)?;
     // A variable may be shorter than an unlimited dimension that others have grown.
-    let cells = hdf5.dataset(&variable.path).and_then(|d| d.with_padded_shape(&variable.shape));
-    let cells = cells.map_err(damaged)?;
-    misread::refuse(hdf5, &cells)?;
+    let cells = cells.clone().with_padded_shape(&variable.shape).map_err(damaged)?;
     let chunks: Option<Vec<u64>> =
         cells.chunks().map(|sides| sides.into_iter().map(u64::from).collect());
     // An earlier filter may have added a checksum or a header, or failed to compress.
@@ -65,12 +73,12 @@ pub fn numbers(hdf5: &Hdf5File, variable: &Variable, dtype: DType) -> Result<Sto
         INFLATED_BYTES.set(inflated);
         let cells = read_region(region);
         INFLATED_BYTES.set(usize::MAX);
-        cells
+        Ok(unwritten.fill(region, cells?))
     });
     Stored::new(&variable.shape, dtype.size(), chunks, fetch)
 }
 
-fn read<T: H5Type + Pod>(cells: &hdf5_reader::Dataset, slice: &SliceInfo) -> Result<Bytes, Error> {
+fn read<T: H5Type + Pod>(cells: &Dataset, slice: &SliceInfo) -> Result<Bytes, Error> {
     let cells: Vec<T> = match cells.dtype() {
         Datatype::Enum { .. } => cells.read_slice(slice)?.into_iter().map(|Member(x)| x).collect(),
         _ => cells.read_slice(slice)?.into_raw_vec_and_offset().0,
@@ -98,8 +106,8 @@ impl<T: H5Type> H5Type for Member<T> {
 }
 
 /// Restores float16, and text that is not UTF-8. No other attribute may be left out if the values depend on it.
-pub fn restore_attributes(hdf5: &Hdf5File, variable: &mut Variable) -> Result<()> {
-    for attribute in hdf5.dataset(&variable.path).map_err(damaged)?.attributes() {
+pub fn restore_attributes(cells: &Dataset, variable: &mut Variable) -> Result<()> {
+    for attribute in cells.attributes() {
         let name = attribute.name.clone();
         if variable.attrs.contains_key(&name) || is_internal_attribute(&name) {
             continue;

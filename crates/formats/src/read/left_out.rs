@@ -1,6 +1,6 @@
 //! A way to compare grids whose coordinates are too large to keep.
 
-use halocline_core::{DType, Digest, Labels, Region, Result};
+use halocline_core::{Coord, CoordValues, DType, Digest, Labels, Region, Result};
 
 use super::{
     about,
@@ -8,43 +8,82 @@ use super::{
     roles,
 };
 use crate::{
-    cf::{self, Ranges},
-    numbers::cast,
+    cf::{self, Meaning, Ranges},
+    grid,
+    numbers::{cast, cells},
 };
 
 /// The cells that are read from each end of a coordinate.
 const SAMPLE_CELLS: u64 = 256;
+/// A coordinate is hashed in slabs of up to this many cells.
+const SLAB_CELLS: u64 = 4 << 20;
 
-/// A digest of the first and last cells of the coordinates that `kept` lacks, if there are any.
-/// Those along time differ from file to file, and do not count.
-pub fn digest(dataset: &Dataset, variable: &Variable, kept: &Labels) -> Result<Option<String>> {
-    let is_time =
-        |dim: &String| kept.coords.iter().any(|it| it.name == *dim && cf::is_time(&it.attrs));
-    let mut samples = Vec::new();
+/// Gives `kept` the attributes that stand for the coordinates which it lacks. Those along time, or
+/// along the dimension `joined`, differ from file to file, and do not count.
+pub fn note(
+    dataset: &Dataset,
+    variable: &Variable,
+    joined: Option<&str>,
+    kept: &mut Labels,
+) -> Result<()> {
+    let varies = |dim: &String| {
+        joined == Some(dim) || cf::indexes(&kept.coords, dim).into_iter().any(cf::holds_times)
+    };
+    let (mut samples, mut hashes) = (Vec::new(), Vec::new());
     for coord in roles::coordinates(dataset, variable)? {
         let is_kept = kept.coords.iter().any(|it| it.name == coord.name());
-        if !is_kept
-            && matches!(coord.content, Content::Numbers(_))
-            && !coord.dims.iter().any(is_time)
+        if is_kept || !matches!(coord.content, Content::Numbers(_)) || coord.dims.iter().any(varies)
         {
-            samples.push(sample(dataset, coord).map_err(about(coord))?);
+            continue;
         }
+        let summarise = || -> Result<_> {
+            let decoder = dataset.decoder(coord, Ranges::Ignore)?;
+            let stored = dataset.file.numbers(coord, decoder.declared)?;
+            // As float32, so that its own type does not matter.
+            let read = |region: &Region| {
+                let cells = decoder.decode(stored.read(region)?.into())?.cells;
+                Ok(cast(cells, decoder.dtype, DType::Float32))
+            };
+            Ok((ends(&coord.shape, read)?, hash(&coord.shape, read)?))
+        };
+        let (sample, hash) = summarise().map_err(about(coord))?;
+        samples.push(sample);
+        hashes.push(format!("{}={hash}", coord.name()));
     }
-    samples.sort();
-    Ok((!samples.is_empty()).then(|| Digest::of_value(&samples).to_string()))
+    if !samples.is_empty() {
+        samples.sort();
+        hashes.sort();
+        kept.attrs.insert(Meaning::GRID_ENDS.into(), Digest::of_value(&samples).to_string().into());
+        kept.attrs.insert(Meaning::GRID_HASHES.into(), hashes.join(" ").into());
+    }
+    Ok(())
 }
 
-/// Both ends of a coordinate as float32, so that its own type does not matter.
-fn sample(dataset: &Dataset, coord: &Variable) -> Result<Vec<u8>> {
-    let decoder = dataset.decoder(coord, Ranges::Ignore)?;
-    let stored = dataset.file.numbers(coord, decoder.declared)?;
-    let side = |axis: usize| match axis + 1 == coord.shape.len() {
-        true => coord.shape[axis].min(SAMPLE_CELLS),
-        false => 1,
+/// The hash that a coordinate of this shape would have if it were left out.
+pub fn hash_of_kept(coord: &Coord, shape: &[u64]) -> Option<String> {
+    let read = |slab: &Region| match coord.values.select(&Region::of_shape(shape), slab) {
+        CoordValues::Numbers(dtype, bytes) => Ok(cast(bytes.into(), dtype, DType::Float32)),
+        CoordValues::Text(_) => Err(()),
     };
-    let axes = || coord.shape.iter().enumerate();
+    hash(shape, read).ok().map(|hash| hash.to_string())
+}
+
+fn hash<E>(shape: &[u64], read: impl Fn(&Region) -> Result<Vec<u8>, E>) -> Result<Digest, E> {
+    let (whole, sides) = (Region::of_shape(shape), grid::rows(shape, 1, SLAB_CELLS));
+    let slab = |slab: Region| {
+        let bytes = read(&slab)?;
+        let plain = cells::<f32>(&bytes).map(|x| if x.is_nan() { f32::NAN } else { x + 0.0 });
+        Ok(Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>())))
+    };
+    Ok(Digest::of_value(&grid::pieces(&whole, &sides).map(slab).collect::<Result<Vec<_>, E>>()?))
+}
+
+/// The first and the last cells, which are all that arrays from before 0.3.0 can be compared by.
+fn ends(shape: &[u64], read: impl Fn(&Region) -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+    let side =
+        |axis: usize| if axis + 1 == shape.len() { shape[axis].min(SAMPLE_CELLS) } else { 1 };
+    let axes = || shape.iter().enumerate();
     let first: Region = axes().map(|(axis, _)| 0..side(axis)).collect();
     let last: Region = axes().map(|(axis, &len)| len - side(axis)..len).collect();
-    let cells = [stored.read(&first)?, stored.read(&last)?].concat();
-    Ok(cast(decoder.decode(cells.into())?.cells, decoder.dtype, DType::Float32))
+    Ok([read(&first)?, read(&last)?].concat())
 }

@@ -5,13 +5,10 @@
 use halocline_core::{Result, ensure};
 use hdf5_reader::{
     Dataset, Datatype, Hdf5File,
-    messages::{
-        HdfMessage,
-        layout::{ChunkIndexing, DataLayout},
-    },
+    messages::layout::{ChunkIndexing, DataLayout},
 };
 
-use super::damaged;
+use super::{chunk_index::layout, damaged};
 
 /// Fails for such a variable.
 pub fn refuse(hdf5: &Hdf5File, cells: &Dataset) -> Result<()> {
@@ -57,10 +54,6 @@ fn is_listed_wider(hdf5: &Hdf5File, cells: &Dataset) -> Result<bool> {
     if later_axes.all(|((&chunk, &len), &most)| count(len, chunk) == count(most, chunk)) {
         return Ok(false);
     }
-    let header = hdf5.get_or_parse_header(cells.address()).map_err(damaged)?;
-    Ok(header.messages.iter().any(|message| {
-        let HdfMessage::DataLayout(message) = message else { return false };
-        let DataLayout::Chunked { chunk_indexing, .. } = &message.layout else { return false };
-        matches!(chunk_indexing, Some(ChunkIndexing::FixedArray { .. } | ChunkIndexing::Implicit))
-    }))
+    let DataLayout::Chunked { chunk_indexing, .. } = layout(hdf5, cells)? else { return Ok(false) };
+    Ok(matches!(chunk_indexing, Some(ChunkIndexing::FixedArray { .. } | ChunkIndexing::Implicit)))
 }

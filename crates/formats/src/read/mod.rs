@@ -1,18 +1,25 @@
 //! One variable of a NetCDF file or a Zarr store, read as xarray reads it.
 
+mod chunk_index;
+mod classic;
 mod codecs;
+mod consolidated;
 mod coords;
 mod dataset;
+mod exported;
 mod filters;
 mod halves;
 mod hdf5;
 mod left_out;
 mod misread;
 mod netcdf;
+mod netcdf4;
 mod roles;
+mod scales;
 mod shelf;
 mod store;
 mod stored;
+mod unwritten;
 mod zarr;
 mod zarr_metadata;
 
@@ -22,24 +29,24 @@ use std::{
     sync::Arc,
 };
 
-pub use coords::LEFT_OUT;
 use halocline_core::{DType, Digest, Error, Labels, Packing, Region, Result, Schema, error};
+pub use left_out::hash_of_kept;
 use serde::{Deserialize, Serialize};
 pub use stored::Stored;
 
 use self::{
     dataset::{Dataset, Variable},
     store::Store,
+    zarr::Scope,
 };
 use crate::{
-    cf::{Decoded, Decoder, Meaning, Ranges},
-    files::{Blob, Files, Pinned, Pins, changed, fault},
+    cf::{Decoded, Decoder, Ranges},
+    files::{Blob, Files, Pinned, Pins, Stamp, changed, fault},
     grid,
-    integrity::trailer,
 };
 
 /// Raised whenever the same file comes to give other cells, so that no earlier import is reused.
-const DECODING_VERSION: u32 = 2;
+const DECODING_VERSION: u32 = 3;
 
 /// All of a variable but its cells.
 pub struct Description {
@@ -53,6 +60,15 @@ pub struct Description {
     pub has_range: bool,
     /// For each coordinate, the number of its cells that a valid range masked.
     pub masked_labels: Vec<u64>,
+}
+
+/// The series that a file is one of.
+#[derive(Clone, Copy)]
+pub struct Joined<'a> {
+    /// The dimension along which its files follow one another.
+    pub dim: &'a str,
+    /// How many they are.
+    pub files: u64,
 }
 
 /// Where a variable is, and the state of the files that hold it.
@@ -79,46 +95,62 @@ impl Description {
         path: &Path,
         variable: Option<&str>,
         ranges: Ranges,
+        joined: Option<Joined>,
     ) -> Result<Self> {
         let (root, implied) = store::find(&**files, path).map_err(|cause| fault(&cause))?;
         let watched = Pinned::new(files.clone(), None);
         let read = || {
             let file = watched.open(&root).map_err(|cause| fault(&cause))?;
-            let dataset = dataset(&watched, &root, file.clone(), None)?;
+            let dataset = dataset(&watched, &root, file.clone(), Scope::Around(&implied))?;
             let variable = roles::choose(&dataset, &implied, variable)?;
-            let pins = match file {
-                Some(file) => vec![(root.clone(), file.stamp())],
-                None => files.walk(&root.join(&variable.path)).map_err(|cause| fault(&cause))?,
-            };
-            let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
-            let address = Address { root, variable: variable.path.clone(), pins, ranges };
             let decoder = dataset.decoder(variable, ranges).map_err(about(variable))?;
             let (schema, stored_chunks) =
                 schema(&dataset, variable, &decoder).map_err(about(variable))?;
             let (packing, has_range) = (decoder.packing(), decoder.has_range());
-            let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges)?;
-            if let Some(digest) = left_out::digest(&dataset, variable, &labels)? {
-                labels.attrs.insert(Meaning::GRID_DIGEST.into(), digest.into());
-            }
+            let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
+            left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
+            let pins = match file {
+                Some(file) => vec![(root.clone(), file.stamp())],
+                None => pin_store(&watched, &root, &dataset, variable)?,
+            };
+            let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
+            let address = Address { root, variable: variable.path.clone(), pins, ranges };
             Ok(Self { address, schema, stored_chunks, packing, labels, has_range, masked_labels })
         };
         watched.vouch(read)
     }
 }
 
-/// The variables of a file, or else of a folder. With `only`, a store's others are not looked for.
+/// The state of a variable's files. It fails unless its metadata and its coordinates are still as
+/// they were read, so that they and its cells are of one state of the store.
+fn pin_store(
+    files: &Pinned,
+    root: &Path,
+    dataset: &Dataset,
+    variable: &Variable,
+) -> Result<Vec<(PathBuf, Stamp)>> {
+    let arrays = roles::coordinates(dataset, variable)?.into_iter().chain([variable]);
+    let folders: Vec<_> = arrays.map(|array| root.join(&array.path)).collect();
+    let pin = || {
+        let pins = files.walk(&root.join(&variable.path))?;
+        files.check_unchanged(&folders).map(|()| pins)
+    };
+    pin().map_err(|cause| fault(&cause))
+}
+
+/// The variables of a file, or else those of a folder that are in `scope`.
 fn dataset(
     files: &Arc<Pinned>,
     root: &Path,
     file: Option<Arc<dyn Blob>>,
-    only: Option<&str>,
+    scope: Scope,
 ) -> Result<Dataset> {
     match file {
-        None => zarr::open(Store::Folder(files.clone(), root.to_owned()), only),
+        None => zarr::open(Store::Folder(files.clone(), root.to_owned()), scope),
         Some(file) if file.read(0, 2).is_ok_and(|magic| magic == b"PK"[..]) => {
-            zarr::open(Store::zip(file)?, only)
+            zarr::open(Store::zip(file)?, scope)
         }
-        Some(file) => netcdf::open(trailer::checked(file).map_err(damaged)?),
+        Some(file) => netcdf::open(file),
     }
 }
 
@@ -134,7 +166,7 @@ fn schema(
         Some(chunks) => grid::clip(chunks, shape),
         None => grid::default_chunks(shape, dtype),
     };
-    Ok((schema, stored.chunks().map(<[u64]>::to_vec)))
+    Ok((schema, stored.unit().map(<[u64]>::to_vec)))
 }
 
 impl Address {
@@ -143,7 +175,7 @@ impl Address {
         let files = Pinned::new(files.clone(), Some(self.pins.clone()));
         let open = || {
             let file = files.open(&self.root).map_err(|cause| fault(&cause))?;
-            let dataset = dataset(&files, &self.root, file, Some(&self.variable))?;
+            let dataset = dataset(&files, &self.root, file, Scope::Only(&self.variable))?;
             let variable = dataset.variables.iter().find(|it| it.path == self.variable);
             let variable = variable.ok_or_else(|| fault(&changed()))?;
             let decoder = dataset.decoder(variable, self.ranges)?;
@@ -151,11 +183,6 @@ impl Address {
             Ok(Opened { files: files.clone(), decoder, stored })
         };
         files.vouch(open)
-    }
-
-    /// Refuses to differ from what was seen earlier.
-    pub fn check(&self, earlier: &Self) -> Result<()> {
-        if self == earlier { Ok(()) } else { Err(fault(&changed())) }
     }
 
     /// A hash that differs whenever the variable's cells might.

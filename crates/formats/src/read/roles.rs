@@ -36,7 +36,7 @@ pub fn choose<'a>(
     if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| may_be_wanted(path)) {
         let hint = format!("; choose another variable with --variable: {}", list(choices));
         let hint = if wanted.is_none() && !all.is_empty() { &hint } else { "" };
-        return Err(error!(Corrupt, "{cause}{hint}"));
+        return Err(cause.clone().reworded(|it| format!("{it}{hint}")));
     }
     ensure!(!all.is_empty(), Invalid, "it holds no variables");
 
@@ -119,7 +119,11 @@ fn named<'a>(
     attr: &str,
 ) -> impl Iterator<Item = String> + use<'a> {
     let words = cf::text(attrs, attr).unwrap_or_default().split_whitespace();
-    words.map(move |word| child(group, word.trim_end_matches(':')))
+    // In `grid_mapping`, a colon ends the name of each mapping.
+    let ends_in_colon = attr == "grid_mapping";
+    words.map(move |word| {
+        child(group, if ends_in_colon { word.trim_end_matches(':') } else { word })
+    })
 }
 
 fn list(variables: &[&Variable]) -> String {

@@ -4,14 +4,15 @@
 //! every key they have read, and skip a zip's checksums. This one does none of that.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use halocline_core::Result;
+use parking_lot::Mutex;
 use zarrs::storage::{
     MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey,
     byte_range::{ByteRange, ByteRangeIterator},
@@ -21,13 +22,14 @@ use zip::{CompressionMethod, ZipArchive, result::ZipError};
 use super::{damaged, dataset::child, stored::CHUNK_BYTES};
 use crate::{
     files::{Blob, Files},
-    integrity::{Checksum, Manifest},
+    integrity::Manifest,
 };
 
 /// The most that is read in one piece.
 const VALUE_BYTES: u64 = 4 * CHUNK_BYTES;
-/// A zip's entry of up to this size is read whole even for a part, so that its checksum is checked.
-const CHECKED_BYTES: u64 = 4 << 20;
+/// A zip's entry of up to this size is read whole even for a part. A larger one is checked once, and
+/// is then read in place.
+const HELD_BYTES: u64 = 4 << 20;
 
 /// The file or store that `path` is or lies in, and the path within it.
 pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
@@ -44,16 +46,15 @@ pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
     }
     if !files.list(path)?.is_empty() {
         let path = files.resolve(path)?;
-        // An array's coordinates are beside it.
-        let root = match path.parent() {
-            Some(parent)
-                if has(&path, ["zarr.json", ".zarray"])?
-                    && has(parent, ["zarr.json", ".zgroup"])? =>
+        // An array's coordinates are beside it, or in any group above.
+        let mut root = &*path;
+        if has(root, ["zarr.json", ".zarray"])? || is_file(&root.join(".zgroup"))? {
+            while let Some(parent) = root.parent()
+                && has(parent, ["zarr.json", ".zgroup"])?
             {
-                parent
+                root = parent;
             }
-            _ => &path,
-        };
+        }
         return Ok((root.to_owned(), within(root, &path)));
     }
     for outer in path.ancestors().skip(1) {
@@ -67,8 +68,16 @@ pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
 /// Where the keys are.
 pub enum Store {
     Folder(Arc<dyn Files>, PathBuf),
-    Zip { archive: ZipArchive<Cursor>, file: Arc<dyn Blob>, folders: BTreeSet<String> },
+    Zip {
+        archive: ZipArchive<Cursor>,
+        file: Arc<dyn Blob>,
+        folders: BTreeSet<String>,
+        verdicts: Verdicts,
+    },
 }
+
+/// For each large entry of a zip that has been wanted, why it does not match its checksum.
+type Verdicts = Mutex<HashMap<String, Arc<OnceLock<Option<String>>>>>;
 
 impl Store {
     /// The store in a zip.
@@ -79,7 +88,7 @@ impl Store {
             let name = name.map_err(damaged)?;
             folders.extend(name.match_indices('/').map(|(end, _)| name[..end].to_owned()));
         }
-        Ok(Self::Zip { archive, file, folders })
+        Ok(Self::Zip { archive, file, folders, verdicts: Mutex::default() })
     }
 
     /// The names of the folders in a folder, sorted.
@@ -111,16 +120,25 @@ impl Store {
                 let file = files.open(&root.join(key))?;
                 Ok(file.map(|file| Value::Span { len: file.size(), file, start: 0 }))
             }
-            Self::Zip { archive, file, .. } => {
+            Self::Zip { archive, file, verdicts, .. } => {
                 let mut archive = archive.clone();
-                let entry = match archive.by_name(key) {
+                let mut entry = match archive.by_name(key) {
                     Err(ZipError::FileNotFound) => return Ok(None),
                     entry => entry?,
                 };
                 let in_place = !whole
-                    && entry.size() > CHECKED_BYTES
+                    && entry.size() > HELD_BYTES
                     && entry.compression() == CompressionMethod::Stored;
                 if let Some(start) = entry.data_start().filter(|_| in_place) {
+                    let verdict = verdicts.lock().entry(key.to_owned()).or_default().clone();
+                    let check = || {
+                        let mut entry =
+                            io::BufReader::with_capacity(HELD_BYTES as usize, &mut entry);
+                        io::copy(&mut entry, &mut io::sink()).err().map(|cause| cause.to_string())
+                    };
+                    if let Some(cause) = verdict.get_or_init(check) {
+                        return Err(io::Error::other(cause.clone()));
+                    }
                     return Ok(Some(Value::Span { file: file.clone(), start, len: entry.size() }));
                 }
                 let mut bytes = Vec::new();
@@ -135,6 +153,7 @@ fn within(root: &Path, path: &Path) -> String {
     path.strip_prefix(root).map(|inner| inner.to_string_lossy().into_owned()).unwrap_or_default()
 }
 
+#[derive(Clone)]
 enum Value {
     Span { file: Arc<dyn Blob>, start: u64, len: u64 },
     Held(Bytes),
@@ -177,28 +196,50 @@ impl Value {
 /// One array's keys, as a store of its own. `zarrs` would refuse some paths that Python writes, such
 /// as that of a DataArray with no name.
 pub struct Keys {
-    pub store: Arc<Store>,
-    pub folder: String,
+    store: Arc<Store>,
+    folder: String,
     /// The files that it must have, if it is an export.
-    pub manifest: Option<Arc<Manifest>>,
+    manifest: Option<Arc<Manifest>>,
+    /// The key of which parts were last wanted. `zarrs` asks for each chunk of a shard by itself.
+    last: Mutex<Option<(StoreKey, Option<Value>)>>,
 }
 
 impl Keys {
+    pub fn new(store: Arc<Store>, folder: String, manifest: Option<Arc<Manifest>>) -> Self {
+        Self { store, folder, manifest, last: Mutex::default() }
+    }
+
+    /// The same keys for one read, so that reads do not take each other's last key away.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.store.clone(), self.folder.clone(), self.manifest.clone())
+    }
+
     fn path(&self, key: &StoreKey) -> String {
         child(&self.folder, key.as_str())
     }
 
     /// A chunk's value, unless it is absent from an export or is not the one that was exported.
     fn value(&self, key: &StoreKey, whole: bool) -> io::Result<Option<Value>> {
-        let value = self.store.value(&self.path(key), whole)?;
-        let Some(manifest) = &self.manifest else { return Ok(value) };
+        let Some(manifest) = &self.manifest else {
+            return self.store.value(&self.path(key), whole);
+        };
         let refuse = |what| io::Error::other(format!("{what}; {}", Manifest::ADVICE));
-        let value = value.ok_or_else(|| refuse("this file of the export is missing"))?;
-        let end = value.read(ByteRange::Suffix(value.len().min(Checksum::BYTES as u64)))?;
-        match manifest.checksum(key.as_str()) {
-            Some(due) if Checksum::at_end(&end) == Some(due) => Ok(Some(value)),
-            _ => Err(refuse("it is not the file that was exported")),
+        match self.store.read(&self.path(key))? {
+            Some(bytes) if manifest.has(key.as_str(), &bytes) => Ok(Some(Value::Held(bytes))),
+            Some(_) => Err(refuse("it is not the file that was exported")),
+            None => Err(refuse("this file of the export is missing")),
         }
+    }
+
+    /// A value of which only parts are wanted.
+    fn parts(&self, key: &StoreKey) -> Result<Option<Value>, StorageError> {
+        let mut last = self.last.lock();
+        if let Some((_, value)) = last.as_ref().filter(|(last, _)| last == key) {
+            return Ok(value.clone());
+        }
+        let value = self.value(key, false).map_err(failed(&self.path(key)))?;
+        *last = Some((key.clone(), value.clone()));
+        Ok(value)
     }
 }
 
@@ -214,14 +255,14 @@ impl ReadableStorageTraits for Keys {
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
         let path = self.path(key);
-        let Some(value) = self.value(key, false).map_err(failed(&path))? else {
+        let Some(value) = self.parts(key)? else {
             return Ok(None);
         };
         Ok(Some(Box::new(ranges.map(move |range| value.read(range).map_err(failed(&path))))))
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        Ok(self.value(key, false).map_err(failed(&self.path(key)))?.map(|value| value.len()))
+        Ok(self.parts(key)?.map(|value| value.len()))
     }
 
     fn supports_get_partial(&self) -> bool {

@@ -43,6 +43,8 @@ pub struct Stored {
 
 struct Chunked {
     chunks: Vec<u64>,
+    /// The box of chunks that has to be read whole for any of them, if there is one.
+    shard: Option<Vec<u64>>,
     blocks: Vec<u64>,
 }
 
@@ -77,6 +79,7 @@ impl Stored {
         let chunked = chunks.map(|chunks| Chunked {
             blocks: grid::join(&chunks, shape, size, BLOCK_BYTES),
             chunks,
+            shard: None,
         });
         Self { whole: Region::of_shape(shape), size, fetch, chunked, shelf: None }
     }
@@ -84,6 +87,17 @@ impl Stored {
     /// The shape of a stored chunk.
     pub fn chunks(&self) -> Option<&[u64]> {
         self.chunked.as_ref().map(|chunked| chunked.chunks.as_slice())
+    }
+
+    /// Says that a box of this shape has to be read whole for any of its chunks.
+    pub fn in_whole_shards(mut self, shard: Vec<u64>) -> Self {
+        self.chunked.iter_mut().for_each(|chunked| chunked.shard = Some(shard.clone()));
+        self
+    }
+
+    /// The shape of the least that can be read alone.
+    pub fn unit(&self) -> Option<&[u64]> {
+        self.chunked.as_ref().map(|it| it.shard.as_ref().unwrap_or(&it.chunks).as_slice())
     }
 
     /// The cells of a region, keeping nothing for later reads.
@@ -138,7 +152,7 @@ impl Stored {
 
     fn read_blocks(
         &self,
-        (Chunked { chunks, blocks }, shelf): (&Chunked, &Shelf),
+        (Chunked { chunks, blocks, .. }, shelf): (&Chunked, &Shelf),
         region: &Region,
         cells: &mut [u8],
     ) -> Result<()> {

@@ -2,18 +2,21 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Error, Region, Result, ensure, error, limits};
+use halocline_core::{DType, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 
 use super::{
-    codecs, damaged,
-    dataset::{Dataset, File, Variable, child},
+    codecs,
+    consolidated::Consolidated,
+    damaged,
+    dataset::{Dataset, File, Variable, child, is_within},
+    exported::Exported,
     filters,
     halves::widen,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
-    zarr_metadata::{Node, manifest, node},
+    zarr_metadata::{Node, node},
 };
 use crate::{
     grid,
@@ -31,37 +34,47 @@ struct Zarr {
     manifests: BTreeMap<String, Arc<Manifest>>,
 }
 
+/// Where in a store to look.
+#[derive(Clone, Copy)]
+pub enum Scope<'a> {
+    /// At the array with this path.
+    Only(&'a str),
+    /// Below this folder, and in the groups above it, which may hold its coordinates.
+    Around(&'a str),
+}
+
 /// Finds a store's arrays, at any depth and whether or not their groups have metadata.
-/// Given `only`, it looks nowhere else.
-pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
+pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
     codecs::register_with_zarrs();
     integrity::codecs::register_with_zarrs();
-    let mut manifests = BTreeMap::new();
+    let (Scope::Only(wanted) | Scope::Around(wanted)) = scope;
+    let start = if let Scope::Only(path) = scope { path } else { "" };
+    let (mut consolidated, mut exported) = (Consolidated::default(), Exported::default());
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-    let (mut unseen, mut damaged) = (vec![only.unwrap_or_default().to_owned()], BTreeMap::new());
+    let (mut unseen, mut damaged) = (vec![start.to_owned()], BTreeMap::new());
     while let Some(path) = unseen.pop() {
         ensure!(
             groups.len() < FOLDERS,
             Invalid,
             "it has over {FOLDERS} folders; give the store's own"
         );
-        let found = manifest(&store, &path).and_then(|manifest| {
-            manifests.extend(manifest.map(|it| (path.clone(), Arc::new(it))));
-            node(&store, &path)
-        });
-        match found {
+        match node(&store, &path, &mut consolidated, &mut exported) {
             Err(cause) => drop(damaged.insert(path, cause)),
             Ok(Node::Array(variable, document)) => {
                 variables.push(*variable);
                 metadata.insert(path, document);
             }
-            Ok(Node::Group(attrs)) => {
-                let names =
+            Ok(Node::Group(attrs)) if is_within(&path, wanted) || is_within(wanted, &path) => {
+                let mut names =
                     store.folders(&path).map_err(|cause| error!(Invalid, "{path}/: {cause}"))?;
-                let shown = names.iter().rev().filter(|name| !name.starts_with('.'));
-                unseen.extend(shown.map(|name| child(&path, name)));
+                names.extend(consolidated.folders(&path));
+                let paths = names.iter().rev().map(|name| (name, child(&path, name)));
+                let shown =
+                    paths.filter(|(name, it)| !name.starts_with('.') || is_within(wanted, it));
+                unseen.extend(shown.map(|(_, path)| path));
                 groups.insert(path, attrs);
             }
+            Ok(Node::Group(_)) => {}
         }
     }
     ensure!(
@@ -69,34 +82,11 @@ pub fn open(store: Store, only: Option<&str>) -> Result<Dataset> {
         Invalid,
         "it is not a Zarr store: no array has a zarr.json or .zarray"
     );
-    if only.is_none() {
-        for variable in &variables {
-            let Some(manifest) = manifests.get(&variable.path) else { continue };
-            if let Some(cause) = lost_coordinate(variable, manifest, &variables, &damaged) {
-                damaged.insert(variable.path.clone(), cause);
-            }
-        }
+    if let Scope::Around(_) = scope {
+        exported.check(&variables, &mut damaged);
     }
-    Ok(Dataset {
-        variables,
-        groups,
-        damaged,
-        file: Box::new(Zarr { store: Arc::new(store), metadata, manifests }),
-    })
-}
-
-/// Why one of the coordinates that were exported with a variable cannot be read, if any cannot.
-fn lost_coordinate(
-    variable: &Variable,
-    manifest: &Manifest,
-    all: &[Variable],
-    damaged: &BTreeMap<String, Error>,
-) -> Option<Error> {
-    let mut paths = manifest.coordinates.iter().map(|name| child(variable.group(), name));
-    let lost = paths.find(|path| all.iter().all(|other| other.path != *path))?;
-    let missing =
-        error!(Corrupt, "the export's coordinate {lost:?} is missing; {}", Manifest::ADVICE);
-    Some(damaged.get(&lost).cloned().unwrap_or(missing))
+    let file = Zarr { store: Arc::new(store), metadata, manifests: exported.manifests };
+    Ok(Dataset { variables, groups, damaged, file: Box::new(file) })
 }
 
 impl Zarr {
@@ -105,11 +95,15 @@ impl Zarr {
         let is_half = is_half(&metadata);
         let array = self.array(variable, metadata)?;
         let chunks = chunks(&array)?;
+        let outer = outer_chunks(&array)?;
         let fetch: Fetch = Box::new(move |region| {
+            let array = array.with_storage(Arc::new(array.storage().afresh()));
             let cells = retrieve(&array, region)?.into_fixed().map_err(damaged)?;
             Ok(if is_half { bytes_of(widen(&cells)) } else { cells.into_owned().into() })
         });
-        Stored::new(&variable.shape, size, Some(chunks), fetch)
+        let stored = Stored::new(&variable.shape, size, Some(chunks), fetch)?;
+        let is_export = self.manifests.contains_key(&variable.path);
+        Ok(if is_export { stored.in_whole_shards(outer) } else { stored })
     }
 
     fn array(&self, variable: &Variable, mut metadata: Value) -> Result<Array<Keys>> {
@@ -119,7 +113,7 @@ impl Zarr {
             _ => serde_json::from_value(metadata).map(ArrayMetadata::V3),
         };
         let manifest = self.manifests.get(&variable.path).cloned();
-        let keys = Keys { store: self.store.clone(), folder: variable.path.clone(), manifest };
+        let keys = Keys::new(self.store.clone(), variable.path.clone(), manifest);
         Array::new_with_metadata(Arc::new(keys), "/", metadata.map_err(damaged)?).map_err(damaged)
     }
 }
@@ -208,11 +202,18 @@ fn fixed_text(metadata: &Value) -> Option<(usize, Letter)> {
     })
 }
 
+fn sides(shape: Vec<std::num::NonZeroU64>) -> Vec<u64> {
+    shape.into_iter().map(u64::from).collect()
+}
+
+/// The cells under one key.
+fn outer_chunks(array: &Array<Keys>) -> Result<Vec<u64>> {
+    array.chunk_shape(&vec![0; array.dimensionality()]).map(sides).map_err(damaged)
+}
+
 /// The least that can be decompressed alone.
 fn chunks(array: &Array<Keys>) -> Result<Vec<u64>> {
-    let sides =
-        |shape: Vec<std::num::NonZeroU64>| shape.into_iter().map(u64::from).collect::<Vec<_>>();
-    let outer = sides(array.chunk_shape(&vec![0; array.dimensionality()]).map_err(damaged)?);
+    let outer = outer_chunks(array)?;
     let Some(inner) = array.effective_subchunk_shape().map(sides) else { return Ok(outer) };
     let count = grid::touched(&Region::of_shape(&outer), &inner).cells();
     ensure!(count <= SHARD_CHUNKS, Invalid, "its shards of {count} chunks are past the limit");

@@ -3,15 +3,17 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use halocline_core::{Attrs, DType, Result, ensure, error};
+use bytes::Bytes;
+use halocline_core::{Attrs, DType, Result, error};
 use regex::{Captures, Regex};
 use serde_json::Value;
 
 use super::{
+    consolidated::Consolidated,
     dataset::{Content, Variable, child},
+    exported::Exported,
     store::Store,
 };
-use crate::integrity::{Checksum, Manifest};
 
 /// What a folder is.
 pub enum Node {
@@ -21,52 +23,57 @@ pub enum Node {
     Group(Attrs),
 }
 
-/// Reads a folder's metadata.
-pub fn node(store: &Store, path: &str) -> Result<Node> {
-    let document = |name| document(store, &child(path, name));
-    let (metadata, attrs) = match document("zarr.json")? {
-        Some(mut metadata) => {
-            let attrs = metadata.remove("attributes").and_then(|attrs| attrs.as_object().cloned());
-            (metadata.contains_key("shape").then_some(metadata), attrs)
-        }
-        None => (document(".zarray")?, document(".zattrs")?),
+/// Reads a folder's metadata, and holds it to what the rest of the store says. Groups must be read
+/// before the folders in them.
+pub fn node(
+    store: &Store,
+    path: &str,
+    consolidated: &mut Consolidated,
+    exported: &mut Exported,
+) -> Result<Node> {
+    let document = |name| {
+        let key = child(path, name);
+        read(store, &key)?.map(|bytes| parse(&key, &bytes)).transpose()
     };
-    let attrs = attrs.unwrap_or_default();
+    let key = child(path, "zarr.json");
+    let v3 = read(store, &key)?;
+    exported.note(store, path, v3.as_deref())?;
+    let (metadata, attrs, copy) = match v3 {
+        Some(bytes) => {
+            let mut metadata = parse(&key, &bytes)?;
+            let mut take = |name| metadata.remove(name).and_then(|it| it.as_object().cloned());
+            let (attrs, copy) = (take("attributes"), take("consolidated_metadata"));
+            let attrs = Some(attrs.unwrap_or_default());
+            (metadata.contains_key("shape").then_some(metadata), attrs, copy)
+        }
+        None => match document(".zarray")? {
+            None => (None, document(".zattrs")?, document(".zmetadata")?),
+            array => (array, document(".zattrs")?, None),
+        },
+    };
+    consolidated.check(path, metadata.is_some(), attrs.is_some())?;
+    consolidated.note(path, &copy.unwrap_or_default());
+    let attrs = attrs.or_else(|| consolidated.attrs(path).cloned()).unwrap_or_default();
     let Some(metadata) = metadata.map(Value::Object) else { return Ok(Node::Group(attrs)) };
     Ok(Node::Array(Box::new(variable(path, &metadata, attrs)?), metadata))
 }
 
-/// The manifest in a folder, if an export wrote it. Refuses metadata that differs from it.
-pub fn manifest(store: &Store, path: &str) -> Result<Option<Manifest>> {
-    let read = |key: &str| store.read(key).map_err(|cause| error!(Corrupt, "{key}: {cause}"));
-    let (key, advice) = (child(path, Manifest::KEY), Manifest::ADVICE);
-    let Some(bytes) = read(&key)? else { return Ok(None) };
-    let manifest =
-        Manifest::decode(&bytes).ok_or_else(|| error!(Corrupt, "{key} is damaged; {advice}"))?;
-    let key = child(path, "zarr.json");
-    ensure!(
-        read(&key)?.is_some_and(|bytes| Checksum::of(&bytes) == manifest.metadata),
-        Corrupt,
-        "{key} is missing, or is not the file that was exported; {advice}"
-    );
-    Ok(Some(manifest))
+/// A file of metadata, if it is there.
+pub fn read(store: &Store, key: &str) -> Result<Option<Bytes>> {
+    store.read(key).map_err(|cause| error!(Corrupt, "{key}: {cause}"))
 }
 
-fn document(store: &Store, key: &str) -> Result<Option<Attrs>> {
+fn parse(key: &str, bytes: &[u8]) -> Result<Attrs> {
     // Python writes these three bare, which is not JSON. Strings are matched to pass over them.
     static WORDS: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r#""(?:[^"\\]|\\.)*"|(NaN|-?Infinity)"#).expect("the pattern is valid")
     });
-    let bytes = store.read(key).map_err(|cause| error!(Corrupt, "{key}: {cause}"))?;
-    let Some(bytes) = bytes else { return Ok(None) };
-    let text = String::from_utf8_lossy(&bytes);
+    let text = String::from_utf8_lossy(bytes);
     let text = WORDS.replace_all(&text, |found: &Captures| match found.get(1) {
         Some(word) => format!("{:?}", word.as_str()),
         None => found[0].to_owned(),
     });
-    serde_json::from_str(&text)
-        .map(Some)
-        .map_err(|cause| error!(Corrupt, "{key} is damaged: {cause}"))
+    serde_json::from_str(&text).map_err(|cause| error!(Corrupt, "{key} is damaged: {cause}"))
 }
 
 fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> {

@@ -2,7 +2,11 @@
 
 use halocline_core::{Coord, CoordValues, Labels, Result, Schema, drop_ranges, ensure, error};
 
-use super::{Header, agree, order::misfit};
+use super::{
+    Header, LaterMeanings, agree,
+    order::{self, misfit},
+    room,
+};
 use crate::cf;
 
 /// The first file's labels, with each coordinate that changes from file to file joined along `dim`.
@@ -23,6 +27,9 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         }
         let parts: Vec<_> = twins.iter().filter(|twin| twin.dims == coord.dims).collect();
         if parts.len() < headers.len() {
+            if headers.iter().any(|header| header.left_out.contains(&coord.name)) {
+                room::note_left_out(&mut labels.attrs, &coord.name);
+            }
             continue;
         }
         let is_constant = || parts.iter().all(|part| agree::same_values(&coord, part));
@@ -40,7 +47,24 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
         coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
-    Ok(Labels { coords, ..labels })
+    later_meanings(headers, &coords).write(&mut labels.attrs);
+    labels.coords = coords;
+    room::make_room(&mut labels, dim);
+    Ok(labels)
+}
+
+/// The labels that later files have and the first lacks.
+fn later_meanings(headers: &[Header], coords: &[Coord]) -> LaterMeanings {
+    let mut later = LaterMeanings::default();
+    for header in &headers[1..] {
+        later.note_variable(header.meaning.clone(), &headers[0].meaning);
+        for (name, meaning) in order::coord_meanings(header) {
+            if let Some(coord) = coords.iter().find(|coord| coord.name == *name) {
+                later.note_coord(meaning, coord);
+            }
+        }
+    }
+    later
 }
 
 /// Puts values that lie file after file into C order. A scalar is repeated for each of its steps.

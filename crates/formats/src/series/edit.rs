@@ -1,18 +1,21 @@
 //! Fitting new cells to a stored array: after its end, or over a box of it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use halocline_core::{Coord, CoordValues, Labels, Region, Result, Schema, ensure, error};
 
 use super::{
+    LaterMeanings,
     agree::{self, same_values},
     coords::interleave,
+    follow,
     order::show,
+    room,
 };
-use crate::cf::{self, Meaning};
+use crate::{
+    cf::{self, ASSUME_SAME, Meaning},
+    read::hash_of_kept,
+};
 
 /// An array, and its own labels.
 #[derive(Clone, Copy)]
@@ -23,6 +26,8 @@ pub struct Labelled<'a> {
     pub labels: &'a Labels,
     /// The name of the variable that its cells came from, if that is known.
     pub variable: Option<&'a str>,
+    /// The labels that only its later parts had.
+    pub later: &'a LaterMeanings,
 }
 
 impl Labelled<'_> {
@@ -31,12 +36,14 @@ impl Labelled<'_> {
     pub fn check_meaning(self, new: Labelled, dim: Option<&str>) -> Result<()> {
         self.check_alike(new)?;
         let unfit = |cause| error!(Invalid, "the new part does not fit: {cause}");
-        let [own, due] = [new, self].map(|it| Meaning::of(it.variable, &it.labels.attrs));
+        let [own, due] = [new, self].map(|it| it.later.of_variable(it.meaning()));
         own.check_variable(&due).map_err(unfit)?;
+        self.check_left_out(&own).and_then(|()| new.check_left_out(&due)).map_err(unfit)?;
         for due in &self.labels.coords {
             let Some(own) = new.counterpart(due, self) else { continue };
-            Meaning::of_joined(own)
-                .check_coord(&own.name, &Meaning::of_joined(due))
+            new.later
+                .of_coord(own)
+                .check_coord(&own.name, &self.later.of_coord(due))
                 .map_err(unfit)?;
             if !due.dims.is_empty() || agree::all_equal(own, due) {
                 continue;
@@ -48,6 +55,39 @@ impl Labelled<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The labels that only later parts of the array had, once `new` is one of them. If the user has
+    /// vouched for a contradiction, the new label is the one that is kept.
+    pub fn later_meanings(self, new: Labelled) -> LaterMeanings {
+        let mut later = LaterMeanings::default();
+        later.note_variable(new.later.of_variable(new.meaning()), &self.meaning());
+        for coord in &self.labels.coords {
+            if let Some(own) = new.counterpart(coord, self) {
+                later.note_coord(new.later.of_coord(own), coord);
+            }
+        }
+        later.complete(self.later);
+        later
+    }
+
+    /// Refuses a coordinate that differs from one which the other side had no room for.
+    fn check_left_out(self, other: &Meaning) -> Result<()> {
+        for coord in &self.labels.coords {
+            let Some(due) = other.grid_hash(&coord.name) else { continue };
+            let shape = coord.project(self.schema, &self.schema.region)?.shape();
+            ensure!(
+                hash_of_kept(coord, &shape).is_some_and(|own| own == due),
+                Invalid,
+                "its coordinate {:?} has other values; store it as another array, {ASSUME_SAME}",
+                coord.name
+            );
+        }
+        Ok(())
+    }
+
+    fn meaning(self) -> Meaning {
+        Meaning::of(self.variable, &self.labels.attrs)
     }
 
     /// The array with `new` after its end on `dim`: its schema and labels, and where `new` is in it.
@@ -98,13 +138,22 @@ impl Labelled<'_> {
             };
             let blame = |cause| error!(Invalid, "the new coordinate {name:?}: {cause}");
             let chained = cf::chain(&[coord, &more]).map_err(|(_, cause)| blame(cause))?;
-            if name == dim {
-                check_follows(&chained, steps[0])?;
-            }
             interleave(chained, self.schema, &steps, dim)
         };
-        let coords = self.labels.coords.iter().map(extend).collect::<Result<_>>()?;
-        Ok((schema, Labels { attrs: self.labels.attrs.clone(), coords }, written))
+        // A grid that grows is too large for the whole if it was for a part.
+        let mut attrs = self.labels.attrs.clone();
+        let is_lost = |coord: &&Coord| {
+            coord.dims.iter().any(|own| own == dim)
+                && new.coord(&coord.name).is_none()
+                && room::left_out(&new.labels.attrs).any(|name| name == coord.name)
+        };
+        let (lost, kept): (Vec<_>, Vec<_>) = self.labels.coords.iter().partition(is_lost);
+        lost.iter().for_each(|coord| room::note_left_out(&mut attrs, &coord.name));
+        let coords: Vec<_> = kept.into_iter().map(extend).collect::<Result<_>>()?;
+        follow::check([&self.labels.coords, &new.labels.coords, &coords], dim, steps[0])?;
+        let mut labels = Labels { attrs, coords };
+        room::make_room(&mut labels, dim);
+        Ok((schema, labels, written))
     }
 
     /// The box that `new` replaces. It is found by label on each dimension that `given` leaves out.
@@ -115,9 +164,16 @@ impl Labelled<'_> {
         given.keys().try_for_each(|dim| self.schema.axis(dim).map(drop))?;
         let place = |(axis, dim): (usize, &String)| {
             let (has, gets) = (self.schema.region.len(axis), new.schema.region.len(axis));
-            let Range { start, end } = match (given.get(dim), self.coord(dim), new.coord(dim)) {
-                (Some(range), ..) => range.clone(),
-                (None, Some(all), Some(some)) if !same_values(all, some) => find(all, some)?,
+            let indexes = cf::indexes(&self.labels.coords, dim).into_iter();
+            let mut pairs = indexes.filter_map(|all| Some((all, new.coord(&all.name)?)));
+            let Range { start, end } = match (given.get(dim), pairs.next_back()) {
+                (Some(range), _) => range.clone(),
+                (None, Some((all, some))) if !same_values(all, some) => {
+                    // Of several times, any that tells the steps apart will do.
+                    pairs.fold(find(all, some), |found, (all, some)| {
+                        found.or_else(|_| find(all, some))
+                    })?
+                }
                 _ if gets == has => 0..has,
                 _ => {
                     return Err(error!(
@@ -213,29 +269,6 @@ impl Labelled<'_> {
         );
         Ok(())
     }
-}
-
-/// Refuses an index whose values from `old` on do not carry on in its direction.
-fn check_follows(index: &Coord, old: usize) -> Result<()> {
-    if let CoordValues::Text(names) = &index.values {
-        let mut seen = BTreeSet::from_iter(&names[..old]);
-        let twice = names[old..].iter().find(|name| !seen.insert(name));
-        return twice.map_or(Ok(()), |name| Err(error!(Invalid, "it already has {name:?}")));
-    }
-    let places = cf::positions(index, index)?;
-    let descends = places[0] > places[1] && (old > 1 || !cf::is_time(&index.attrs));
-    let follows = |step: &usize| {
-        places[step - 1] != places[*step] && (places[step - 1] > places[*step]) == descends
-    };
-    let Some(step) = (old..places.len()).find(|step| !follows(step)) else { return Ok(()) };
-    let (label, last) = (show(index, step)?, show(index, step - 1)?);
-    Err(match places[..old].contains(&places[step]) {
-        true => error!(
-            Invalid,
-            "it already has {label}, so nothing was added; to replace that, use region auto"
-        ),
-        false => error!(Invalid, "{label} does not come after {last}"),
-    })
 }
 
 /// Where the values of `some` stand, side by side, among `all`.

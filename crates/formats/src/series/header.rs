@@ -11,13 +11,13 @@ use halocline_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Series, agree, coords, order};
+use super::{Series, agree, coords, order, room};
 use crate::{
     cf::{self, Meaning, Ranges},
-    files::{Files, about_file, expand},
+    files::{Files, about_file, changed, expand, fault},
     grid,
     numbers::{cast, cells},
-    read::{Address, Description},
+    read::{Address, Description, Joined},
 };
 
 /// The files of a series, before they are read.
@@ -41,6 +41,8 @@ pub struct Question {
     pub onto: Option<DType>,
     /// Whether the user vouches for files whose names, units or scalar positions differ.
     pub assume_same: bool,
+    /// The number of files, which share the room for coordinates. A [`Survey`] sets it.
+    pub files: u64,
 }
 
 /// A coordinate that all the files must share, without its values.
@@ -70,6 +72,25 @@ pub struct Header {
     pub(super) own: Vec<Coord>,
     /// The others.
     pub(super) grid: Vec<GridCoord>,
+    /// The names of those that it had no room for.
+    pub(super) left_out: Vec<String>,
+    /// A hash of all its labels.
+    labels: Digest,
+}
+
+impl Header {
+    /// Fails if its files have changed since a header with this fingerprint was read.
+    pub fn check_files(&self, earlier: Digest) -> Result<()> {
+        if self.fingerprint() == earlier {
+            return Ok(());
+        }
+        Err(about_file(&self.path)(fault(&changed())))
+    }
+
+    /// A hash of the state of the files that hold the variable's cells.
+    pub fn fingerprint(&self) -> Digest {
+        self.address.fingerprint()
+    }
 }
 
 impl Survey {
@@ -85,6 +106,7 @@ impl Survey {
             ensure!(paths.len() <= most, Invalid, "one import reads at most {most} files");
         }
         ensure!(!paths.is_empty(), Invalid, "name a file to import");
+        question.files = paths.len() as u64;
         if let (None, [first, _, ..]) = (&question.dim, &paths[..]) {
             let first = question.describe(files, first).map_err(about_file(first))?;
             question.dim = Some(time_dim(&first)?);
@@ -94,29 +116,21 @@ impl Survey {
 
     /// Orders and checks the files, given every header. Gives the array's labels too.
     pub fn finish(self, files: &Arc<dyn Files>, headers: Vec<Header>) -> Result<(Series, Labels)> {
-        let Question { dim, assume_same, .. } = &self.question;
-        let headers = order::arrange(headers, dim.as_deref(), *assume_same)?;
-        let first = &headers[0];
-        let again = self.question.describe(files, &first.path);
-        let again = again.and_then(|again| again.address.check(&first.address).map(|()| again));
-        let mut labels = again.map_err(about_file(&first.path))?.labels;
-        if let Some(dim) = dim {
-            labels = coords::join(labels, &headers, dim)?;
-        }
-        if headers.len() > 1 {
-            drop_ranges(&mut labels.attrs);
-        }
-        Ok((order::series(headers, dim.as_deref())?, labels))
+        self.question.join(files, headers)
     }
 }
 
-/// The only dimension whose coordinate is time, or else the only scalar that is.
+/// The only dimension whose own coordinate has dates, or else the only scalar that has, or else
+/// the only dimension that another coordinate gives dates.
 fn time_dim(file: &Description) -> Result<String> {
-    let times = file.labels.coords.iter().filter(|coord| cf::is_time(&coord.attrs));
-    let (scalars, others): (Vec<_>, Vec<_>) = times.partition(|coord| coord.dims.is_empty());
-    let indexes: Vec<_> = others.into_iter().filter(|it| it.dims == [it.name.as_str()]).collect();
-    match (&indexes[..], &scalars[..]) {
-        ([only], _) | ([], [only]) => Ok(only.name.clone()),
+    let dated = || file.labels.coords.iter().filter(|coord| cf::is_time(&coord.attrs));
+    let indexes = dated().filter(|it| it.dims == [it.name.as_str()]).map(|it| &it.name);
+    let scalars = dated().filter(|it| it.dims.is_empty()).map(|it| &it.name);
+    let mut others: Vec<_> =
+        dated().filter(|it| it.dims.len() == 1).map(|it| &it.dims[0]).collect();
+    others.dedup();
+    match (&Vec::from_iter(indexes)[..], &Vec::from_iter(scalars)[..], &others[..]) {
+        ([only], ..) | ([], [only], _) | ([], [], [only]) => Ok((*only).clone()),
         _ => Err(error!(
             Invalid,
             "choose the dimension along which the files follow one another, with --concat-dim: {}",
@@ -132,18 +146,42 @@ impl Question {
         file.and_then(|file| self.header(path, file)).map_err(about_file(path))
     }
 
+    /// Does [`Survey::finish`] for headers that were read with this question.
+    pub fn join(&self, files: &Arc<dyn Files>, headers: Vec<Header>) -> Result<(Series, Labels)> {
+        let Question { dim, assume_same, .. } = self;
+        let headers = order::arrange(headers, dim.as_deref(), *assume_same)?;
+        let first = &headers[0];
+        let again = self.describe(files, &first.path);
+        let again = again.and_then(|again| {
+            let is_same =
+                again.address == first.address && Digest::of_value(&again.labels) == first.labels;
+            is_same.then_some(again).ok_or_else(|| fault(&changed()))
+        });
+        let mut labels = again.map_err(about_file(&first.path))?.labels;
+        if headers.len() > 1 {
+            drop_ranges(&mut labels.attrs);
+        }
+        if let Some(dim) = dim {
+            labels = coords::join(labels, &headers, dim)?;
+        }
+        Ok((order::series(headers, dim.as_deref())?, labels))
+    }
+
     fn describe(&self, files: &Arc<dyn Files>, path: &Path) -> Result<Description> {
         let ranges = match self.onto {
             _ if self.no_valid_range => Ranges::Ignore,
             Some(dtype) if !dtype.is_float() => Ranges::KeepIntegers,
             _ => Ranges::Mask,
         };
-        Description::read(files, path, self.variable.as_deref(), ranges)
+        let joined = self.dim.as_deref().map(|dim| Joined { dim, files: self.files.max(1) });
+        Description::read(files, path, self.variable.as_deref(), ranges, joined)
     }
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
         let meaning = Meaning::of(address.name(), &labels.attrs);
+        let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
+        let digest = Digest::of_value(&labels);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
         let mut masked_own = 0;
         if let Some(dim) = &self.dim {
@@ -181,6 +219,8 @@ impl Question {
             masked_own,
             own,
             grid,
+            left_out,
+            labels: digest,
         })
     }
 }

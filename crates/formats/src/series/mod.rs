@@ -7,17 +7,23 @@
 mod agree;
 mod coords;
 mod edit;
+mod follow;
 mod header;
+mod later;
 mod order;
 mod reader;
+pub(crate) mod room;
 mod source;
 
 use std::{ops::Range, path::PathBuf};
 
+pub(crate) use agree::gather;
 pub use edit::Labelled;
 use halocline_core::{Digest, Packing, Region, Schema};
 pub use header::{Header, Question, Survey};
+pub use later::LaterMeanings;
 pub use reader::{Pass, Reader};
+pub use room::LEFT_OUT;
 use serde::{Deserialize, Serialize};
 pub use source::Source;
 

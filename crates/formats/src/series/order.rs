@@ -66,12 +66,12 @@ pub fn arrange(headers: Vec<Header>, dim: Option<&str>, assume_same: bool) -> Re
     Ok(files.into_iter().map(|(_, header)| header).collect())
 }
 
-/// The coordinate that is named for the dimension, or else the only one along it that is time.
+/// The coordinate that orders a file's cells along the dimension.
 fn index<'a>(header: &'a Header, dim: &str) -> Result<&'a Coord> {
-    let named = header.own.iter().find(|coord| coord.name == dim && coord.dims.len() <= 1);
-    let mut times = header.own.iter().filter(|it| it.dims == [dim] && cf::is_time(&it.attrs));
-    let index = named.or_else(|| times.next().filter(|_| times.next().is_none()));
-    index.ok_or_else(|| error!(Invalid, "it has no such coordinate"))
+    match cf::indexes(&header.own, dim)[..] {
+        [only] => Ok(only),
+        _ => Err(error!(Invalid, "it has no such coordinate")),
+    }
 }
 
 /// One of a file's steps, in its own terms.
@@ -117,10 +117,7 @@ fn check_meanings(headers: &[Header]) -> Result<()> {
                 variables.push(header);
             }
         }
-        let own = header.own.iter().map(|it| (&it.name, Meaning::of_joined(it)));
-        for (name, meaning) in
-            own.chain(header.grid.iter().map(|it| (&it.name, it.meaning.clone())))
-        {
+        for (name, meaning) in coord_meanings(header) {
             let earlier = coords.entry(name).or_default();
             if earlier.iter().all(|(seen, _)| *seen != meaning) {
                 for (seen, file) in earlier.iter() {
@@ -133,6 +130,12 @@ fn check_meanings(headers: &[Header]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The name and the meaning of each of a file's coordinates.
+pub fn coord_meanings(header: &Header) -> impl Iterator<Item = (&String, Meaning)> {
+    let own = header.own.iter().map(|it| (&it.name, Meaning::of_joined(it)));
+    own.chain(header.grid.iter().map(|it| (&it.name, it.meaning.clone())))
 }
 
 /// Refuses files whose scalar coordinates put them at different levels or places.

@@ -15,7 +15,7 @@ use super::{
     ZarrStore,
     draft::{Draft, Kind, parent},
 };
-use crate::Checksum;
+use crate::FileSums;
 
 const STORE: Kind = Kind {
     name: "Zarr store",
@@ -28,7 +28,7 @@ pub struct ZarrExport {
     draft: Draft,
     store: ZarrStore,
     /// The files of cells that have been written, by their indices.
-    written: Mutex<HashMap<Vec<u64>, Checksum>>,
+    written: Mutex<HashMap<Vec<u64>, FileSums>>,
 }
 
 impl ZarrExport {
@@ -57,7 +57,7 @@ impl ZarrExport {
             ensure!(is_due, Invalid, "{:?} is no part of the export that is still due", part.0);
             let file = self.store.encode(index, (part, cells))?;
             put(&self.draft, &file.key, &file.bytes)?;
-            self.written.lock().insert(index.clone(), file.checksum);
+            self.written.lock().insert(index.clone(), file.sums);
             Ok(())
         })
     }

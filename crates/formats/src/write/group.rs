@@ -9,7 +9,7 @@ use serde_json::{Map, Value, json};
 use super::names::filed;
 use crate::{
     grid,
-    integrity::{Checksum, Manifest},
+    integrity::{Checksum, FileSums, Manifest},
 };
 
 const COORD_CHUNK_BYTES: u64 = 4 << 20;
@@ -58,10 +58,19 @@ impl Node {
         format!("{}/zarr.json", self.name)
     }
 
-    /// The key and the bytes of its manifest, given the checksum of each of its keys in C order.
-    fn manifest(&self, files: Vec<Checksum>, coordinates: Vec<String>) -> (String, Bytes) {
-        let metadata = Checksum::of(self.metadata.to_string().as_bytes());
-        let manifest = Manifest { metadata, coordinates, grid: self.indices().shape(), files };
+    /// The key and the bytes of its manifest, given the sums of each of its keys in C order, and
+    /// the name of each of its coordinates with the checksum of that one's manifest.
+    fn manifest(&self, sums: &[FileSums], coordinates: Vec<(String, Checksum)>) -> (String, Bytes) {
+        let (coordinates, coordinate_manifests) = coordinates.into_iter().unzip();
+        let (files, hashes) = sums.iter().map(|sums| (sums.end, sums.hash)).unzip();
+        let manifest = Manifest {
+            metadata: Checksum::of(self.metadata.to_string().as_bytes()),
+            coordinates,
+            coordinate_manifests,
+            grid: self.indices().shape(),
+            files,
+            hashes,
+        };
         (format!("{}/{}", self.name, Manifest::KEY), manifest.encode())
     }
 
@@ -122,22 +131,22 @@ impl Group {
 
     /// Every file of an export but those of the array's cells, whose checksums are `files`. The
     /// coordinates get checksums too. The root's metadata is last.
-    pub fn into_export(mut self, files: Vec<Checksum>) -> Vec<(String, Bytes)> {
-        let mut all = Vec::new();
+    pub fn into_export(mut self, files: &[FileSums]) -> Vec<(String, Bytes)> {
+        let (mut all, mut coordinates) = (Vec::new(), Vec::new());
         for (node, values) in &mut self.coords {
             node.metadata["codecs"] = json!([node.metadata["codecs"][0], checksum_codec()]);
             let mut checksums = Vec::new();
             for index in node.indices().points() {
                 let mut bytes =
                     node.encode(values, &grid::cells(&index, &node.chunks, &node.region));
-                let checksum = Checksum::of(&bytes);
-                bytes.extend(checksum.to_bytes());
-                checksums.push(checksum);
+                bytes.extend(Checksum::of(&bytes).to_bytes());
+                checksums.extend(FileSums::of(&bytes));
                 all.push((node.key(&index), bytes.into()));
             }
-            all.push(node.manifest(checksums, Vec::new()));
+            let (key, manifest) = node.manifest(&checksums, Vec::new());
+            coordinates.push((node.name.clone(), Checksum::of(&manifest)));
+            all.push((key, manifest));
         }
-        let coordinates = self.coords.iter().map(|(node, _)| node.name.clone()).collect();
         all.push(self.array.manifest(files, coordinates));
         all.extend(
             self.nodes().map(|node| (node.metadata_key(), node.metadata.to_string().into())),
@@ -191,6 +200,7 @@ fn metadata(
         Some(DType::Float32 | DType::Float64) => json!("NaN"),
         Some(_) => json!(0),
     };
+    // An import knows an export by the order of the first keys.
     json!({
         "zarr_format": 3,
         "node_type": "array",

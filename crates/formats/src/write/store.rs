@@ -11,7 +11,7 @@ use zarrs::{
 };
 
 use super::group::{Group, checksum_codec, plain_codec};
-use crate::{Checksum, grid};
+use crate::{FileSums, grid};
 
 /// Smaller chunks share a file.
 const LONE_CHUNK_BYTES: u64 = 1 << 20;
@@ -37,7 +37,7 @@ pub struct ZarrFile {
     /// What it holds.
     pub bytes: Bytes,
     /// What [`ZarrStore::description`] needs to know of it.
-    pub checksum: Checksum,
+    pub sums: FileSums,
 }
 
 impl ZarrStore {
@@ -100,21 +100,21 @@ impl ZarrStore {
         let encoded =
             encoder.codecs().encode(whole.into(), &shape, dtype, encoder.fill_value(), &options);
         let bytes = Bytes::from(encoded.map_err(unfit)?.into_owned());
-        let checksum = Checksum::at_end(&bytes).expect("a chunk and an index end with a checksum");
-        Ok(ZarrFile { key: array.key(index), bytes, checksum })
+        let sums = FileSums::of(&bytes).expect("a chunk and an index end with a checksum");
+        Ok(ZarrFile { key: array.key(index), bytes, sums })
     }
 
     /// Every other file, in the order to write them: coordinates, manifests, and last the metadata.
     /// It is refused unless `written` has the checksum of every file of cells, by its index.
     pub fn description(
         self,
-        written: &HashMap<Vec<u64>, Checksum>,
+        written: &HashMap<Vec<u64>, FileSums>,
     ) -> Result<Vec<(String, Bytes)>> {
         let all = self.group.array.indices();
         let files: Vec<_> = all.points().filter_map(|index| written.get(&index).copied()).collect();
         let left = all.cells() - files.len() as u64;
         ensure!(left == 0, Invalid, "{left} files of the export are unwritten");
-        Ok(self.group.into_export(files))
+        Ok(self.group.into_export(&files))
     }
 }
 

@@ -3,6 +3,7 @@
 mod locate;
 mod netcdf;
 mod panics;
+mod restores;
 mod write;
 mod zarr;
 

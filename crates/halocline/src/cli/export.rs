@@ -58,7 +58,8 @@ impl Arguments {
         let export = client.export_to(&array, chosen, &to, move |done| shown.set_position(done));
         let ended = Interrupt::catch()?.or(export).await;
         if values::url(&path).is_some() {
-            ended.context("the store is not whole; the same command finishes it")??;
+            let advice = || format!("the store is not whole; export {name}@{version} to finish it");
+            ended.with_context(advice)??;
         } else {
             ended??;
         }

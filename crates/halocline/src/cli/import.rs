@@ -142,8 +142,14 @@ impl Arguments {
             };
         }
         let dim = concat_dim.or_else(|| placing.append_dim.clone());
-        let question =
-            Question { variable, dim, no_valid_range: self.no_valid_range, onto, assume_same };
+        let question = Question {
+            variable,
+            dim,
+            no_valid_range: self.no_valid_range,
+            onto,
+            assume_same,
+            ..Question::default()
+        };
         let bar = out.bar(Unit::Files, "reading headers".into(), 0);
         let seen = |files: usize| {
             bar.set_length(files as u64);

@@ -98,6 +98,9 @@ pub struct Generate {
     /// float32 or float64
     #[arg(long, default_value = "float32")]
     dtype: DType,
+    /// Replace an imported array although it has times
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     running: Running,
     #[command(flatten)]
@@ -161,6 +164,7 @@ impl Generate {
         request.chunks.take_if(|_| self.chunks.is_empty());
         request.field = self.field;
         request.ttl = self.life.ttl;
+        request.overwrite = self.overwrite;
         let job = client.generate(&request, self.running.first_wait()).await?;
         self.running.finish(client, job, out).await
     }

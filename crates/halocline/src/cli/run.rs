@@ -41,6 +41,9 @@ struct Target {
     /// Show the stages, and the bytes that they would read, write and send. Nothing runs
     #[arg(long)]
     explain: bool,
+    /// Replace an imported array although it has times that the result lacks
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     running: Running,
     #[command(flatten)]
@@ -67,15 +70,23 @@ impl Derive {
 
 impl Target {
     async fn run(self, plan: Plan, client: &Client, out: Output) -> Result<()> {
-        let Self { output, explain, running, life: Life { ttl } } = self;
+        let Self { output, explain, overwrite, running, life: Life { ttl } } = self;
         if explain {
             let planned = client.explain(&plan).await?;
             out.show(&planned, explanation(&planned));
             return Ok(());
         }
         let (Plan { source, version, steps }, reuse) = (plan, !running.no_reuse);
-        let request =
-            Submit { request_id: request_id(), source, version, steps, output, reuse, ttl };
+        let request = Submit {
+            request_id: request_id(),
+            source,
+            version,
+            steps,
+            output,
+            reuse,
+            ttl,
+            overwrite,
+        };
         running.finish(client, client.submit(&request, running.first_wait()).await?, out).await
     }
 }

@@ -2,107 +2,130 @@
 //!
 //! Whoever forgets `append_dim` would otherwise replace an archive with one night's file.
 
-use std::collections::HashSet;
-
-use halocline_catalog::Replacing;
+use halocline_catalog::{Replacing, Version};
 use halocline_core::{Coord, Digest, Error, ErrorKind, Labels, Result, Schema, error};
-use halocline_formats::{is_time, label, positions};
+use halocline_formats::{Lacked, is_time_name, lacked, times};
 
-use crate::{Api, blocking, present};
-
-/// Names that mean time even where no attribute says so.
-const TIME_NAMES: [&str; 4] = ["time", "times", "date", "year"];
+use crate::{Api, blocking, history::is_archive, model::Origin, present};
 
 /// Refuses new cells that lack a time of the current version of `name`. Otherwise it gives what
-/// the catalog needs to hold the commit to this answer, unless neither side has any times.
-pub async fn check(
-    api: &Api,
-    name: &str,
-    schema: &Schema,
-    new: &Labels,
-) -> Result<Option<Replacing>> {
-    let (shape, new) = (schema.region.shape(), new.clone());
-    let (digest, has_times) = (Digest::of_value(&times(&new)), !times(&new).is_empty());
-    let current = match api.catalog().open(name, None).await {
-        Ok(current) => current,
-        Err(cause) if cause.kind == ErrorKind::NotFound => {
-            return Ok(has_times.then_some(Replacing { version: None, times: digest }));
-        }
-        Err(cause) => return Err(cause),
+/// the catalog needs to hold the commit to this answer.
+pub async fn check(api: &Api, name: &str, schema: &Schema, new: &Labels) -> Result<Replacing> {
+    let (schema, new) = (schema.clone(), new.clone());
+    let lengths = schema.dims.iter().zip(schema.region.shape());
+    let undated: Vec<_> = lengths.filter(|(dim, _)| is_time_name(dim)).collect();
+    let times = Digest::of_value(&(times(&new.coords), undated));
+    let Some(current) = current(api, name).await? else {
+        return Ok(Replacing { version: None, times });
     };
     let stored = api.catalog().labels(&current.labels).await?;
-    blocking(move || {
-        let labels = present::labels(&current, &stored)?;
-        let mut guarded = times(&labels);
-        // Cells with no labels at all, such as a NumPy array's, can be judged only by their shape.
-        if new == Labels::default() {
-            guarded.retain(|old| looks_like_a_part(&shape, &current.schema.shown(), old));
-        }
-        for &old in &guarded {
-            check_kept(old, counterpart(old, &labels, &new))
-                .map_err(|cause| refusal(&current.name, old, cause))?;
-        }
-        Ok(has_times.then_some(Replacing { version: Some(current.number), times: digest }))
+    blocking(move || match loss(&current, &stored, &schema, &new)? {
+        Some(loss) => Err(refusal(&current.name, loss)),
+        None => Ok(Replacing { version: Some(current.number), times }),
     })
     .await
 }
 
-fn is_named_time(coord: &Coord) -> bool {
-    let attr = |name| coord.attrs.get(name).and_then(|value| value.as_str());
-    TIME_NAMES.contains(&coord.name.to_lowercase().as_str())
-        || attr("standard_name") == Some("time")
-        || attr("axis") == Some("T")
+/// The current version of a name, if it has one.
+pub async fn current(api: &Api, name: &str) -> Result<Option<Version>> {
+    match api.catalog().open(name, None).await {
+        Err(cause) if cause.kind == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
 }
 
-/// The coordinates that say when an array's cells are: that of each dimension which is a time.
-/// With no such dimension, it is the one other coordinate that says so best.
-fn times(labels: &Labels) -> Vec<&Coord> {
-    let all = labels.coords.iter().filter(|coord| is_time(&coord.attrs) || is_named_time(coord));
-    let (indexes, others): (Vec<_>, Vec<_>) = all.partition(|it| it.dims == [it.name.as_str()]);
-    if !indexes.is_empty() {
-        return indexes;
+/// Times that an array has, and that the cells which would replace it lack.
+pub struct Loss {
+    /// The dimension that they lie along.
+    dim: String,
+    /// Says which they are.
+    pub cause: Error,
+}
+
+/// What would be lost if new cells replaced `current`, whose stored labels are given.
+pub fn loss(
+    current: &Version,
+    stored: &Labels,
+    schema: &Schema,
+    new: &Labels,
+) -> Result<Option<Loss>> {
+    let (labels, array) = (present::labels(current, stored)?, current.schema.shown());
+    let (shape, mut guarded) = (schema.region.shape(), times(&labels.coords));
+    let is_a_part = |dim: &String| looks_like_a_part(&shape, &array, dim);
+    if guarded.is_empty() {
+        // With no coordinate to compare, only the shape tells. An array that was written in parts
+        // may have grown along any dimension.
+        let has_parts = matches!(present::origin(&current.description)?, Origin::Edit { .. });
+        let mut dims = array.dims.iter().filter(|dim| has_parts || is_time_name(dim));
+        return Ok(dims.find(|dim| is_a_part(dim)).map(|dim| Loss {
+            dim: dim.clone(),
+            cause: error!(Conflict, "the new cells are shorter along {dim:?}"),
+        }));
     }
-    let best = others.into_iter().min_by_key(|it| (!is_named_time(it), it.dims.is_empty()));
-    Vec::from_iter(best)
+    // Cells with no labels at all, such as a NumPy array's, can be judged only by their shape too.
+    // Where no rerun would bring the old cells back, any doubt refuses them.
+    if *new == Labels::default() {
+        match is_archive(current) {
+            true => guarded.retain(|old| !looks_whole(&shape, &array, &old.dims)),
+            false => guarded.retain(|old| old.dims.iter().any(is_a_part)),
+        }
+    }
+    Ok(guarded.into_iter().find_map(|old| {
+        let cause = check_kept(old, counterpart(old, &labels, new)).err()?;
+        let is_shorter = |dim: &&String| {
+            let [new, old] =
+                [schema, &array].map(|it| it.axis(dim).map(|at| it.region.len(at)).ok());
+            new < old
+        };
+        let dim = old.dims.iter().find(is_shorter).or(old.dims.last()).unwrap_or(&old.name);
+        Some(Loss { dim: dim.clone(), cause })
+    }))
+}
+
+/// Whether an array has times, with or without a coordinate for them.
+pub fn has_times(schema: &Schema, labels: &Labels) -> bool {
+    !times(&labels.coords).is_empty() || schema.dims.iter().any(|dim| is_time_name(dim))
 }
 
 /// The new coordinate that stands for an old one. It has the same name, or else a new one.
 fn counterpart<'a>(old: &Coord, labels: &Labels, new: &'a Labels) -> Option<&'a Coord> {
     let is_renamed = |coord: &&Coord| labels.coords.iter().all(|it| it.name != coord.name);
     let namesake = new.coords.iter().find(|coord| coord.name == old.name);
-    namesake.or_else(|| times(new).into_iter().find(is_renamed))
+    let mut renamed: Vec<_> = times(&new.coords).into_iter().filter(is_renamed).collect();
+    renamed.sort_by_key(|coord| check_kept(old, Some(coord)).is_err());
+    namesake.or(renamed.first().copied())
 }
 
-/// Whether a shape is that of some of an array's times, or of one time without its dimension.
-fn looks_like_a_part(shape: &[u64], array: &Schema, times: &Coord) -> bool {
-    let Some(axis) = times.dims.first().and_then(|dim| array.axis(dim).ok()) else { return false };
-    let (mut part, mut whole) = (shape.to_vec(), array.region.shape());
-    let steps = if part.len() == whole.len() { part.remove(axis) } else { 1 };
-    steps < whole.remove(axis) && part == whole
+/// Whether a shape is that of fewer of an array's times, with or without its axes of one cell.
+fn looks_like_a_part(shape: &[u64], array: &Schema, dim: &str) -> bool {
+    let Ok(axis) = array.axis(dim) else { return false };
+    let squeezed = |sides: &[u64]| Vec::from_iter(sides.iter().copied().filter(|&side| side > 1));
+    let mut fewer =
+        shape.iter().copied().chain([1]).filter(|&steps| steps < array.region.len(axis));
+    fewer.any(|steps| squeezed(&array.region.with(axis, 0..steps).shape()) == squeezed(shape))
+}
+
+/// Whether a shape is that of an array, or is longer only along some of `dims`.
+fn looks_whole(shape: &[u64], array: &Schema, dims: &[String]) -> bool {
+    let mut axes = shape.iter().zip(array.region.shape()).zip(&array.dims);
+    shape.len() == array.dims.len()
+        && axes.all(|((&new, old), dim)| new == old || new > old && dims.contains(dim))
 }
 
 /// Says what would be lost, unless `new` has every time that `old` has.
 fn check_kept(old: &Coord, new: Option<&Coord>) -> Result<()> {
     let new = new.ok_or_else(|| error!(Conflict, "the new cells have no times"))?;
-    let (kept, due) = match (positions(new, old), positions(old, old)) {
-        (Ok(kept), Ok(due)) => (kept, due),
-        // Text, and times with gaps, have no positions.
-        _ if old.values == new.values && old.attrs == new.attrs => return Ok(()),
-        (Err(cause), _) | (_, Err(cause)) => {
-            return Err(error!(Conflict, "the new times cannot be compared with them: {cause}"));
+    match lacked(old, new) {
+        Ok(None) => Ok(()),
+        Ok(Some(Lacked { count, all, first })) => {
+            Err(error!(Conflict, "the new cells lack {count} of the {all}, starting with {first}"))
         }
-    };
-    // Adding zero makes -0.0 and 0.0 the same key.
-    let key = |&(whole, part): &(i128, f64)| (whole, (part + 0.0).to_bits());
-    let kept: HashSet<_> = kept.iter().map(key).collect();
-    let mut lost = (0..due.len()).filter(|&step| !kept.contains(&key(&due[step])));
-    let Some(first) = lost.next() else { return Ok(()) };
-    let (count, all, first) = (1 + lost.count(), due.len(), label(old, first)?);
-    Err(error!(Conflict, "the new cells lack {count} of the {all}, starting with {first}"))
+        Err(_) if old.values == new.values && old.attrs == new.attrs => Ok(()),
+        Err(cause) => Err(error!(Conflict, "the new times cannot be compared with them: {cause}")),
+    }
 }
 
-fn refusal(name: &str, old: &Coord, cause: Error) -> Error {
-    let dim = old.dims.first().unwrap_or(&old.name);
+fn refusal(name: &str, Loss { dim, cause }: Loss) -> Error {
     error!(
         Conflict,
         "this would drop times that {name:?} has now, as {cause}; add to it with --append-dim {dim}, \

@@ -1,0 +1,153 @@
+//! NetCDF-3 files.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use halocline_core::{DType, Region, Result, ensure, limits};
+use hdf5_reader::{Storage, StorageBuffer};
+use netcdf_reader::{
+    Error, NcFile, NcGroup, NcSliceInfo, NcSliceInfoElem, NcVariable,
+    classic::{data::compute_record_stride, header::parse_header},
+};
+
+use super::{
+    damaged,
+    dataset::{Dataset, File, Variable},
+    netcdf::{self, Contents},
+    stored::{Fetch, Stored, bytes_of},
+};
+use crate::{
+    files::{Blob, fault},
+    grid,
+    integrity::trailer,
+    numbers::with_type,
+};
+
+/// What the library reads in the hope that it holds the header.
+const FIRST_READ_BYTES: u64 = 64 << 10;
+/// An export's header is a little longer than its labels.
+const HEADER_BYTES: u64 = 4 * limits::LABEL_BYTES as u64;
+
+struct Classic(Arc<NcFile>);
+
+/// A file that gives at least `header_bytes` to any read of its start. The library asks for more of
+/// a long header by itself, unless its first read ends within an attribute.
+struct WholeHeader {
+    contents: Contents,
+    header_bytes: u64,
+}
+
+impl Storage for WholeHeader {
+    fn len(&self) -> u64 {
+        self.contents.len()
+    }
+
+    fn read_range(&self, offset: u64, len: usize) -> hdf5_reader::error::Result<StorageBuffer> {
+        let is_header = offset == 0 && len as u64 >= FIRST_READ_BYTES;
+        let least = if is_header { self.header_bytes.min(self.len()) as usize } else { 0 };
+        self.contents.read_range(offset, len.max(least))
+    }
+}
+
+/// Opens a file, and refuses one whose variables are not all where they can be.
+pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
+    let file = trailer::checked(file).map_err(damaged)?;
+    let parsed = parse(&file)?;
+    let root = parsed.root_group().map_err(damaged)?;
+    let end = end_of_cells(root)?;
+    netcdf::check_length(file.size(), end)?;
+    check_apart(&*file, &parsed, root)?;
+    if root.attributes.is_empty() && root.dimensions.iter().all(|dim| !dim.is_unlimited) {
+        trailer::check_not_lost(file.size(), end.next_multiple_of(4)).map_err(damaged)?;
+    }
+    let variable = |it: &NcVariable| {
+        netcdf::variable(it.name.clone(), &it.dimensions, &it.dtype, &it.attributes)
+    };
+    Ok(Dataset {
+        variables: root.variables.iter().map(variable).collect(),
+        groups: [(String::new(), netcdf::attrs(&root.attributes))].into(),
+        damaged: BTreeMap::new(),
+        file: Box::new(Classic(Arc::new(parsed))),
+    })
+}
+
+fn parse(file: &Arc<dyn Blob>) -> Result<NcFile> {
+    let mut header_bytes = FIRST_READ_BYTES;
+    loop {
+        let storage = WholeHeader { contents: Contents(file.clone()), header_bytes };
+        match NcFile::from_storage(Arc::new(storage)) {
+            Err(Error::InvalidData(why))
+                if why.starts_with("classic attribute claims")
+                    && header_bytes < file.size().min(HEADER_BYTES) =>
+            {
+                header_bytes *= 4;
+            }
+            parsed => return parsed.map_err(damaged),
+        }
+    }
+}
+
+/// Where a file's last cell ends.
+fn end_of_cells(root: &NcGroup) -> Result<u64> {
+    let stride = compute_record_stride(&root.variables).map_err(damaged)?;
+    root.variables.iter().try_fold(0, |length: u64, variable| {
+        let (shape, size) = (variable.shape(), variable.dtype.size().map_err(damaged)?);
+        let bytes = match shape.split_first() {
+            Some((0, _)) => return Ok(length),
+            Some((records, record)) if variable.is_record_var => {
+                stride.saturating_mul(records - 1).saturating_add(grid::bytes(record, size))
+            }
+            _ => grid::bytes(&shape, size),
+        };
+        Ok(length.max(variable.data_offset.saturating_add(bytes)))
+    })
+}
+
+/// Refuses variables that lie over the header or each other, as when an offset has been zeroed.
+fn check_apart(file: &dyn Blob, parsed: &NcFile, root: &NcGroup) -> Result<()> {
+    let mut spans = Vec::new();
+    for variable in root.variables.iter().filter(|it| !it.shape().contains(&0)) {
+        let first = &variable.shape()[usize::from(variable.is_record_var)..];
+        let bytes = grid::bytes(first, variable.dtype.size().map_err(damaged)?);
+        spans.push((variable.data_offset, variable.data_offset.saturating_add(bytes)));
+    }
+    spans.sort();
+    let Some(&(start, _)) = spans.first() else { return Ok(()) };
+    let header = file.read(0, start.min(HEADER_BYTES) as usize).map_err(|cause| fault(&cause))?;
+    let is_apart = header.len() > 4
+        && parse_header(&header, parsed.format()).is_ok()
+        && spans.windows(2).all(|pair| pair[0].1 <= pair[1].0);
+    ensure!(is_apart, Corrupt, "it is damaged: its variables lie over its header or each other");
+    Ok(())
+}
+
+impl File for Classic {
+    fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
+        let (file, path) = (self.0.clone(), variable.path.clone());
+        let fetch: Fetch = Box::new(move |region| read(&file, &path, dtype, region));
+        Stored::new(&variable.shape, dtype.size(), None, fetch)
+    }
+
+    fn has_default_fills(&self) -> bool {
+        true
+    }
+
+    fn is_half(&self, _: &Variable) -> bool {
+        false
+    }
+
+    fn text(&self, variable: &Variable) -> Result<Vec<String>> {
+        netcdf::check_text_size(&self.0.variable(&variable.path).map_err(damaged)?.shape(), 1)?;
+        self.0.read_variable_as_strings(&variable.path).map_err(damaged)
+    }
+}
+
+fn read(file: &NcFile, path: &str, dtype: DType, region: &Region) -> Result<Bytes> {
+    let slices =
+        region.0.iter().map(|r| NcSliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
+    let slice = NcSliceInfo { selections: slices.collect() };
+    with_type!(dtype, T => {
+        let cells = file.read_variable_slice::<T>(path, &slice).map_err(damaged)?;
+        Ok(bytes_of(cells.into_raw_vec_and_offset().0))
+    })
+}

@@ -1,0 +1,160 @@
+//! NetCDF-4 files, whose variables are found in the HDF5 beneath them as the NetCDF C library does.
+//!
+//! `netcdf-reader` does that too. But it follows a cycle of links until the stack overflows, names a
+//! dimension after its scale's label, and refuses a whole file for one odd dataset.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halocline_core::{DType, Result, ensure, error};
+use hdf5_reader::{Hdf5File, error::Error, group::Group, superblock::Superblock};
+use netcdf_reader::{
+    NcDimension,
+    NcMetadataMode::Lossy,
+    NcType,
+    nc4::{
+        attributes::{extract_group_attributes, extract_variable_attributes},
+        types::hdf5_to_nc_type,
+    },
+};
+
+use super::{
+    damaged,
+    dataset::{Content, Dataset, File, Variable, child},
+    halves, hdf5,
+    netcdf::{self, Contents},
+    scales::{self, Member, Scales},
+    stored::Stored,
+};
+use crate::files::Blob;
+
+/// Links can give a small file any number of paths.
+const MOST_PATHS: usize = 200_000;
+const MOST_DEPTH: usize = 64;
+
+struct Netcdf4 {
+    hdf5: Hdf5File,
+    /// By the paths of their variables.
+    cells: BTreeMap<String, hdf5_reader::Dataset>,
+}
+
+/// Opens a file, unless it is cut short or is still being written.
+pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
+    let (size, storage) = (file.size(), Arc::new(Contents(file)));
+    let hdf5 = Hdf5File::from_storage_with_options(storage, hdf5::options().into());
+    let hdf5 = hdf5.map_err(|cause| match cause {
+        Error::InvalidMagic => {
+            error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one")
+        }
+        cause => damaged(cause),
+    })?;
+    ensure!(
+        !is_open_for_writing(hdf5.superblock()),
+        Invalid,
+        "a program still has it open for writing, or died before closing it; import again once it \
+         is at rest, or, to take what a dead writer left, import a copy made by nccopy"
+    );
+    netcdf::check_length(size, hdf5.superblock().eof_address)?;
+
+    let (groups, members) = walk(&hdf5)?;
+    let scales = Scales::new(&members);
+    let (mut variables, mut unreadable, mut cells) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for member in &members {
+        let Some(name) = scales::variable_name(member) else { continue };
+        let path = child(&member.group, name);
+        match scales.dimensions(member).and_then(|dims| variable(&path, &dims, &member.cells)) {
+            Ok(variable) => variables.push(variable),
+            Err(cause) => drop(unreadable.insert(path.clone(), cause)),
+        }
+        cells.insert(path, member.cells.clone());
+    }
+    let attrs = |(path, group): (String, Group)| {
+        Ok((path, netcdf::attrs(&extract_group_attributes(&group, Lossy).map_err(damaged)?)))
+    };
+    Ok(Dataset {
+        variables,
+        groups: groups.into_iter().map(attrs).collect::<Result<_>>()?,
+        damaged: unreadable,
+        file: Box::new(Netcdf4 { hdf5, cells }),
+    })
+}
+
+/// HDF5 sets a flag as it opens a file to write, and clears it last of all.
+fn is_open_for_writing(superblock: &Superblock) -> bool {
+    const WRITING: u32 = 0b001;
+    /// Releases before 1.8 set this one too, and never cleared either.
+    const FROM_OLD_RELEASE: u32 = 0b010;
+    superblock.consistency_flags & (WRITING | FROM_OLD_RELEASE) == WRITING
+}
+
+type Groups = Vec<(String, Group)>;
+
+/// Every group and dataset, by each path that does not pass through a group twice.
+fn walk(hdf5: &Hdf5File) -> Result<(Groups, Vec<Member>)> {
+    let (mut groups, mut members) = (Vec::new(), Vec::new());
+    let mut unseen = vec![(String::new(), hdf5.root_group().map_err(damaged)?, Vec::new())];
+    while let Some((path, group, mut outer)) = unseen.pop() {
+        outer.push(group.address());
+        let (inner, datasets) = group.members().map_err(damaged)?;
+        for inner in inner.into_iter().rev().filter(|it| !outer.contains(&it.address())) {
+            unseen.push((child(&path, scales::last_name(inner.name())), inner, outer.clone()));
+        }
+        members.extend(datasets.into_iter().map(|cells| Member { group: path.clone(), cells }));
+        groups.push((path, group));
+        ensure!(
+            outer.len() <= MOST_DEPTH && groups.len() + unseen.len() + members.len() <= MOST_PATHS,
+            Invalid,
+            "its groups nest over {MOST_DEPTH} deep, or its links give over {MOST_PATHS} paths"
+        );
+    }
+    Ok((groups, members))
+}
+
+fn variable(path: &str, dims: &[NcDimension], cells: &hdf5_reader::Dataset) -> Result<Variable> {
+    // The library drops the attributes that it cannot decode, such as a Latin-1 degree sign.
+    let attrs = extract_variable_attributes(cells, Lossy).map_err(damaged)?;
+    let dtype = hdf5_to_nc_type(cells.dtype());
+    let mut variable =
+        netcdf::variable(path.into(), dims, dtype.as_ref().unwrap_or(&NcType::Float), &attrs);
+    if halves::is_half(cells.dtype()) {
+        if !halves::is_standard(cells) {
+            variable.content = Content::Other("bfloat16".into());
+        }
+    } else if dtype.is_err() {
+        variable.content = Content::Other(format!("{:?}", cells.dtype()));
+    }
+    hdf5::restore_attributes(cells, &mut variable)?;
+    Ok(variable)
+}
+
+impl File for Netcdf4 {
+    fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
+        hdf5::numbers(&self.hdf5, &self.cells[&variable.path], variable, dtype)
+    }
+
+    fn has_default_fills(&self) -> bool {
+        true
+    }
+
+    fn is_half(&self, variable: &Variable) -> bool {
+        halves::is_half(self.cells[&variable.path].dtype())
+    }
+
+    fn text(&self, variable: &Variable) -> Result<Vec<String>> {
+        let cells = &self.cells[&variable.path];
+        super::chunk_index::check(&self.hdf5, cells)?;
+        // Characters have one more dimension than their texts do.
+        let width = cells.shape().get(variable.shape.len()).copied();
+        let shape = [&variable.shape, width.as_slice()].concat();
+        netcdf::check_text_size(&shape, cells.raw_element_size().map_err(damaged)?)?;
+        let cells = cells.clone().with_padded_shape(&shape).map_err(damaged)?;
+        match width {
+            None => cells.read_strings().map_err(damaged),
+            Some(0) => Ok(vec![String::new(); variable.shape.iter().product::<u64>() as usize]),
+            Some(width) => {
+                let text = |bytes| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
+                let bytes = cells.read_raw_bytes().map_err(damaged)?;
+                Ok(bytes.chunks_exact(width as usize).map(text).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! What later parts of an array have said of themselves, where the array's own labels are silent.
+//!
+//! An array with no units takes cells in any. Once it has taken some in pascals, it must refuse
+//! hectopascals. Its attributes cannot record that, since the units of its first cells are still
+//! unknown, so the record is an attribute that users never see.
+
+use std::collections::BTreeMap;
+
+use halocline_core::{Attrs, Coord, Labels};
+use serde::{Deserialize, Serialize};
+
+use crate::cf::Meaning;
+
+/// The labels of a variable and of its coordinates that only later parts of an array had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterMeanings {
+    variable: Meaning,
+    coords: BTreeMap<String, Meaning>,
+}
+
+impl LaterMeanings {
+    /// The record in an array's stored attributes, which is empty if they have none.
+    pub fn read(attrs: &Attrs) -> Self {
+        let record = attrs.get(Labels::LATER_MEANINGS);
+        record.and_then(|record| Self::deserialize(record).ok()).unwrap_or_default()
+    }
+
+    /// Stores the record, unless it is empty.
+    pub fn write(&self, attrs: &mut Attrs) {
+        if *self != Self::default() {
+            let record = serde_json::to_value(self).expect("a meaning is text");
+            attrs.insert(Labels::LATER_MEANINGS.into(), record);
+        }
+    }
+
+    /// All that is known of a variable, given what its own labels say.
+    pub(super) fn of_variable(&self, mut own: Meaning) -> Meaning {
+        own.complete(&self.variable);
+        own
+    }
+
+    /// All that is known of a coordinate.
+    pub(super) fn of_coord(&self, coord: &Coord) -> Meaning {
+        let mut meaning = Meaning::of_joined(coord);
+        if let Some(later) = self.coords.get(&coord.name) {
+            meaning.complete(later);
+        }
+        meaning
+    }
+
+    /// Records what a part says of the variable, beyond what the array itself does.
+    pub(super) fn note_variable(&mut self, part: Meaning, array: &Meaning) {
+        self.variable.complete(&part.beyond(array));
+    }
+
+    /// Records what a part says of one of the array's coordinates, beyond what that does itself.
+    pub(super) fn note_coord(&mut self, part: Meaning, coord: &Coord) {
+        let news = part.beyond(&Meaning::of_coord(coord));
+        if news != Meaning::default() {
+            self.coords.entry(coord.name.clone()).or_default().complete(&news);
+        }
+    }
+
+    /// Takes each label that it lacks from an earlier record.
+    pub(super) fn complete(&mut self, earlier: &Self) {
+        self.variable.complete(&earlier.variable);
+        for (name, meaning) in &earlier.coords {
+            self.coords.entry(name.clone()).or_default().complete(meaning);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+"""Series, appends, regions and the guard against dropping times agree on an array's times."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import halocline
+from importing import READERS, Importer, importer
+from support import fresh
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Importer]:
+    with importer(tmp_path_factory.mktemp("times")) as running:
+        yield running
+
+
+def hours(first: int, count: int = 2) -> pd.DatetimeIndex:
+    return pd.Timestamp(2020, 1, 1) + pd.to_timedelta(np.arange(first, first + count), "h")
+
+
+def rain(first: int, count: int = 2, **more: Any) -> xr.DataArray:
+    """Laid out as WRF's files are. Each cell holds its hour."""
+    cells = np.arange(first, first + count, dtype="f4")[:, None]
+    coords = {"XTIME": ("Time", hours(first, count)), **more}
+    return xr.DataArray(cells, coords, ("Time", "x"), "rain")
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_an_auxiliary_time_is_not_appended_twice(site: Importer, reader: str) -> None:
+    for first in range(5):
+        rain(first).to_netcdf(site.folder / f"rain{first}.nc")
+    name = site.load(f"{reader}{site.folder}/rain[02].nc").name
+    for first in [0, 2, 3]:
+        source = f"{reader}{site.folder}/rain{first}.nc"
+        assert "already has" in site.refusal(source, "--append-dim=Time", name=name)
+    site.cluster.run("import", f"{reader}{site.folder}/rain4.nc", name, "--append-dim=Time")
+    assert site.client[name].read().ravel().tolist() == [0, 1, 2, 3, 4, 5]
+
+
+def test_a_region_is_found_by_an_auxiliary_time(site: Importer) -> None:
+    site.client.put(name := fresh(), rain(0, 5))
+    written = site.client.put(name, -rain(2), region="auto")
+    assert written.read().ravel().tolist() == [0, 1, -2, -3, 4]
+
+
+def test_times_as_text_are_not_appended_twice(site: Importer) -> None:
+    def day(*names: str) -> xr.DataArray:
+        return xr.DataArray(np.ones(len(names)), {"Times": ("Time", list(names))}, ("Time",))
+
+    site.client.put(name := fresh(), day("2020-01-01"))
+    site.client.put(name, day("2020-01-02"), append_dim="Time")
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(name, day("2020-01-02"), append_dim="Time")
+    site.client.put(name, day("2020-01-01", "2020-01-02", "2020-01-03"))
+
+
+def test_the_start_of_a_run_may_repeat_while_its_time_moves_on(site: Importer) -> None:
+    start = {"start": ("Time", hours(0, 1))}
+    site.client.put(name := fresh(), rain(0, 1, **start))
+    site.client.put(name, rain(1, 1, **start), append_dim="Time")
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(name, rain(1, 1, **start), append_dim="Time")
+
+
+def test_observations_in_no_order_are_appended_but_not_twice(site: Importer) -> None:
+    def seen(*steps: int) -> xr.DataArray:
+        return xr.DataArray(np.ones(3), {"time": ("obs", hours(0, 9)[list(steps)])}, ("obs",))
+
+    site.client.put(name := fresh(), seen(2, 0, 2))
+    site.client.put(name, seen(1, 2, 5), append_dim="obs")
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(name, seen(1, 2, 5), append_dim="obs")
+
+
+def forecast(steps: list[int]) -> xr.DataArray:
+    coords = {"time": hours(0, 1), "step": pd.to_timedelta(steps, "h")}
+    run = xr.DataArray(np.ones((1, len(steps))), coords)
+    return run.assign_coords(valid_time=run.time + run.step)
+
+
+@pytest.mark.parametrize("dropped", [[], ["step"], ["valid_time"]])
+@pytest.mark.parametrize("runs", [0, slice(None)], ids=["scalar", "dimension"])
+def test_a_forecast_is_not_replaced_by_its_last_step(
+    site: Importer, dropped: list[str], runs: int | slice
+) -> None:
+    first, last, whole = (
+        forecast(steps).isel(time=runs).drop_vars(dropped) for steps in ([0, 6], [12], [0, 6, 12])
+    )
+    site.client.put(name := fresh(), first)
+    with pytest.raises(halocline.Conflict, match="--append-dim step"):
+        site.client.put(name, last)
+    site.client.put(name, last, append_dim="step")
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(name, last, append_dim="step")
+    assert site.client.put(name, whole).version == 3
+
+
+@pytest.mark.parametrize("shape", [(18, 36), (36, 18), (1, 18, 36), (30, 1, 9, 9), (648,)])
+def test_bare_cells_of_another_shape_do_not_replace_a_dated_archive(
+    site: Importer, shape: tuple[int, ...]
+) -> None:
+    archive = xr.DataArray(np.ones((30, 1, 18, 36)), {"time": hours(0, 30)}, ["time", *"zyx"])
+    site.client.put(name := fresh(), archive)
+    for day in [np.ones(shape), xr.DataArray(np.ones(shape))]:
+        with pytest.raises(halocline.Conflict, match="--overwrite"):
+            site.client.put(name, day)
