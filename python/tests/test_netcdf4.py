@@ -1,6 +1,7 @@
 """NetCDF-4 files that h5py or an unusual writer made are read as netCDF4 reads them, or refused."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -47,7 +48,7 @@ def test_links_that_multiply_are_refused(site: Importer) -> None:
     write_ones(path := site.path(".nc"))
     with h5py.File(path, "a") as file:
         groups = [file.create_group(f"g{level}") for level in range(40)]
-        for outer, inner in zip(groups, groups[1:], strict=False):
+        for outer, inner in pairwise(groups):
             outer["left"] = outer["right"] = inner
     assert "its links give over" in site.refusal(path)
 
