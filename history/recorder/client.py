@@ -70,7 +70,7 @@ class Client(Session):
         seed = self.rng.randrange(4)
         schema = {**inputs.schema(random.Random(seed)), "dtype": "float32"}
         args = {**schema, "seed": seed, "output": self.output(), "wait": self._wait()}
-        self.follow(self.request("generate", args))
+        self.follow(self.request("generate", {**args, "overwrite": True}))
 
     def derive(self) -> None:
         if (source := self.known_array()) and (steps := self.steps(source)) is not None:
@@ -91,7 +91,7 @@ class Client(Session):
 
     def submit(self, source: Json, steps: list[Json], output: str, reuse: bool) -> Json | None:
         args = {"source": source["name"], "version": source["version"], "steps": steps}
-        args |= {"output": output, "reuse": reuse, "wait": self._wait()}
+        args |= {"output": output, "reuse": reuse, "overwrite": True, "wait": self._wait()}
         return self.follow(self.request("submit", args))
 
     def derive_by_name(self) -> None:
@@ -99,7 +99,7 @@ class Client(Session):
         name = self.rng.choice(self.memory.contended)
         source = self.call("open", {"name": name})
         if source.ok and (steps := self.steps(source.reply)) is not None:
-            args = {"source": name, "steps": steps}
+            args = {"source": name, "steps": steps, "overwrite": True}
             output = name if self.rng.random() < 0.7 else self.output()
             self.follow(self.request("submit", {**args, "output": output, "wait": self._wait()}))
 

@@ -152,7 +152,8 @@ class Steward:
     def _open(self, user: str, name: str, more: Json) -> Call:
         cells = self.rng.randbytes(4 * _SCHEMA["shape"][0] * _SCHEMA["shape"][1])
         halved = np.frombuffer(cells, "int32") // 2  # So that each has a negative.
-        return self.request(user, "upload", {**_SCHEMA, "output": name, **more}, halved.tobytes())
+        args = {**_SCHEMA, "output": name, "overwrite": "append_dim" not in more, **more}
+        return self.request(user, "upload", args, halved.tobytes())
 
     def _send(self, opened: Call) -> Json | None:
         """Finishes an upload, or else cancels it, and gives the version that it made."""
