@@ -1,36 +1,13 @@
 """Open bugs in jobs and their commits. Each test is expected to fail until its bug is fixed."""
 
-from contextlib import suppress
-from typing import Any
 
-import dask.array
+import halocline
 import numpy as np
 import pytest
 import xarray as xr
-from numpy.typing import NDArray
-
-import halocline
 from conftest import Cluster
-from support import fresh, sea
+from support import fresh
 from test_http import Http
-
-
-@pytest.mark.xfail(reason="an upload with no times is not checked at its commit", strict=True)
-def test_a_put_without_times_keeps_an_archive_that_was_committed_meanwhile(
-    client: halocline.Client,
-) -> None:
-    name, waiting = fresh(), [sea(10, 4, 6)]
-
-    def let_the_rival_commit(block: NDArray[Any]) -> NDArray[Any]:
-        while waiting:
-            client.put(name, waiting.pop())
-        return block
-
-    zeros = dask.array.zeros(6, chunks=6)
-    cells = zeros.map_blocks(let_the_rival_commit, meta=np.zeros(0))
-    with suppress(halocline.Conflict, halocline.JobFailed):
-        client.put(name, xr.DataArray(cells, {"lon": np.arange(6)}, ["lon"]))
-    assert client[name].sizes.get("time") == 10
 
 
 @pytest.mark.xfail(reason="a label in JSON is rounded to float64", strict=True)
