@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from history.checker.ledger import Key, Ledger, Violation, key_of, opened_by
+from history.checker.ledger import Key, Ledger, Violation, key_of, opened_by, replaced_by
 from history.log import Call, Json, is_whole
 
 _FIXED = ("dims", "shape", "dtype", "chunks", "grid_origin", "made_by", "created_ms")
@@ -71,6 +71,8 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
         key = job["request"].get("source"), job["request"].get("version")
     if call.status == 410 and any(ledger.maybe_purged(k, call.end) for k in opened_by(request)):
         return None
+    if job and call.op == "resubmit" and call.status == 409 and "drop times" in str(call.reply):
+        return None if _may_drop_times(ledger, call, job) else "unexpected-error"
     if key:
         if call.status == 410:
             return None if ledger.maybe_purged(key, call.end) else "lost"
@@ -93,6 +95,36 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
     elif call.status == 404 or (call.op == "submit" and call.status == 400):
         return None  # The name may have moved to an array that the steps do not fit.
     return "unexpected-error"
+
+
+def _may_drop_times(ledger: Ledger, resubmit: Call, parent: Json) -> bool:
+    """Whether a resubmit can have met cells under its output's name that no job can make again.
+
+    They must have been written after its parent was submitted, and have been current during the
+    resubmit. A job that reads the name that it writes is never refused for this.
+    """
+    name, sent = parent["output"], ledger.first_sent(resubmit)
+    if replaced_by(parent) is not None:
+        return False
+    starter = ledger.starters.get(parent["id"])
+    submitted = ledger.first_sent(starter) if starter else 0.0
+    commits = {key[1]: commit for key, commit in ledger.commits.items() if key[0] == name}
+    oldest = max((number for number, commit in commits.items() if commit.end < sent), default=0)
+    return any(
+        _is_archive(ledger, commit.job)
+        for number, commit in commits.items()
+        if number >= oldest and commit.start <= resubmit.end and commit.end >= submitted
+        if not any(r.start > commit.end and r.end < sent for r in ledger.removals[name])
+    )
+
+
+def _is_archive(ledger: Ledger, job: Json) -> bool:
+    """Whether a job's cells came from outside the cluster, or changed such cells in place."""
+    if job["request"]["kind"] in ("upload", "import", "edit"):
+        return True
+    base = replaced_by(job)
+    changed = None if base is None else ledger.commits.get((job["output"], base))
+    return changed is not None and _is_archive(ledger, changed.job)
 
 
 def _copies(call: Call, status: Json | None) -> Iterator[Violation]:

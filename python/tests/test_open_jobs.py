@@ -1,10 +1,10 @@
 """Open bugs in jobs and their commits. Each test is expected to fail until its bug is fixed."""
 
-
-import halocline
 import numpy as np
 import pytest
 import xarray as xr
+
+import halocline
 from conftest import Cluster
 from support import fresh
 from test_http import Http
