@@ -1,7 +1,6 @@
 """Open bugs in jobs and their commits. Each test is expected to fail until its bug is fixed."""
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import halocline
@@ -10,7 +9,6 @@ from support import fresh
 from test_http import Http
 
 
-@pytest.mark.xfail(reason="a label in JSON is rounded to float64", strict=True)
 def test_a_range_of_large_integer_labels_is_exact_or_refused(
     cluster: Cluster, client: halocline.Client
 ) -> None:

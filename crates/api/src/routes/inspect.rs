@@ -19,7 +19,7 @@ use crate::{
 #[utoipa::path(get, path = "/v1/jobs/{id}/bricks", params(("id" = u64, Path)),
     responses((status = OK, body = Bricks)))]
 pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<Bricks>> {
-    let (job, Inspection { progress, chart, .. }) =
+    let (job, Inspection { progress, chart, .. }, is_stage_known) =
         api.engine.coordinator().inspect(JobId(id), true).await?;
     let Chart { shape, phases } = chart.ok_or_else(|| error!(Unavailable, "no chart came"))?;
     let letter = |phase| match phase {
@@ -35,7 +35,14 @@ pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<B
     };
     let dims = dims_of(&api, &job.submission, progress.stage as usize).await;
     let (job, phases) = (present::job(job, progress)?, phases.into_iter().map(letter).collect());
-    Ok(Json(Bricks { state: job.state, progress: job.progress, dims, shape, phases }))
+    Ok(Json(Bricks {
+        state: job.state,
+        is_stage_known,
+        progress: job.progress,
+        dims,
+        shape,
+        phases,
+    }))
 }
 
 /// The dimensions of a stage's grid. An earlier stage may be on another source's than the output.
@@ -58,7 +65,7 @@ async fn dims_of(api: &Api, job: &Submission, stage: usize) -> Vec<String> {
 #[utoipa::path(get, path = "/v1/jobs/{id}/explain", params(("id" = u64, Path)),
     responses((status = OK, body = Explanation)))]
 pub async fn explain(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<Explanation>> {
-    let (job, Inspection { progress, stats, .. }) =
+    let (job, Inspection { progress, stats, .. }, _) =
         api.engine.coordinator().inspect(JobId(id), false).await?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     Ok(Json(crate::explain::explain(&present::job(job, progress)?, &stats, now_ms)))

@@ -15,7 +15,7 @@ use super::{
     jobs::Wait,
     plans::{PLAN_JSON, Prepared, prepare},
     space::ttl_if_given,
-    witness::Task,
+    witness::{Task, hash_as_json},
 };
 use crate::{
     Api, blocking,
@@ -30,6 +30,8 @@ use crate::{
 pub struct Order {
     pub user: User,
     pub request_id: String,
+    /// A hash of the whole request.
+    pub body: Digest,
     pub output: String,
     pub reuse: bool,
     pub ttl: Option<Ttl>,
@@ -38,7 +40,19 @@ pub struct Order {
 impl Order {
     /// Records the job that `prepared` describes, unless this request has already started one.
     pub async fn place(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { user, request_id, output, reuse, ttl } = self;
+        let body = self.body;
+        let job = self.record(api, prepared).await?;
+        ensure!(
+            job.submission.body.is_none_or(|first| first == body),
+            Conflict,
+            "this request_id belongs to job {}, which is another request; give each its own id",
+            job.id
+        );
+        Ok(job)
+    }
+
+    async fn record(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
+        let Self { user, request_id, body, output, reuse, ttl } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
         let prepared = match prepared {
@@ -51,7 +65,7 @@ impl Order {
             }
             prepared => prepared,
         };
-        let User { name: user, admin: is_admin } = user;
+        let (User { name: user, admin: is_admin }, body) = (user, Some(body));
         let (origin, work) = match prepared {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
@@ -62,7 +76,8 @@ impl Order {
             Work::Create { .. } | Work::Replace { .. } => &[],
         };
         let description = history::description(origin, sources, &output);
-        let request = Request { request_id, user, is_admin, output, description, reuse, ttl, work };
+        let request =
+            Request { request_id, body, user, is_admin, output, description, reuse, ttl, work };
         api.engine.coordinator().submit(request).await
     }
 }
@@ -135,13 +150,14 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
+    let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
     let preparing = derived(&api, Plan { source, version, steps }, json, output.is_some());
     let spared = output.as_deref().filter(|_| !overwrite);
     let prepared = spare_archive(&api, spared, None, preparing).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
-    let job = Order { user, request_id, output, reuse, ttl }.place(&api, prepared).await?;
+    let job = Order { user, request_id, body, output, reuse, ttl }.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
 }
@@ -155,6 +171,7 @@ pub async fn generate(
     Query(wait): Query<Wait>,
     Payload(generate, _): Payload<Generate>,
 ) -> Reply<Json<Job>> {
+    let body = hash_as_json(&generate);
     let Generate { request_id, output, dims, shape, chunks, dtype, seed, field, ttl, overwrite } =
         generate;
     let ttl = ttl_if_given(ttl)?;
@@ -162,7 +179,8 @@ pub async fn generate(
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
     let preparing = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed);
     let prepared = spare_archive(&api, (!overwrite).then_some(&output), None, preparing).await;
-    let job = Order { user, request_id, output, reuse: false, ttl }.place(&api, prepared).await?;
+    let job =
+        Order { user, request_id, body, output, reuse: false, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 
@@ -203,6 +221,7 @@ pub async fn resubmit(
         }
     };
     let prepared = spare_archive(&api, Some(&first.output), Some(JobId(id)), preparing).await;
-    let order = Order { user, request_id, output: first.output, reuse, ttl: first.ttl };
+    let body = Digest::of_value(&(id, reuse));
+    let order = Order { user, request_id, body, output: first.output, reuse, ttl: first.ttl };
     wait.on_new(&api, order.place(&api, prepared).await?).await
 }

@@ -3,7 +3,7 @@
 use halocline_core::Result;
 
 use super::{AccessChange, Applied, Change, State, acts, change, jobs};
-use crate::{Act, JobState, User, Version};
+use crate::{Act, JobState, Revocation, User, Version};
 
 pub(crate) enum Burden {
     /// It repeats a request, or asks for what is so already. This is its answer.
@@ -42,7 +42,8 @@ impl State {
             Change::Act(act) => self.burden_of_act(act),
             Change::Access(access) if self.access.revokes(access) => Burden::Needed,
             Change::Access(AccessChange::Share(_)) => Burden::Optional,
-            Change::Access(_) => Burden::Urgent,
+            Change::PickRevoked(pick) if pick.picked != Revocation::default() => Burden::Needed,
+            Change::Access(_) | Change::PickRevoked(_) => Burden::Urgent,
             Change::Register(_)
             | Change::Retire(_)
             | Change::SetDesiredState(_)
