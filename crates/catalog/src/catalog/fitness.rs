@@ -14,6 +14,16 @@ impl Catalog {
         Ok(self.0.node.check_disk().await?)
     }
 
+    /// Writes this node's files of the catalog afresh from memory. That mends any rot in them, which
+    /// would otherwise show only at the next start. False if it must be tried again.
+    pub async fn rewrite_files(&self) -> bool {
+        let node = &self.0.node;
+        match node.seat.voter() {
+            Some(voter) => voter.rewrite_files().await,
+            None => true,
+        }
+    }
+
     /// Says whether the store cannot be listed. For as long as it cannot, the node counts as silent.
     pub fn report_store_failure(&self, store_fails: bool) {
         self.0.node.note_fitness(|fitness| fitness.store_fails = store_fails);

@@ -8,6 +8,7 @@ use openraft::{
     Raft, SnapshotPolicy,
     async_runtime::WatchReceiver,
     raft::{SnapshotResponse, VoteRequest},
+    storage::RaftLogStorage,
     vote::leader_id_adv::LeaderId,
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -117,6 +118,12 @@ impl Voter {
         {
             log.restart_at(snapshot).await?;
         }
+        let purged = log.clone().get_log_state().await?.last_purged_log_id;
+        ensure!(
+            purged <= snapshot,
+            Corrupt,
+            "this node's snapshot of the catalog is missing or too old"
+        );
         let logged_in = log.last().or(snapshot).map(|last| generation_of(last.leader_id.term));
         let generation = voted_in(&log).or(logged_in).unwrap_or(link.generation());
         link.hear_generation(generation);
@@ -308,6 +315,15 @@ impl Voter {
                 self.raft.trigger().snapshot().await.ok();
             }
         }
+    }
+
+    /// Writes the log and the snapshot afresh from memory, so that their rot cannot add up unseen.
+    /// False if that must be tried again.
+    pub async fn rewrite_files(&self) -> bool {
+        let bytes = self.machine.snapshot_bytes().await;
+        self.can_snapshot(bytes + SNAPSHOT_AFTER_BYTES).await
+            && self.log.rewrite().await.is_ok()
+            && (bytes == 0 || self.raft.trigger().snapshot().await.is_ok())
     }
 
     /// Raft stops if a snapshot cannot be saved, so none is tried without ample room.

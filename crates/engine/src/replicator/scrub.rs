@@ -68,7 +68,18 @@ impl Schedule {
 
 impl Replicator {
     pub(crate) async fn scrub(self) {
-        tokio::join!(biased; self.scrub_files(), self.scrub_names(), self.make_spot_checks());
+        tokio::join!(biased; self.scrub_files(), self.scrub_names(), self.make_spot_checks(), self.scrub_catalog());
+    }
+
+    /// A start reads the catalog's files, so the first round is due only half an interval later.
+    async fn scrub_catalog(&self) {
+        let Schedule { interval, slot } = Schedule::new(self.local.settings.scrub_interval);
+        loop {
+            sleep(interval / 2).await;
+            while !self.local.catalog.rewrite_files().await {
+                sleep(slot.max(RETRY_AFTER)).await;
+            }
+        }
     }
 
     async fn make_spot_checks(&self) {

@@ -1,5 +1,6 @@
 //! Nodes whose process runs on while their disk or their port does not.
 
+mod catalog_files;
 mod repairs;
 
 use std::time::Duration;
