@@ -7,6 +7,9 @@
 **Fix.** Only the fills that xarray's exact comparison cannot have matched are applied. Lists are stacked level by level. An `xarray.Variable` keeps
 its dimensions' names, and a list of DataArrays is refused.
 
+**Wrong at first.** I took it that xarray matches any fill that equals its mark. It converts the cells to float32 first if the scale is float32, and so
+misses -2147483647. The tester of this fix showed fills stored as data.
+
 **Test.** `test_inputs.py`.
 
 **Cost.** None.

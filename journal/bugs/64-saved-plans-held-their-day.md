@@ -11,6 +11,9 @@ those labels, so they are compared.
 
 **Rejected.** A warning at `save` would have left the nightly answer wrong. Labelling the weights would have refused a sound plan after every append.
 
+**Wrong at first.** The old labels went with every plan, which halved the longest coordinate that could be assigned. Only saved plans carry them now.
+Variances and scalar coordinates had no guard, and `months since` was refused. The tester of this fix found all four.
+
 **Test.** `test_labelled.py`.
 
 **Cost.** Two new steps and `expect` in the API. Plans that 0.2.0 saved must be saved again.

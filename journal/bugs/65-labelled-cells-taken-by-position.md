@@ -12,6 +12,8 @@ other than from a constructor, and anything past 1 GiB.
 **Rejected.** Removing `__array__` would have broken `np.asarray(stored)` and plotting. xarray has no hook for a foreign labelled array, so the
 caller's frames are looked at.
 
+**Wrong at first.** The check missed DataArrays in Dask, whose cells are taken later on a worker. It now also runs when Dask tokenizes the array.
+
 **Test.** `test_labelled.py`.
 
 **Cost.** `values`, `compute` and `np.asarray` of a selection above 1 GiB are refused, as documented. `read()` still takes any size.

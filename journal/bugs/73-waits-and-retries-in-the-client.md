@@ -7,6 +7,9 @@
 **Fix.** The Rust client asks `_patience` whether anyone still waits. Only `timeout` ends the retries. `Job.result` starts an imported append or
 region again.
 
+**Wrong at first.** Each `result()` started the append again under a new id, so two waiters appended twice. The tester of this fix showed it. The id now
+comes from the job that lost.
+
 **Still open.** With xarray before 2026.7, `open_dataset(NAME, engine="halocline", chunks={})` fails inside xarray, after the engine has returned. Only a patch
 to xarray or a higher floor would end that, and the floor would shut out users who never make the call.
 

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias, cast
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._graph import EXPECT, Step
+from ._graph import Step
 from ._lacking import Familiar
 from ._session import Session
 from .errors import Invalid
@@ -45,7 +45,7 @@ class Builder(Familiar, ABC):
 
     def _expecting(self, **facts: object) -> Plan:
         """The same plan. Once saved, it refuses to run unless its `dtype` or `sizes` are these."""
-        return self._plan(Step(EXPECT, facts, self._step, self._step.text))
+        return self._plan(self._step.guarded("expect", facts))
 
     def _operand(self, value: Any) -> object:
         """A step, or else a number that takes its type from the array that it meets."""

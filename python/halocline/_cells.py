@@ -1,8 +1,9 @@
 """Taking cells from whatever a user gives: with every mask, and on threads only if safe."""
 
+import io
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,7 @@ from .errors import Invalid
 #: One for all sources, since a library such as NetCDF's is unsafe even on different files.
 _ONE_READER = threading.RLock()
 #: The libraries whose arrays may be sliced by several threads at once.
-_THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py")
+_THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py", "pandas")
 
 
 def stacked(values: Any) -> Any:
@@ -38,8 +39,7 @@ class Slicer:
         self._cells = cells
         dask = sys.modules.get("dask")
         self._is_dask = bool(dask and dask.is_dask_collection(cells))
-        sources = _dask_sources(cells) if self._is_dask else [cells]
-        self._is_safe = all(map(_is_thread_safe, sources))
+        self._is_safe = _has_safe_graph(cells) if self._is_dask else _is_thread_safe(cells)
         scheduler = dask.config.get("scheduler", None) if dask and self._is_dask else None
         if dask and self._is_dask:
             is_serial = scheduler in ("sync", "synchronous", "single-threaded", dask.get)
@@ -60,11 +60,27 @@ class Slicer:
         return np.asanyarray(cells)
 
 
-def _dask_sources(cells: Any) -> Iterator[Any]:
-    """The arrays that `dask.array.from_array` has put in a graph."""
-    for name, layer in getattr(cells.__dask_graph__(), "layers", {}).items():
-        if str(name).startswith("original-"):
-            yield from (getattr(it, "value", it) for it in layer.values())
+def _has_safe_graph(cells: Any) -> bool:
+    """Whether every array in a Dask graph is safe, wherever in its tasks it lies."""
+    import cloudpickle  # noqa: PLC0415 - it comes with Dask.
+
+    class Search(cloudpickle.Pickler):  # type: ignore[misc]
+        def persistent_id(self, item: Any) -> int | None:
+            """Passes over safe arrays, so that only the graph's frame is walked."""
+            kind = type(item)
+            if not (hasattr(kind, "__getitem__") and hasattr(item, "shape")):
+                return None
+            if _is_thread_safe(item):
+                return 0
+            if kind.__module__.startswith("dask."):
+                return None
+            raise TypeError(kind)
+
+    try:
+        Search(io.BytesIO()).dump(cells.__dask_graph__())
+    except Exception:  # What cannot be walked is not known to be safe either.
+        return False
+    return True
 
 
 def _is_thread_safe(cells: Any) -> bool:

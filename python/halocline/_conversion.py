@@ -20,14 +20,16 @@ def check_small(size: int) -> None:
 def check_not_for_xarray() -> None:
     """Refuses to give bare cells to xarray, which would match their axes by position.
 
-    It treats every object but its own so, and offers no hook. Only its constructors take the names.
+    It treats every object but its own so, and offers no hook. Its constructors, `copy` and
+    the engine are told the names.
     """
     frame: FrameType | None = sys._getframe(2)
-    called = None
+    called = set()
     while frame and (package := _package(frame)) in ("numpy", "pandas", "dask", "xarray"):
-        called = frame.f_code.co_name if package == "xarray" else called
+        if package == "xarray":
+            called.add(frame.f_code.co_name)
         frame = frame.f_back
-    if called not in (None, "__init__"):
+    if called and called.isdisjoint({"__init__", "copy", "open_dataset"}):
         raise Invalid(
             "xarray would match a stored array's axes by position; give it to_xarray(), or for "
             "xarray.where use halocline.where"

@@ -52,6 +52,15 @@ def as_numbers(variable: Variable, name: str) -> Variable:
             values = np.full(variable.shape, gap)
             values[~is_missing] = numbers.values
             return xr.Variable(variable.dims, values, variable.attrs | numbers.attrs)
+    try:
+        return _encoded(variable, name)
+    except ValueError:
+        # xarray cannot count in units that are finer than the values' own resolution.
+        variable.encoding.pop("units", None)
+        return _encoded(variable, name)
+
+
+def _encoded(variable: Variable, name: str) -> Variable:
     encoded = CFDatetimeCoder().encode(variable, name)
     if encoded.dtype != variable.dtype and not PLAIN_UNITS.fullmatch(encoded.attrs["units"]):
         variable.encoding.pop("units", None)

@@ -2,15 +2,17 @@
 
 from collections.abc import Sequence
 
-from ._session import Json, Session, request_id, route
+from ._session import Json, Session, route
 from .errors import Invalid
 
 #: The nodes read every file's header before they answer.
 SURVEY_SECONDS = 24 * 3600.0
 
 
-def start_import(session: Session, name: str, sources: str | Sequence[str], options: Json) -> Json:
-    """The record of a new job that reads these URLs or patterns."""
+def start_import(
+    session: Session, name: str, sources: str | Sequence[str], options: Json, request_id: str
+) -> Json:
+    """The record of the job, with this request id, that reads these URLs or patterns."""
     listed = list(sources) if isinstance(sources, Sequence) else []
     listed = [sources] if isinstance(sources, str) else listed
     if not listed or not all(isinstance(url, str) and "://" in url for url in listed):
@@ -18,6 +20,6 @@ def start_import(session: Session, name: str, sources: str | Sequence[str], opti
             "give file:// or s3:// URLs that the nodes can read; "
             "for files that only this machine has, use `put` or `halocline import`"
         )
-    request = {"request_id": request_id(), "output": name, "sources": listed} | options
+    request = {"request_id": request_id, "output": name, "sources": listed} | options
     record: Json = session.call("POST", route("imports"), request, SURVEY_SECONDS)
     return record

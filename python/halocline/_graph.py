@@ -11,8 +11,6 @@ from .errors import Invalid
 
 #: A longer description loses its start.
 LETTERS = 400
-#: The step that says what later ones rely on. Only a saved plan has it, as only its arrays change.
-EXPECT = "expect"
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -27,6 +25,8 @@ class Step:
     #: For `open`: what the cluster says of the version, and whether the user gave its number.
     stored: Json = field(default_factory=dict)
     is_numbered: bool = False
+    #: Whether it only checks what later steps rely on. Only a saved plan needs that.
+    is_guard: bool = False
 
     @classmethod
     def open(cls, stored: Json, is_numbered: bool) -> Step:
@@ -38,16 +38,19 @@ class Step:
         text = f"{self.text}.{op}({', '.join(_shown(arguments))})"
         return Step(op, arguments, self, text if len(text) <= LETTERS else f"…{text[-LETTERS:]}")
 
+    def guarded(self, op: str, arguments: Json) -> Step:
+        return Step(op, arguments, self, self.text, is_guard=True)
+
     def inputs(self) -> list[Step]:
         """Its subject is last, so that it is usually the step before in a list."""
         return [it for it in (*self.arguments.values(), self.subject) if isinstance(it, Step)]
 
     def chain(self) -> list[Step]:
-        """From its first subject, which has none, to itself, without the steps that only expect."""
+        """From its first subject, which has none, to itself, without any guards."""
         steps = [self]
         while steps[-1].subject:
             steps.append(steps[-1].subject)
-        return [step for step in reversed(steps) if step.op != EXPECT]
+        return [step for step in reversed(steps) if not step.is_guard]
 
     def walk(self) -> Iterator[Step]:
         """Every step that it needs, once, after that step's inputs."""
@@ -80,7 +83,7 @@ def request(last: Step, follow: bool = False) -> Json:
     first: dict[str, Step] = {}
     same: dict[Step | None, Step] = {}
     for step in steps:
-        if step.op == EXPECT and not follow:
+        if step.is_guard and not follow:
             same[step] = same[step.subject]
             continue
         form = {"op": step.op, **step.arguments}

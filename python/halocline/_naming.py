@@ -51,6 +51,9 @@ class Naming(Builder):
             if name in old.dims and coord.dims != (name,):
                 raise Invalid(f"the coordinate {name!r} must run along that dimension alone")
             new[name] = coord.variable
+            if is_labelled and not coord.dims and value.name in old._outline.xindexes:
+                # It is one of today's labels, or a figure of them all.
+                before[value.name] = old[value.name].variable
             for dim in map(str, coord.dims):
                 own = old[dim].variable if dim in old.coords else None
                 theirs = value[dim].variable if is_labelled and dim in value.coords else None
@@ -61,7 +64,8 @@ class Naming(Builder):
                     after.append((dim, theirs))
         plan = old
         for dim, index in before.items():
-            plan = _meeting(plan, dim, index)
+            arguments = _meeting(plan, dim, index)._step.arguments
+            plan = plan._plan(plan._step.guarded("where", arguments))
         for name, variable in new.items():
             plan = _meeting(plan.drop_vars(name, errors="ignore"), name, variable)
         for dim, index in after:

@@ -48,7 +48,7 @@ class Storage:
     def __init__(self, variable: Variable) -> None:
         attrs, encoding = variable.attrs, variable.encoding
         self._attrs = attrs
-        declared = variable.dtype
+        declared = self._shown = variable.dtype
         #: Whether the cells are still the stored numbers.
         self.is_raw = not PACKING.isdisjoint(attrs)
         self.is_as_stored = self.is_raw or "dtype" in encoding
@@ -102,18 +102,22 @@ class Storage:
         return sorted(fill for fill in fills if not math.isnan(fill))
 
     def missed_fills(self) -> list[float]:
-        """Those of `fills` that xarray's decoding cannot have matched, as it compares exactly.
+        """Those of `fills` that xarray's decoding cannot have matched.
 
-        It has masked the others already, so a cell that equals one now is a real value.
+        It converts the cells to their decoded type, and compares those exactly. It has masked the
+        others already, so a cell that equals one now is a real value.
         """
         marks = {name: self._marks.get(name) for name in FILLS}
-        matched = {
+        compared = {
             self._as_stored(float(x)) if name == "_FillValue" and x.dtype.kind != "f" else float(x)
             for name, mark in marks.items()
             if not isinstance(mark, str | bytes)
             for x in numbers_of(mark)
         }
-        return [fill for fill in self.fills() if fill not in matched]
+        with np.errstate(all="ignore"):
+            return [
+                x for x in self.fills() if float(np.array(x).astype(self._shown)) not in compared
+            ]
 
     def integer_fill(self) -> float | None:
         """The default fill of integers that become floats anyway."""

@@ -202,7 +202,7 @@ class Client(AccessCalls, Space):
         options |= {"overwrite": bool(overwrite)}
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None
-        return Job(self._session, start(), start if is_edit else None)
+        return Job(self._session, start(request_id()), start if is_edit else None)
 
     def generate(
         self,

@@ -1,6 +1,5 @@
 """Jobs: watching them, waiting for them and stopping them."""
 
-import itertools
 import math
 import time
 import warnings
@@ -23,9 +22,9 @@ class Job(ReadOnly):
     """A job that the cluster has recorded. It goes on if this process ends."""
 
     def __init__(
-        self, session: Session, record: Json, again: Callable[[], Json] | None = None
+        self, session: Session, record: Json, again: Callable[[str], Json] | None = None
     ) -> None:
-        """`again` starts the same write as a new job, for when another writer gets in first."""
+        """`again` starts the same write under a request id, if another writer gets in first."""
         self._session = session
         self._again = again
         self._record = record
@@ -44,6 +43,8 @@ class Job(ReadOnly):
     def state(self) -> State:
         """How it stands now. A job leaves "running" once, and never changes again."""
         state: State = self._refresh()["state"]
+        if state == "failed":
+            self._again = None  # The user may act on that, so it must stay true.
         return state
 
     @property
@@ -60,25 +61,28 @@ class Job(ReadOnly):
         """Waits for the version that the job commits.
 
         An imported append or region that another writer has got ahead of is started again, as a new
-        job, which this object then stands for.
+        job, which this object then stands for. That ends once `state` has said "failed".
 
         Raises:
             JobFailed: It can no longer commit.
             JobTimeout: It is still running after `timeout` seconds.
         """
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        turns = itertools.count()
+        lost: Json | None = None
 
         def attempt() -> Json:
-            if next(turns) and self._again:
-                self._record = self._again()
+            nonlocal lost
+            if lost and (again := self._again):
+                # Everyone who waits for the job that lost must meet in one new job.
+                self._record = again(f"after job {lost['id']} of {lost['submitted_ms']}")
             while (
                 self._refresh(min(max(deadline - time.monotonic(), 0), POLL_SECONDS))["state"]
                 == "running"
             ):
                 if time.monotonic() >= deadline:
                     raise JobTimeout(f"job {self.id} is still running after {timeout} s")
-            return self._record
+            lost = self._record
+            return lost
 
         record = until_unmoved(attempt) if self._again else attempt()
         if record["state"] == "committed":
@@ -91,6 +95,7 @@ class Job(ReadOnly):
 
     def cancel(self) -> bool:
         """Stops the job. Returns False if it had already committed or failed."""
+        self._again = None
         self._record = self._session.call("POST", route("jobs", self.id, "cancel"))
         return self.state == "cancelled"
 

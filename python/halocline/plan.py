@@ -251,6 +251,12 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         check_small(self.nbytes)
         return np.asarray(self.read(), dtype)
 
+    def __dask_tokenize__(self) -> object:
+        # Dask takes the cells later, on a worker, where nothing shows that xarray asked for them.
+        if self.ndim:
+            check_not_for_xarray()
+        return self._session.cluster, _graph.request(self._step)
+
     def __getitem__(self, key: Any) -> Any:
         """A coordinate by name, or else `isel` with the dimensions in order."""
         if not isinstance(key, str):

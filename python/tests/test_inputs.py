@@ -32,11 +32,11 @@ class Fragile:
         return self.cells[key]
 
 
-@pytest.mark.parametrize("way", ["itself", "dask", "synchronous"])
+@pytest.mark.parametrize("way", ["itself", "dask", "inlined", "synchronous"])
 def test_a_source_not_known_to_be_safe_has_one_reader(client: halocline.Client, way: str) -> None:
     cells = np.random.default_rng(0).random((16, 64, 64))
     source: Any = Fragile(cells)
-    lazy = dask.array.from_array(source, (4, 32, 32), inline_array=way == "synchronous")
+    lazy = dask.array.from_array(source, (4, 32, 32), inline_array=way != "dask")
     with dask.config.set(scheduler="synchronous" if way == "synchronous" else None):
         stored = client.put(fresh(), source if way == "itself" else lazy, chunks=[4, 32, 32])
     assert source.reads > 2
@@ -147,3 +147,22 @@ def test_durations_are_taken_or_refused_by_name(client: halocline.Client) -> Non
     sst.zarr_url("7d")
     (url,) = client.urls(name=sst.name)
     assert 6 < (url["expires_ms"] / 1000 - time.time()) / 86400 < 8
+
+
+@pytest.mark.parametrize(("dtype", "fill"), [("i4", -2147483647), ("f8", 1e20)])
+def test_a_fill_that_float32_cannot_hold_is_masked(
+    client: halocline.Client, tmp_path: Path, dtype: str, fill: float
+) -> None:
+    with netCDF4.Dataset(tmp_path / "t.nc", "w") as file:
+        file.createDimension("x", 2)
+        packed = file.createVariable("t", dtype, "x", fill_value=fill)
+        packed.scale_factor = np.float32(0.5)
+        packed[0] = 3
+    stored = client.put(fresh(), xr.load_dataarray(tmp_path / "t.nc"))
+    np.testing.assert_array_equal(stored.read(), [3, N])
+
+
+def test_dates_may_be_coarser_than_their_files_units(client: halocline.Client) -> None:
+    sst = xr.DataArray([1.0, 2], {"time": np.array(["2001-01-01", "2001-01-02"], "M8[s]")})
+    sst.time.encoding["units"] = "nanoseconds since 2001-01-01"
+    assert (client.put(fresh(), sst).time.values == sst.time.values).all()

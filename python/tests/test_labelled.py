@@ -35,6 +35,8 @@ def test_a_saved_integral_measures_the_times_of_each_run(
     ("recipe", "first", "refusal"),
     [
         (lambda x: x.tail(time=1).assign_coords(time=lambda it: it.time - DAY), MONTHS, "differ"),
+        (lambda x: x.assign_coords(last=lambda it: it.time[-1]), MONTHS, "time"),
+        (lambda x: x.var(), MONTHS.astype("float32"), "made for cells of float32"),
         (lambda x: x.squeeze() + 1, MONTHS, "of length 1, not 2"),
         (lambda x: x.sum(skipna=False), MONTHS.astype(int), "made for cells of int64"),
         (lambda x: x.weighted(2).sum(), MONTHS.astype(int), "made for cells of int64"),
@@ -74,9 +76,11 @@ def test_assign_coords_holds_a_value_to_its_labels(client: halocline.Client) -> 
 
 def test_xarray_cannot_take_a_stored_array_by_position(client: halocline.Client) -> None:
     turned: Any = client.put(fresh(), GRID.T > 2)
-    for call in (GRID.where, GRID.fillna, lambda it: xr.where(it, GRID, 0)):
+    for call in (GRID.where, GRID.fillna, GRID.chunk().where, lambda it: xr.where(it, GRID, 0)):
         with pytest.raises(halocline.Invalid, match="by position"):
             call(turned)
+    named = GRID.assign_coords(is_sea=(("lon", "lat"), turned))
+    assert_same(named.is_sea.values, GRID.T.copy(data=turned).values)
     assert_same(np.asarray(turned), GRID.T.values > 2)
 
 
@@ -133,3 +137,13 @@ def test_a_range_of_large_integer_labels_is_exact(client: halocline.Client) -> N
     ends = {"start": int(labels[3]), "stop": int(labels[7])}
     plan = {"source": name, "steps": [{"op": "sel", "ranges": {"t": ends}}]}
     assert client._session.call("POST", "/v1/plan", plan)["source_box"] == [[3, 8]]
+
+
+def test_times_that_give_no_dates_are_integrated_as_numbers(client: halocline.Client) -> None:
+    months = {"time": ("time", [0, 2, 6], {"units": "months since 2001-01-01"})}
+    assert client.put(fresh(), xr.DataArray(np.ones(3), months)).integrate("time").item() == 6
+
+
+def test_a_long_coordinate_is_sent_only_once(client: halocline.Client) -> None:
+    stored = client.put(fresh(), xr.DataArray(np.ones(70_000), {"x": np.arange(70_000)}))
+    assert stored.assign_coords(x=stored.x + 1).x[0] == 1

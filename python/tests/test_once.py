@@ -1,6 +1,7 @@
 """A write happens once, and its caller is told the truth, even if a reply is lost."""
 
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -107,9 +108,10 @@ def test_a_write_with_no_answer_says_that_it_may_have_committed(
         signal_all(own_cluster, signal.SIGCONT)
 
 
+@pytest.mark.parametrize("is_rebuilt", [False, True])
 @pytest.mark.parametrize("by_nodes", [False, True])
 def test_the_same_import_after_a_crash_appends_once(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_nodes: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_nodes: bool, is_rebuilt: bool
 ) -> None:
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (files := tmp_path / "files").mkdir()
@@ -132,10 +134,13 @@ def test_the_same_import_after_a_crash_appends_once(
         }
         runs.append(subprocess.Popen([cluster.run("--version").args[0], *command], env=env))
         assert runs[0].wait() == -signal.SIGKILL
-        again = cluster.run(*command, check=not by_nodes)
-        assert "earlier run of this command" in again.stdout + again.stderr
-        assert client["log"].shape == (3, 2)
-        # Now that the user has been told, the same command is a new append.
+        if is_rebuilt:
+            client.put("log", np.zeros((3, 2)), dims=["time", "x"])
+        else:
+            again = cluster.run(*command, check=not by_nodes)
+            assert "earlier run of this command" in again.stdout + again.stderr
+            assert client["log"].shape == (3, 2)
+        # Once the user has been told, or the cells are gone, the same command is a new append.
         cluster.run(*command)
         assert client["log"].shape == (4, 2)
 
@@ -156,6 +161,24 @@ def test_imported_regions_that_race_are_all_written(tmp_path: Path) -> None:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(write, range(4)))
         assert client["sst"].read().all()
+
+
+def test_all_who_wait_for_a_lost_append_meet_in_one_new_job(tmp_path: Path) -> None:
+    (files := tmp_path / "files").mkdir()
+    (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
+    step = xr.DataArray(np.ones((1, 600, 600)), dims=["time", "y", "x"], name="log")
+    step.to_netcdf(files / "new.nc")
+    with started(tmp_path / "cluster", "--locations", tmp_path / "places.toml") as cluster:
+        client = halocline.connect(cluster.dir)
+        client.put("log", step)
+
+        def append(_: int) -> halocline.Job:
+            return client.import_files("log", f"file://{files}/new.nc", append_dim="time")
+
+        with ThreadPoolExecutor(8) as pool:
+            jobs = list(pool.map(append, range(4)))
+            list(pool.map(halocline.Job.result, jobs + pickle.loads(pickle.dumps(jobs))))
+        assert client["log"].shape[0] == 5
 
 
 def test_a_refused_call_keeps_trying_for_its_whole_timeout(tmp_path: Path) -> None:

@@ -11,11 +11,11 @@ use std::{
     path::PathBuf,
 };
 
-use halocline_core::{Digest, ErrorKind, Result};
+use halocline_core::{Digest, ErrorKind, Result, error};
 
 use crate::{
     client::Client,
-    model::{Job, JobState},
+    model::{ArrayInfo, Job, JobState, Origin},
 };
 
 /// A file of lines: `request ID`, and then `JOB PART HASH` for each part.
@@ -69,8 +69,8 @@ impl Bookmark {
     }
 
     /// Forgets an import that has ended.
-    pub fn remove(self) {
-        fs::remove_file(self.path).ok();
+    pub fn remove(&self) {
+        fs::remove_file(&self.path).ok();
     }
 }
 
@@ -79,6 +79,7 @@ impl Bookmark {
 /// `found` is the answer to that request, sent again. `append_dim` is the dimension that it grows.
 pub async fn standing(
     client: &Client,
+    bookmark: &Bookmark,
     found: Result<Job>,
     append_dim: Option<&str>,
 ) -> Result<Option<Job>> {
@@ -91,18 +92,50 @@ pub async fn standing(
     let Some(made) = &job.result else {
         return Ok(Some(job).filter(|job| job.state == JobState::Running));
     };
-    let now = match client.array(&made.name, None).await {
-        Err(cause) if matches!(cause.kind, ErrorKind::NotFound | ErrorKind::Gone) => {
-            return Ok(None);
-        }
-        now => now?,
-    };
+    let Some(mut now) = open(client, &made.name, None).await? else { return Ok(None) };
     let [before, after] = [made, &now].map(|array| {
         let axis = array.schema.dims.iter().position(|dim| Some(&**dim) == append_dim)?;
         Some(array.schema.shape[axis])
     });
-    let stands = now.version == made.version || (before.is_some() && after >= before);
-    Ok(stands.then_some(job))
+    if now.version != made.version && (before.is_none() || after < before) {
+        return Ok(None);
+    }
+    // The appended cells are there if the current version has grown out of the job's.
+    loop {
+        if now.version <= made.version {
+            return Ok((now.version == made.version).then_some(job));
+        }
+        let base = match (now.restored_from, &now.made_by) {
+            (Some(version), _) | (None, &Origin::Edit { version, .. }) => Some(version),
+            (None, Origin::Derive { .. }) => None,
+            (None, _) => return Ok(None),
+        };
+        if base == Some(made.version) {
+            return Ok(Some(job));
+        }
+        let earlier = match base {
+            Some(_) => open(client, &made.name, base).await?,
+            None => None,
+        };
+        let Some(earlier) = earlier else { break };
+        now = earlier;
+    }
+    bookmark.remove();
+    Err(error!(
+        Conflict,
+        "an earlier run of this command was cut short, and committed {}@{}. The array has changed \
+         since; if it lacks those cells, run the command once more",
+        made.name,
+        made.version
+    ))
+}
+
+/// A version, or the current one, unless it is gone.
+async fn open(client: &Client, name: &str, version: Option<u64>) -> Result<Option<ArrayInfo>> {
+    match client.array(name, version).await {
+        Err(cause) if matches!(cause.kind, ErrorKind::NotFound | ErrorKind::Gone) => Ok(None),
+        array => array.map(Some),
+    }
 }
 
 /// Another cluster may have a job of the same number.

@@ -71,7 +71,7 @@ impl Arguments {
             ),
         };
         let shown = jobs::conclude(&job, out);
-        bookmark.into_iter().for_each(Bookmark::remove);
+        bookmark.iter().for_each(Bookmark::remove);
         shown?;
         let array = committed(&job)?;
         report_masked(&job, masked);
@@ -124,10 +124,12 @@ impl Arguments {
         };
         let hash = Digest::of(&serde_json::to_vec(&request)?);
         let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(hash));
-        if let Some(id) = bookmark.as_ref().and_then(Bookmark::request_id) {
+        if let Some(note) = &bookmark
+            && let Some(id) = note.request_id()
+        {
             let earlier = NewImport { request_id: id.into(), ..request.clone() };
-            if let Some(job) = unlabelled_append(client, &earlier, out).await? {
-                bookmark.into_iter().for_each(Bookmark::remove);
+            if let Some(job) = unlabelled_append(client, note, &earlier, out).await? {
+                bookmark.iter().for_each(Bookmark::remove);
                 bail!(
                     "an earlier run of this command was cut short, and its job {} has committed; \
                      nothing more was appended. If the files have changed since, run it once more",
@@ -202,6 +204,7 @@ impl Arguments {
 /// from being made twice. This machine cannot tell whether the files are still the same.
 async fn unlabelled_append(
     client: &Client,
+    bookmark: &Bookmark,
     earlier: &NewImport,
     out: Output,
 ) -> Result<Option<Job>> {
@@ -211,7 +214,7 @@ async fn unlabelled_append(
         return Ok(None);
     }
     let found = client.import(earlier, Duration::ZERO).await;
-    let Some(job) = standing(client, found, dim).await? else { return Ok(None) };
+    let Some(job) = standing(client, bookmark, found, dim).await? else { return Ok(None) };
     Ok(Some(jobs::watch(client, job, out).await?).filter(|job| job.result.is_some()))
 }
 
@@ -254,11 +257,13 @@ struct Sending<'a> {
 impl Sending<'_> {
     /// The upload that a crash left open or unreported, or else a new one.
     async fn open(&self, mut request: NewUpload) -> Result<Upload> {
-        if let Some(id) = self.bookmark.as_ref().and_then(Bookmark::request_id) {
+        if let Some(note) = &self.bookmark
+            && let Some(id) = note.request_id()
+        {
             request.request_id = id.into();
             let earlier = self.client.open_upload(&request).await;
             let job = earlier.as_ref().map(|it| it.job.clone()).map_err(Clone::clone);
-            if standing(self.client, job, request.append_dim.as_deref()).await?.is_some() {
+            if standing(self.client, note, job, request.append_dim.as_deref()).await?.is_some() {
                 return Ok(earlier?);
             }
         }

@@ -98,7 +98,7 @@ fn steps(value: &Value, integral: &Integral) -> Result<(String, Vec<f64>)> {
     let len = value.schema.region.len(value.along(dim)?);
     graph::check_size(0, len * 8)?;
     let steps = match &coord {
-        Some(coord) if time_step(coord)?.is_some() => {
+        Some(coord) if time_step(coord).is_ok_and(|step| step.is_some()) => {
             let per = nanoseconds(unit.unwrap_or("s"))?;
             let times = halocline_formats::positions(coord, coord)
                 .map_err(|cause| error!(Invalid, "cannot measure along {name:?}: {cause}"))?;
