@@ -1,6 +1,7 @@
 """Taking cells from whatever a user gives: with every mask, and on threads only if safe."""
 
 import io
+import os
 import sys
 import threading
 from collections.abc import Sequence
@@ -12,6 +13,12 @@ from .errors import Invalid
 
 #: One for all sources, since a library such as NetCDF's is unsafe even on different files.
 _ONE_READER = threading.RLock()
+# A fork waits for the reader, so that the child gets neither a held lock nor half a read.
+os.register_at_fork(
+    before=_ONE_READER.acquire,
+    after_in_parent=_ONE_READER.release,
+    after_in_child=_ONE_READER.release,
+)
 #: The libraries whose arrays may be sliced by several threads at once.
 _THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py", "pandas")
 
