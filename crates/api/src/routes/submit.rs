@@ -180,7 +180,7 @@ pub async fn generate(
     let preparing = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed);
     let prepared = spare_archive(&api, (!overwrite).then_some(&output), None, preparing).await;
     let job =
-        Order { user, request_id, body, output, reuse: false, ttl }.place(&api, prepared).await?;
+        Order { user, request_id, body, output, reuse: true, ttl }.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 
