@@ -5,20 +5,16 @@ import os
 import sys
 import threading
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
 
 from .errors import Invalid
 
-#: One for all sources, since a library such as NetCDF's is unsafe even on different files.
-_ONE_READER = threading.RLock()
-# A fork waits for the reader, so that the child gets neither a held lock nor half a read.
-os.register_at_fork(
-    before=_ONE_READER.acquire,
-    after_in_parent=_ONE_READER.release,
-    after_in_child=_ONE_READER.release,
-)
+#: One lock for each process, since a library such as NetCDF's is unsafe even on different files.
+#: A forked process must not use its parent's, which may have been held.
+_READERS: dict[int, AbstractContextManager[bool]] = {}
 #: The libraries whose arrays may be sliced by several threads at once.
 _THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py", "pandas")
 
@@ -56,7 +52,7 @@ class Slicer:
     def __getitem__(self, key: tuple[slice, ...]) -> Any:
         if self._is_safe:
             return self._read(key)
-        with _ONE_READER:
+        with _READERS.setdefault(os.getpid(), threading.RLock()):
             return self._read(key)
 
     def _read(self, key: tuple[slice, ...]) -> Any:

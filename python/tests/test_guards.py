@@ -1,4 +1,4 @@
-"""Open bugs in the clients. Each test is expected to fail until its bug is fixed."""
+"""Cases at the edges of the client's guards: on fills, threads, positions and repeated writes."""
 
 import fcntl
 import multiprocessing
@@ -30,7 +30,6 @@ def series(count: int, dtype: str = "float32", start: str = "2000") -> xr.DataAr
     return xr.DataArray(np.arange(count, dtype=dtype) / 3, {"time": times}, ["time"], "v")
 
 
-@pytest.mark.xfail(reason="xarray misses a fill that it rounds to float32", strict=True)
 @pytest.mark.parametrize(("dtype", "fill"), [("int32", -2147483647), ("float64", 1e20)])
 def test_put_masks_a_fill_that_the_unpacked_type_cannot_hold(
     client: halocline.Client, tmp_path: Path, dtype: Any, fill: float
@@ -44,7 +43,6 @@ def test_put_masks_a_fill_that_the_unpacked_type_cannot_hold(
         assert np.isnan(client.put(fresh(), cells).read()[1])
 
 
-@pytest.mark.xfail(reason="Dask asks for the cells after xarray has returned", strict=True)
 def test_a_dataarray_in_dask_does_not_take_a_stored_array_by_position(
     client: halocline.Client,
 ) -> None:
@@ -70,7 +68,6 @@ class Unsafe:
             return np.asarray(np.ones(self.shape, self.dtype)[key])
 
 
-@pytest.mark.xfail(reason="a source that Dask has inlined is not seen", strict=False)
 def test_a_source_inlined_in_a_dask_graph_is_read_by_one_thread(client: halocline.Client) -> None:
     source = Unsafe()
     cells = dask.array.from_array(source, (16, 32, 32), name=False, inline_array=True)
@@ -78,7 +75,6 @@ def test_a_source_inlined_in_a_dask_graph_is_read_by_one_thread(client: haloclin
     assert not source.has_clashed
 
 
-@pytest.mark.xfail(reason="each waiter starts the append again as its own job", strict=False)
 def test_two_waiters_on_an_append_that_lost_a_race_append_it_once(tmp_path: Path) -> None:
     (files := tmp_path / "files").mkdir()
     (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
@@ -97,7 +93,6 @@ def test_two_waiters_on_an_append_that_lost_a_race_append_it_once(tmp_path: Path
             assert client[name].sizes["step"] == 3
 
 
-@pytest.mark.xfail(reason="any array that is long enough is taken to hold the append", strict=True)
 def test_a_resumed_append_is_not_called_done_once_the_array_is_rebuilt(
     cluster: Cluster, client: halocline.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -121,20 +116,17 @@ def test_a_resumed_append_is_not_called_done_once_the_array_is_rebuilt(
     assert cluster.run(*command, check=False).returncode or client[name].shape == (3,)
 
 
-@pytest.mark.xfail(reason="the planner refuses units that give no dates", strict=True)
 def test_an_integral_along_months_takes_them_as_numbers(client: halocline.Client) -> None:
     months = xr.Variable("t", [0, 1, 3], {"units": "months since 2000-01-01"})
     stored = client.put(fresh(), xr.DataArray([1.0, 2, 4], {"t": months}, ["t"]))
     assert stored.integrate("t").item() == 7.5
 
 
-@pytest.mark.xfail(reason="the old labels go with the plan too, past its limit", strict=True)
 def test_a_coordinate_is_assigned_along_eight_years_of_hours(client: halocline.Client) -> None:
     stored = client.put(fresh(), series(70_000))
     assert stored.assign_coords(month=stored.time.dt.month).count().item() == 70_000
 
 
-@pytest.mark.xfail(reason="a saved plan keeps a scalar label and a narrow type", strict=True)
 @pytest.mark.parametrize("kept", ["label", "type"])
 def test_a_saved_plan_follows_its_array_or_is_refused(
     cluster: Cluster, client: halocline.Client, tmp_path: Path, kept: str
@@ -151,14 +143,12 @@ def test_a_saved_plan_follows_its_array_or_is_refused(
         assert client[output].compute().equals(plan(client[name]).compute())
 
 
-@pytest.mark.xfail(reason="xarray refuses units that are finer than the dates", strict=True)
 def test_put_takes_dates_whose_encoding_has_finer_units(client: halocline.Client) -> None:
     cells = series(3)
     cells.time.encoding["units"] = "milliseconds since 2000-01-01"
     assert (client.put(fresh(), cells).time.values == cells.time.values).all()
 
 
-@pytest.mark.xfail(reason="a forked process inherits the readers' lock", strict=True)
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_a_process_forked_during_a_put_can_put(client: halocline.Client) -> None:
     is_reading, may_end = threading.Event(), threading.Event()
