@@ -1,7 +1,9 @@
 //! The part of the catalog that runs on every node. It joins the cluster, sends heartbeats, and
 //! passes each incoming message to the component that answers it.
 
+mod census;
 mod founding;
+mod held;
 mod recovery;
 
 use std::{sync::Arc, time::Duration};
@@ -25,7 +27,7 @@ use crate::{
     state::change,
     timeouts,
     view::View,
-    wire::{Envelope, Heartbeat, HeartbeatReply, Recipient, Refusal, Reply, Request},
+    wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -112,8 +114,7 @@ impl LocalNode {
         Envelope { from, to, request }: Envelope<Request>,
     ) -> Result<Bytes, Refusal> {
         let link = &self.link;
-        let me = link.cluster.get().map(|it| Recipient { cluster: it.id, node: link.me.id });
-        let is_for_me = to.is_some() && to == me;
+        let is_for_me = link.accepts(&from, to, &request);
         let body = match request {
             Request::Hello(greeting) => {
                 link.hear(&greeting);
@@ -144,7 +145,11 @@ impl LocalNode {
                 self.send_heartbeats(incarnation).await;
             }
         };
-        let Err::<(), Error>(refusal) = run.await else { return };
+        let refusal = tokio::select! {
+            biased;
+            refusal = self.link.outcast.wait() => refusal.clone(),
+            Err::<(), Error>(refusal) = run => refusal,
+        };
         self.link.report(refusal.clone());
         self.refusal.set(refusal).ok();
     }

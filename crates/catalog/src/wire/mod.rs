@@ -16,6 +16,7 @@ pub(crate) use voters::{Message, Rejected, Report, SnapshotPart};
 use crate::{
     codec::decode,
     config::Cluster,
+    lineage::Standing,
     raft::Position,
     state::{Change, State},
 };
@@ -32,6 +33,7 @@ pub(crate) struct Envelope<R> {
 /// An address may pass to another node, or another cluster, so a request names both.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Recipient {
+    /// See [`Lineage::history_id`](crate::lineage::Lineage::history_id).
     pub cluster: u64,
     pub node: NodeId,
 }
@@ -65,8 +67,9 @@ pub(crate) struct Greeting {
     pub nodes: usize,
     /// The newest position that it knows to be committed.
     pub seen: Option<Position>,
-    /// The newest generation of the catalog that it has heard of.
-    pub generation: u64,
+    /// How many voters and learners it last knew of.
+    pub voters: usize,
+    pub standing: Standing,
 }
 
 /// A node that led at some time. Of two leaders, the more recent compares as greater.

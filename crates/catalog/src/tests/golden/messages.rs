@@ -20,6 +20,7 @@ use crate::{
     Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
     ShareList, SharedVersion, Status, UsageListing, Verdict,
     config::Cluster,
+    lineage::{Branch, Hold, Lineage, Standing},
     raft::{Entry, Membership, Meta, Position, Types, Vote},
     state::{Applied, State},
     tests::fixtures::user,
@@ -29,7 +30,7 @@ use crate::{
         read::{
             Query, Read, {self},
         },
-        recovery::{Assess, Fence, Finding, Inspect, Rebuild, RecoveryRequest},
+        recovery::{Assess, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest},
     },
 };
 
@@ -100,8 +101,16 @@ fn greeting() -> Greeting {
         contacts: vec![peer(2).addr],
         nodes: 9,
         seen: Some(position()),
-        generation: 0,
+        voters: 5,
+        standing: standing(),
     }
+}
+
+const BRANCH: Branch = Branch { id: 8, is_restore: true };
+
+fn standing() -> Standing {
+    let lineage = Lineage::default().then(BRANCH);
+    Standing { lineage, generation: 1, hold: Some(Hold::Awaits(9)) }
 }
 
 fn voter_messages() -> Vec<Message> {
@@ -135,8 +144,15 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
     vec![
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
-        Fence { generation: 1 }.into(),
-        Rebuild { generation: 1, survivors: [NODE].into() }.into(),
+        Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
+        Probe { voters: [peer(1)].into() }.into(),
+        Rebuild {
+            lineage: <_>::default(),
+            branch: BRANCH,
+            generation: 1,
+            survivors: [NODE].into(),
+        }
+        .into(),
     ]
 }
 
@@ -174,7 +190,10 @@ fn other_replies(state: &State) -> Vec<Sample> {
         Sample::new("rejected appends", &[conflict, Rejected::HigherVote(vote())]),
         Sample::new("reply to a vote", &VoteResponse::<Types>::new(vote(), seen, true)),
         Sample::new("reply to a snapshot", &SnapshotResponse::<Types>::new(vote())),
-        Sample::new("finding", &Finding { peer: peer(1), generation: 0, has_leader: false, log }),
+        Sample::new(
+            "finding",
+            &Finding { peer: peer(1), standing: standing(), has_leader: false, log },
+        ),
         Sample::new("salvage", &state.salvage(&[NODE].into(), Some(1 << 40))),
     ]
 }
