@@ -1,6 +1,6 @@
 //! What a node is told about the cluster when it starts.
 
-use std::time::Duration;
+use std::{fmt::Debug, sync::Arc, time::Duration};
 
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,38 @@ use crate::timeouts;
 
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
+
+/// An operator's leave to found one cluster. It is kept outside the data folder, because an empty
+/// folder may be a new disk, or the place where an old one is yet to be mounted. Both calls block.
+pub trait Permit: Debug + Send + Sync {
+    /// Fails, saying what to do, unless there is leave.
+    fn check(&self) -> Result<()>;
+    /// Durably uses up any leave that there is.
+    fn spend(&self) -> Result<()>;
+}
+
+/// An empty file in a node's folder that says how the folder got there. The node takes it away when
+/// it starts.
+#[derive(Clone, Copy, Debug)]
+pub enum Notice {
+    /// The folder is a copy, of any age.
+    Copied,
+    /// It is a copy of the node's latest folder, which is no longer used.
+    Moved,
+    /// It has been put back, to restore the whole cluster from a backup.
+    Restored,
+}
+
+impl Notice {
+    /// The file's name.
+    pub fn file(self) -> &'static str {
+        match self {
+            Self::Copied => "copied",
+            Self::Moved => "moved",
+            Self::Restored => "restored",
+        }
+    }
+}
 
 /// A node's settings. The cluster uses the three periods of whichever node leads.
 #[derive(Clone, Debug)]
@@ -19,6 +51,8 @@ pub struct Config {
     pub rack: Option<String>,
     /// Nodes to join through. The first of them, or a node with none, may found the cluster.
     pub seeds: Vec<String>,
+    /// Without one, as in a simulated cluster, founding needs no leave.
+    pub permit: Option<Arc<dyn Permit>>,
     /// [`Digest::of`] the administrator's token.
     pub admin_token_hash: Digest,
     /// The copies kept of each shard. Fixed when the cluster is founded.
@@ -43,6 +77,7 @@ impl Config {
             advertise,
             rack: None,
             seeds,
+            permit: None,
             admin_token_hash,
             copies: 3,
             founders: VOTERS as u32,

@@ -9,6 +9,7 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `timeouts`, `config` | Every timeout and period, and a node's settings |
+//! | `lineage` | Which history of the catalog a node belongs to |
 //! | `codec`, `files` | The encoding of records, and the files that hold them |
 //! | `model` | The public records: versions, jobs, nodes, tokens and space |
 //! | `state` | The rules, as a pure state machine. `state::change` lists the writes |
@@ -26,6 +27,7 @@ mod config;
 mod consensus;
 mod files;
 mod leader;
+mod lineage;
 mod link;
 mod model;
 mod node;
@@ -38,7 +40,7 @@ mod view;
 mod wire;
 
 pub use catalog::Catalog;
-pub use config::Config;
+pub use config::{Config, Notice, Permit};
 pub use files::FORMAT;
 pub use model::*;
 #[doc(hidden)]

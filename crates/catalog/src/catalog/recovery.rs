@@ -21,7 +21,13 @@ impl Catalog {
     /// `Conflict` if it may still be alive, or unless `lost` has just the silent voters' addresses.
     pub async fn recover(&self, lost: &[String]) -> Result<Recovery> {
         let recovery = self.0.node.recover(Some(lost)).await?;
-        let wanted = recovery.survivors.min(VOTERS);
+        self.wait_for_voters(recovery.survivors).await;
+        Ok(recovery)
+    }
+
+    /// Waits a while for a new generation to be copied to as many voters as these nodes allow.
+    async fn wait_for_voters(&self, nodes: usize) {
+        let wanted = nodes.min(VOTERS);
         let seating = async {
             loop {
                 let nodes = self.status().await.map(|status| status.nodes).unwrap_or_default();
@@ -33,16 +39,13 @@ impl Catalog {
         };
         // The recovery has happened either way, and the leader goes on looking for voters.
         timeout(timeouts::NEW_VOTERS, seating).await.ok();
-        Ok(recovery)
     }
 
-    /// Ends a restore from a backup: revokes every token and share, since some may have been
-    /// revoked after the backup, and skips the job ids and version numbers that may have been used
-    /// since.
+    /// Ends a restore from a backup, by beginning a history that only the nodes which were put back
+    /// belong to. It allows for what happened after the backup as a recovery does.
     pub async fn end_restore(&self) -> Result<()> {
-        let link = &self.0.node.link;
-        let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
-        self.write(change::Restored { attempt, first }).await?;
+        let nodes = self.0.node.restore().await?;
+        self.wait_for_voters(nodes).await;
         sleep(timeouts::REVOCATION_WAIT).await;
         Ok(())
     }

@@ -9,6 +9,7 @@ use super::{Metadata, Voter};
 use crate::{
     Salvage,
     raft::{Membership, Position, first_term_of},
+    wire::recovery::Rebuild,
 };
 
 impl Voter {
@@ -31,19 +32,15 @@ impl Voter {
 
     /// Saves the first snapshot of a generation, in which this node is the only voter. That one
     /// write is the whole change: the voter takes the snapshot up when it is next opened.
-    pub(super) async fn rebuild(
-        &self,
-        generation: u64,
-        survivors: &BTreeSet<NodeId>,
-    ) -> Result<()> {
+    pub(super) async fn rebuild(&self, call: &Rebuild) -> Result<()> {
         let Metadata { mut state, applied, .. } = self.newest_metadata().await;
-        let link = &self.link;
-        state.recover(
-            generation,
-            survivors,
-            link.config.admin_token_hash,
-            link.platform.host.now_ms(),
-        );
+        let (link, &Rebuild { generation, ref survivors, branch, .. }) = (&self.link, call);
+        let (first, wall_ms) = (link.config.admin_token_hash, link.platform.host.now_ms());
+        if branch.is_restore {
+            state.restore_backup(generation, survivors, first, wall_ms, branch.id);
+        } else {
+            state.recover(generation, survivors, first, wall_ms);
+        }
         let nobody = LeaderId { term: first_term_of(generation), node_id: 0 };
         let applied = Some(Position::new(nobody, applied.next_index()));
         let me = BTreeMap::from([(link.me.id.0, BasicNode::new(&link.me.addr))]);

@@ -1,9 +1,9 @@
 //! Starts a node's Raft when it is wanted, starts it again after a disk error, and removes it.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Error, ErrorKind, NodeId, Peer, Result, ensure, error};
+use halocline_core::{Error, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Disk;
 use tokio::{
     select,
@@ -14,10 +14,11 @@ use tokio::{
 use super::{Voter, log_file, machine};
 use crate::{
     files,
+    lineage::Hold,
     link::Link,
     raft::Position,
     timeouts,
-    wire::{Leader, Message, Refusal, Report},
+    wire::{Leader, Message, Refusal, Report, recovery::Rebuild},
 };
 
 pub(crate) struct Seat {
@@ -82,19 +83,27 @@ impl Seat {
         if !*self.link.seated.borrow() {
             return None;
         }
-        timeout(3 * timeouts::VOTER_MESSAGE, self.taken()).await.ok()?.report(None).await.ok()
+        // A voter that has just been fenced may append to its log until it has been opened again.
+        let voter = self.taken_by(|voter| voter.opened_in == self.link.generation());
+        timeout(3 * timeouts::VOTER_MESSAGE, voter).await.ok()?.report(None).await.ok()
     }
 
     /// Begins a generation that this node has been fenced for, from its own log.
-    pub async fn rebuild(&self, generation: u64, survivors: &BTreeSet<NodeId>) -> Result<()> {
-        let _turn = self.rebuilding.lock().await;
+    pub async fn rebuild(&self, call: &Rebuild) -> Result<()> {
+        let (_turn, generation) = (self.rebuilding.lock().await, call.generation);
         let fenced = self.taken_by(|voter| voter.opened_in >= generation).await;
-        ensure!(
-            fenced.generation < generation && self.link.generation() == generation,
-            Conflict,
-            "another recovery has overtaken this one"
-        );
-        fenced.rebuild(generation, survivors).await?;
+        let mut is_in_time = false;
+        self.link.change_standing(|own| {
+            is_in_time = fenced.generation < generation
+                && (&own.lineage, own.generation) == (&call.lineage, generation)
+                && own.hold == call.branch.is_restore.then_some(Hold::Awaits(call.branch.id));
+            if is_in_time {
+                (own.lineage, own.hold) = (own.lineage.then(call.branch), None);
+            }
+        });
+        ensure!(is_in_time, Conflict, "another recovery has overtaken this one");
+        self.link.save_standing().await?;
+        fenced.rebuild(call).await?;
         drop(fenced);
         self.rebuilt.notify_one();
         // It is the only voter, and has forgotten nothing, so it need not catch up.
@@ -142,6 +151,8 @@ impl Seat {
 
     /// Runs a voter until it fails or is no longer wanted.
     async fn serve(&self, wanted: &mut watch::Receiver<bool>) -> Result<()> {
+        // A log must never be of a later history than the identity beside it.
+        self.link.save_standing().await?;
         let (voter, files) = match Voter::open(&self.link).await {
             Err(damage) if damage.kind == ErrorKind::Corrupt => {
                 return self.start_afresh(damage).await;
@@ -151,6 +162,7 @@ impl Seat {
         let voter = Arc::new(voter);
         self.voter.send_replace(Some(voter.clone()));
         let work = async {
+            self.link.released().await;
             if voter.generation < voter.opened_in {
                 return self.wait_for_successor().await;
             }

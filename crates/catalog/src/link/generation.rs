@@ -1,36 +1,121 @@
-//! Which catalog a node obeys, once an operator has rebuilt it from a minority of its voters.
+//! Which catalog a node obeys, once an operator has recovered or restored it.
 //!
-//! Each recovery begins a *generation*, whose number is the top bits of every Raft term in it. So
-//! its leaders and log positions sort after all earlier ones, and every message between voters
-//! shows which generation sent it. A node that has heard of a generation never again follows a
-//! leader of an earlier one, or answers its voters.
+//! Each recovery or restore begins a *generation*, whose number is the top bits of every Raft term
+//! in it. So its leaders and log positions sort after all earlier ones, and every message between
+//! voters shows which generation sent it. A node that has heard of a generation never again follows
+//! a leader of an earlier one, or answers its voters. Numbers are compared only within one
+//! [lineage](crate::lineage).
+
+use halocline_core::{Result, ensure, error};
 
 use super::Link;
-use crate::raft::generation_of;
+use crate::{
+    lineage::{Hold, Lineage, Standing},
+    raft::generation_of,
+    wire::Greeting,
+};
 
 impl Link {
+    pub fn standing(&self) -> Standing {
+        self.standing.borrow().clone()
+    }
+
     /// The newest generation that this node has heard of. A new cluster's is 0.
     pub fn generation(&self) -> u64 {
-        *self.generation.borrow()
+        self.standing.borrow().generation
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        self.standing.borrow().hold
     }
 
     pub fn hear_generation(&self, heard: u64) {
-        if heard <= self.generation() {
-            return;
+        if heard > self.generation() {
+            self.change_standing(|own| own.generation = own.generation.max(heard));
         }
-        tracing::warn!(generation = heard, "an operator has recovered the catalog");
-        let mut memory = self.memory.lock();
-        memory.generation = memory.generation.max(heard);
-        self.generation.send_replace(memory.generation);
-        drop(memory);
-        self.leader.send_if_modified(|known| {
-            known.take_if(|leader| generation_of(leader.term) < heard).is_some()
-        });
     }
 
-    /// Waits until this node hears of a generation after this one.
+    /// Changes this node's standing in memory. [`save_memory`](Self::save_memory) stores it.
+    pub fn change_standing(&self, change: impl FnOnce(&mut Standing)) {
+        let changed = self.standing.send_if_modified(|own| {
+            let before = own.clone();
+            change(own);
+            *own != before
+        });
+        if changed {
+            let Standing { generation, hold, .. } = self.standing();
+            tracing::warn!(generation, ?hold, "this node's place in the catalog has changed");
+            self.leader.send_if_modified(|known| {
+                known.take_if(|leader| generation_of(leader.term) != generation).is_some()
+            });
+        }
+    }
+
+    /// Durably gives up every generation before this one, for a branch that follows `lineage`.
+    pub async fn fence(
+        &self,
+        lineage: &Lineage,
+        generation: u64,
+        hold: Option<Hold>,
+    ) -> Result<()> {
+        let mut is_in_time = false;
+        self.change_standing(|own| {
+            is_in_time = own.lineage == *lineage && own.generation <= generation;
+            if is_in_time {
+                (own.generation, own.hold) = (generation, hold);
+            }
+        });
+        ensure!(is_in_time, Conflict, "another recovery has overtaken this one");
+        self.save_memory().await
+    }
+
+    /// Waits until this node's generation is another than this one.
     pub async fn generation_after(&self, known: u64) {
-        let mut generations = self.generation.subscribe();
-        generations.wait_for(|&newest| newest > known).await.expect("the link holds the sender");
+        self.wait_for_standing(|own| own.generation != known).await;
+    }
+
+    /// Waits until this node has no [`Hold`].
+    pub async fn released(&self) {
+        self.wait_for_standing(|own| own.hold.is_none()).await;
+    }
+
+    async fn wait_for_standing(&self, is_wanted: impl FnMut(&Standing) -> bool) {
+        self.standing.subscribe().wait_for(is_wanted).await.expect("the link holds the sender");
+    }
+
+    /// Takes in the standing of another node of this cluster.
+    pub(super) fn hear_standing(&self, greeting: &Greeting) {
+        let (theirs, addr) = (&greeting.standing, &greeting.from.addr);
+        if theirs.hold.is_some() {
+            return;
+        }
+        self.change_standing(|own| {
+            if own.goes_over_to(&theirs.lineage) {
+                own.clone_from(theirs);
+            } else if own.hold.is_none() && own.lineage == theirs.lineage {
+                own.generation = own.generation.max(theirs.generation);
+            }
+        });
+        let own = self.standing();
+        if own.hold.is_some() || own.lineage == theirs.lineage || theirs.goes_over_to(&own.lineage)
+        {
+            return;
+        }
+        if own.lineage.is_parted_by_restore_from(&theirs.lineage) {
+            let why = "a restore from a backup lies between the two; to join the restored \
+                       cluster, a node needs its folder from that backup, or an empty one";
+            return self.note_stranger(addr, why);
+        }
+        self.note_stranger(addr, "the two have been recovered apart");
+        // A catalog that has never had all its voters has never taken a job.
+        let least = self.config.least_voters();
+        if self.memory.lock().voters.len() < least && greeting.voters >= least {
+            let refusal = error!(
+                Conflict,
+                "this node belongs to a recovery that was abandoned, and the node at {addr} to \
+                 the one in use; to add it again, give it an empty folder"
+            );
+            self.outcast.set(refusal).ok();
+        }
     }
 }

@@ -3,18 +3,27 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{NodeId, Result};
-use halocline_platform::Platform;
+use halocline_platform::{Disk, Platform};
 use serde::{Deserialize, Serialize};
 
-use crate::{config::Cluster, files, raft::Position};
+use crate::{
+    Notice,
+    config::Cluster,
+    files,
+    lineage::{Hold, Standing},
+    raft::Position,
+};
 
 const IDENTITY: &str = "identity";
 const MEMORY: &str = "memory";
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What a node cannot learn again. It does not start if this is damaged.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub node: NodeId,
     pub cluster: Option<Cluster>,
+    #[serde(default)]
+    pub standing: Standing,
 }
 
 impl Identity {
@@ -31,9 +40,9 @@ pub(crate) struct Memory {
     pub seen: Option<Position>,
     pub voters: Vec<String>,
     pub addresses: BTreeSet<String>,
-    /// See [`Link::generation`](super::Link::generation).
+    /// The generation when this was saved. Catalog format 1 has it only here.
     #[serde(default)]
-    pub generation: u64,
+    pub(super) generation: u64,
 }
 
 impl Memory {
@@ -49,13 +58,16 @@ pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
     let (disk, fresh) = (platform.disk.clone(), NodeId(platform.host.random().max(1)));
     let load = move || {
         disk.create_dir(files::FOLDER)?;
-        let identity = match files::load(&*disk, IDENTITY)? {
+        let mut identity = match files::load(&*disk, IDENTITY)? {
             Some(identity @ Identity { cluster: Some(_), .. }) => identity,
             found => {
-                // A log without a cluster is what a crash in the middle of founding leaves.
-                disk.remove_dir(files::FOLDER)?;
-                disk.create_dir(files::FOLDER)?;
-                let identity = found.unwrap_or(Identity { node: fresh, cluster: None });
+                // A crash in the middle of founding leaves a log without a cluster. So does the
+                // loss of the identity alone, and that log may be wanted.
+                ["log", "snapshot", MEMORY]
+                    .into_iter()
+                    .try_for_each(|name| files::set_aside(&*disk, name))?;
+                let new = Identity { node: fresh, cluster: None, standing: Standing::default() };
+                let identity = found.unwrap_or(new);
                 files::save(&*disk, IDENTITY, &identity)?;
                 identity
             }
@@ -66,7 +78,36 @@ pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
             tracing::warn!(%error, "starting without the addresses of other nodes");
             None
         });
-        Ok((identity, memory.unwrap_or_default()))
+        let memory: Memory = memory.unwrap_or_default();
+        if identity.standing == Standing::default() && memory.generation > 0 {
+            identity.standing.generation = memory.generation;
+            files::save(&*disk, IDENTITY, &identity)?;
+        }
+        take_notices(&*disk, &mut identity)?;
+        Ok((identity, memory))
     };
     platform.workers.io(load).await
+}
+
+/// Moves what the [`Notice`]s in the folder say into the identity.
+fn take_notices(disk: &dyn Disk, identity: &mut Identity) -> Result<()> {
+    let names = disk.list("")?;
+    let is_there = |notice: &Notice| names.iter().any(|name| name == notice.file());
+    let notices = [Notice::Copied, Notice::Moved, Notice::Restored].into_iter().filter(is_there);
+    let notices = Vec::from_iter(notices);
+    let Some(strongest) = notices.last() else { return Ok(()) };
+    if identity.cluster.is_some() {
+        identity.standing.hold = match strongest {
+            Notice::Copied => Some(Hold::Copied),
+            Notice::Moved => None,
+            Notice::Restored => Some(Hold::Restored),
+        };
+        files::save(disk, IDENTITY, identity)?;
+    }
+    // The strongest goes last, so that a crash here changes nothing.
+    for notice in notices {
+        disk.remove_file(notice.file())?;
+        disk.sync_dir("")?;
+    }
+    Ok(())
 }

@@ -3,12 +3,13 @@
 mod calls;
 mod generation;
 mod identity;
+mod moves;
 mod proxy;
 
 mod route;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -29,6 +30,7 @@ use crate::{
     Config,
     codec::{decode, encode},
     config::{Cluster, VOTERS},
+    lineage::Standing,
     raft::{Position, generation_of},
     timeouts,
     wire::{Envelope, Greeting, Leader, Recipient, Refusal, Reply, Request},
@@ -53,15 +55,20 @@ pub(crate) struct Link {
     /// The largest size of the cluster that any greeting has reported since this node last got the
     /// list of members.
     reported_nodes: AtomicUsize,
-    saved: tokio::sync::Mutex<Memory>,
+    saved: tokio::sync::Mutex<(Standing, Memory)>,
     /// Whether this node has a log, or is to have one.
     pub seated: watch::Sender<bool>,
     /// Why this node cannot join or vote, for the errors that callers see.
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
     pub heartbeat_wanted: Notify,
-    /// A copy of [`Memory::generation`] that can be waited on.
-    generation: watch::Sender<u64>,
+    standing: watch::Sender<Standing>,
+    /// Set if this node finds that it has no place in the cluster any more.
+    pub outcast: SetOnce<Error>,
+    /// The addresses at which nodes have these keys and another history, each with the reason.
+    strangers: Mutex<BTreeMap<String, &'static str>>,
+    /// The address that each node last spoke from.
+    whereabouts: Mutex<BTreeMap<NodeId, String>>,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -75,10 +82,10 @@ pub(crate) struct Link {
 
 impl Link {
     pub async fn open(platform: Platform, config: Config) -> Result<Self> {
-        let (Identity { node, cluster }, memory) = identity::load(&platform).await?;
+        let (Identity { node, cluster, standing }, memory) = identity::load(&platform).await?;
         cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
         let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
-        Ok(Self {
+        let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
             platform,
             config,
@@ -86,8 +93,11 @@ impl Link {
             offered: SetOnce::new(),
             founder: SetOnce::new_with(founder.then_some(())),
             registered: SetOnce::new(),
-            generation: watch::Sender::new(memory.generation),
-            saved: memory.clone().into(),
+            standing: watch::Sender::new(standing.clone()),
+            outcast: SetOnce::new(),
+            strangers: Mutex::default(),
+            whereabouts: Mutex::default(),
+            saved: (standing, memory.clone()).into(),
             memory: Mutex::new(memory),
             reported_nodes: AtomicUsize::new(0),
             seated: watch::Sender::default(),
@@ -97,15 +107,36 @@ impl Link {
             deposed: Mutex::default(),
             proxy: watch::Sender::default(),
             search_wanted: Notify::new(),
-        })
+        };
+        link.check_move().await?;
+        Ok(link)
     }
 
     /// Makes this node part of a cluster, for good.
     pub async fn join(&self, cluster: Cluster) -> Result<()> {
-        Identity { node: self.me.id, cluster: Some(cluster) }.save(&self.platform).await?;
+        let identity =
+            Identity { node: self.me.id, cluster: Some(cluster), standing: self.standing() };
+        identity.save(&self.platform).await?;
+        self.spend_permit().await;
         self.cluster.set(cluster).expect("a node joins once");
         self.clear_trouble();
         Ok(())
+    }
+
+    /// Makes sure that this machine founds nothing if it ever starts with an empty folder.
+    pub async fn spend_permit(&self) {
+        let Some(permit) = self.config.permit.clone() else { return };
+        // A permit that cannot be spent is not accepted either.
+        if let Err(error) = self.platform.workers.io(move || permit.spend()).await {
+            tracing::warn!("{error}");
+        }
+    }
+
+    /// Logs, once, that the node at an address has these keys and another history.
+    fn note_stranger(&self, addr: &str, why: &'static str) {
+        if self.strangers.lock().insert(addr.into(), why) != Some(why) {
+            tracing::warn!("the node at {addr} has another catalog than this one: {why}");
+        }
     }
 
     /// Logs a problem once, and puts it in the errors that callers get until it is cleared.
@@ -121,6 +152,12 @@ impl Link {
 
     /// The error for a call that ran out of time.
     pub fn unavailable(&self, cause: &str) -> Error {
+        let stranger = self.strangers.lock().first_key_value().map(|(addr, why)| {
+            error!(Unavailable, "the node at {addr} has another catalog than this one: {why}")
+        });
+        if let Some(stranger) = stranger.filter(|_| !self.registered.initialized()) {
+            return stranger;
+        }
         match &*self.trouble.lock() {
             Some(trouble) => error!(Unavailable, "{trouble}"),
             None => error!(
@@ -136,13 +173,25 @@ impl Link {
         *seen = position.max(*seen);
     }
 
-    /// Saves this node's memory, unless it is just as it was last saved.
+    /// Saves this node's standing and memory, unless they are just as they were last saved.
     pub async fn save_memory(&self) -> Result<()> {
-        let mut saved = self.saved.lock().await;
-        if self.cluster.initialized() && *self.memory.lock() != *saved {
-            let memory = self.memory.lock().clone();
+        self.save_standing().await?;
+        let (standing, saved) = &mut *self.saved.lock().await;
+        let memory = Memory { generation: standing.generation, ..self.memory.lock().clone() };
+        if self.cluster.initialized() && memory != *saved {
             memory.clone().save(&self.platform).await?;
             *saved = memory;
+        }
+        Ok(())
+    }
+
+    pub async fn save_standing(&self) -> Result<()> {
+        let (saved, _) = &mut *self.saved.lock().await;
+        let (cluster, standing) = (self.cluster.get().copied(), self.standing());
+        if cluster.is_some() && standing != *saved {
+            let identity = Identity { node: self.me.id, cluster, standing: standing.clone() };
+            identity.save(&self.platform).await?;
+            *saved = standing;
         }
         Ok(())
     }
@@ -166,6 +215,7 @@ impl Link {
     }
 
     pub fn greeting(&self) -> Greeting {
+        let (standing, leader) = (self.standing(), self.leader());
         let memory = self.memory.lock();
         let mut contacts = memory.voters.clone();
         if contacts.len() < VOTERS {
@@ -179,24 +229,36 @@ impl Link {
             founder: self.founder.initialized(),
             registered: self.registered.initialized(),
             seated: *self.seated.borrow(),
-            leader: self.leader(),
+            leader,
             contacts,
             nodes: memory.addresses.len(),
             seen: memory.seen,
-            generation: memory.generation,
+            voters: memory.voters.len(),
+            standing,
         }
     }
 
     /// Takes in the cluster, the leader and the addresses that a greeting tells of.
     pub fn hear(&self, greeting: &Greeting) {
+        let is_held = greeting.standing.hold.is_some();
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
-                self.hear_generation(greeting.generation);
-                greeting.leader.iter().for_each(|leader| self.follow(leader.clone()));
+                self.hear_standing(greeting);
+                if self.is_colleague(greeting) {
+                    self.strangers.lock().remove(&greeting.from.addr);
+                    self.note_whereabouts(&greeting.from);
+                    greeting.leader.iter().for_each(|leader| self.follow(leader.clone()));
+                } else if greeting.standing.lineage != self.standing().lineage {
+                    return;
+                }
             }
-            (Some(_), Some(_)) => return,
-            (None, Some(theirs)) => drop(self.offered.set(theirs)),
-            (_, None) => {}
+            (Some(_), Some(_)) => {
+                return self.note_stranger(&greeting.from.addr, "the two were founded apart");
+            }
+            (None, Some(theirs)) if !is_held && self.offered.set(theirs).is_ok() => {
+                self.standing.send_replace(greeting.standing.clone());
+            }
+            _ => {}
         }
         self.reported_nodes.fetch_max(greeting.nodes, Relaxed);
         let mut memory = self.memory.lock();
@@ -208,23 +270,43 @@ impl Link {
         }
     }
 
-    /// Exchanges greetings with whoever is at an address.
+    /// Whether a greeting is from a node that takes part in the same catalog as this one.
+    fn is_colleague(&self, Greeting { cluster, standing, .. }: &Greeting) -> bool {
+        let own = self.standing.borrow();
+        let is_same = cluster.as_ref() == self.cluster.get() && own.lineage == standing.lineage;
+        is_same && own.hold.is_none() && standing.hold.is_none()
+    }
+
+    /// Exchanges greetings with whoever is at an address. A node that has a hold or another history
+    /// counts as silent.
     pub async fn greet(&self, addr: String) -> Option<Greeting> {
-        let hello = self.seal(None, &Request::Hello(self.greeting()));
-        let greeting: Greeting =
-            timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()?;
+        let is_new = |it: &Greeting| it.cluster.is_none() || !self.cluster.initialized();
+        self.greet_one(addr).await.filter(|it| is_new(it) || self.is_colleague(it))
+    }
+
+    async fn greet_one(&self, addr: String) -> Option<Greeting> {
+        let is_first_seed = self.config.seeds.first() == Some(&addr);
+        let greeting = self.say_hello(addr, self.greeting()).await?;
         // The first seed may be another address of this same node.
-        if greeting.from.id == self.me.id && self.config.seeds.first() == Some(&addr) {
+        if greeting.from.id == self.me.id && is_first_seed {
             self.founder.set(()).ok();
         }
         self.hear(&greeting);
         Some(greeting)
     }
 
+    async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
+        let hello = self.seal(None, &Request::Hello(greeting));
+        timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
+    }
+
     pub async fn greet_all(&self, addresses: BTreeSet<String>) -> Vec<Greeting> {
-        let greetings = stream::iter(addresses).map(|addr| self.greet(addr));
-        let greetings: Vec<_> = greetings.buffer_unordered(GREETINGS_AT_ONCE).collect().await;
-        greetings.into_iter().flatten().collect()
+        gather(addresses, |addr| self.greet(addr)).await
+    }
+
+    /// As [`greet_all`](Self::greet_all), but with every answer.
+    pub async fn greet_anyone(&self, addresses: BTreeSet<String>) -> Vec<Greeting> {
+        gather(addresses, |addr| self.greet_one(addr)).await
     }
 
     /// Calls one node, which answers only if it is the one meant. There is no deadline.
@@ -233,12 +315,41 @@ impl Link {
         to: &Peer,
         request: &Request,
     ) -> Result<T, Refusal> {
-        let cluster = self.cluster.wait().await;
-        self.exchange(
-            &to.addr,
-            self.seal(Some(Recipient { cluster: cluster.id, node: to.id }), request),
-        )
-        .await
+        let envelope = self.seal_for(to.id, request).await?;
+        match request {
+            Request::Voter(_) => self.exchange(&self.whereabouts(to), envelope).await,
+            // The other node may have another history, whose commits mean nothing here.
+            Request::Recovery(_) => Ok(decode(&self.call(&to.addr, envelope).await?.body?)?),
+            _ => self.exchange(&to.addr, envelope).await,
+        }
+    }
+
+    /// How a request names a node. Only an operator's calls pass between histories, or to and from
+    /// a node that has a hold.
+    fn recipient(&self, node: NodeId, request: &Request) -> Option<Recipient> {
+        let (cluster, own) = (self.cluster.get()?.id, self.standing.borrow());
+        let cluster = match request {
+            Request::Recovery(_) => cluster,
+            _ if own.hold.is_some() => return None,
+            _ => own.lineage.history_id(cluster),
+        };
+        Some(Recipient { cluster, node })
+    }
+
+    /// Whether a request that has arrived is meant for this node.
+    pub fn accepts(&self, from: &Peer, to: Option<Recipient>, request: &Request) -> bool {
+        let is_meant = to.is_some() && to == self.recipient(self.me.id, request);
+        if is_meant && !matches!(request, Request::Recovery(_)) {
+            self.note_whereabouts(from);
+        }
+        is_meant
+    }
+
+    async fn seal_for(&self, node: NodeId, request: &Request) -> Result<Bytes, Refusal> {
+        self.cluster.wait().await;
+        let to = self.recipient(node, request);
+        let to = to.ok_or_else(|| Refusal::retry("this node waits for a restore"))?;
+        Ok(self.seal(Some(to), request))
     }
 
     fn seal(&self, to: Option<Recipient>, request: &Request) -> Bytes {
@@ -250,9 +361,22 @@ impl Link {
         addr: &str,
         request: Bytes,
     ) -> Result<T, Refusal> {
-        let reply = self.platform.network.call(addr, Channel::Catalog, request).await;
-        let reply: Reply = reply.and_then(|reply| decode(&reply)).map_err(Refusal::retry)?;
+        let reply = self.call(addr, request).await?;
         self.note_commit(reply.seen);
         Ok(decode(&reply.body?)?)
     }
+
+    async fn call(&self, addr: &str, request: Bytes) -> Result<Reply, Refusal> {
+        let reply = self.platform.network.call(addr, Channel::Catalog, request).await;
+        reply.and_then(|reply| decode(&reply)).map_err(Refusal::retry)
+    }
+}
+
+/// The greetings of those of these addresses that answer.
+async fn gather<F: Future<Output = Option<Greeting>>>(
+    addresses: BTreeSet<String>,
+    greet: impl FnMut(String) -> F,
+) -> Vec<Greeting> {
+    let greetings = stream::iter(addresses).map(greet).buffer_unordered(GREETINGS_AT_ONCE);
+    greetings.filter_map(std::future::ready).collect().await
 }

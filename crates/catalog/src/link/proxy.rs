@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Link;
 use crate::{
     timeouts,
-    wire::{Greeting, Recipient, Refusal, Request},
+    wire::{Greeting, Refusal, Request},
 };
 
 impl Link {
@@ -38,8 +38,7 @@ impl Link {
         request: &Request,
     ) -> Result<T, Refusal> {
         let Some(via) = via else { return self.send(leader, request).await };
-        let to = Recipient { cluster: self.cluster.wait().await.id, node: leader.id };
-        let envelope = self.seal(Some(to), request);
+        let envelope = self.seal_for(leader.id, request).await?;
         self.exchange(via, self.seal(None, &Request::Proxy(envelope))).await
     }
 

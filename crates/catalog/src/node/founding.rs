@@ -1,9 +1,9 @@
 //! How a node with an empty disk joins a cluster, or founds one.
 //!
 //! An empty disk is not enough reason to found a cluster, because the node may belong to one and
-//! have lost its disk. The first seed founds a cluster only when it has found `founders` empty
-//! nodes, counting itself, and no node that it can reach knows of a cluster. At most two nodes lose
-//! their disks at a time, so such nodes never found a second cluster.
+//! have lost its disk. The first seed founds a cluster only when it has an operator's
+//! [`Permit`](crate::Permit), has found `founders` empty nodes, counting itself, and no node that it
+//! can reach knows of a cluster.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,8 @@ impl LocalNode {
     pub async fn join(&self) -> Result<()> {
         let link = &self.link;
         if link.cluster.initialized() {
+            link.spend_permit().await;
+            self.wait_while_held().await;
             return Ok(());
         }
         let (cluster, is_new) = tokio::select! {
@@ -42,6 +44,11 @@ impl LocalNode {
         self.link.join(cluster).await
     }
 
+    async fn check_permit(&self) -> Result<()> {
+        let Some(permit) = self.link.config.permit.clone() else { return Ok(()) };
+        self.link.platform.workers.io(move || permit.check()).await
+    }
+
     /// Greets others for as long as it takes. Returns only if this node is to found a cluster.
     async fn gather_founders(&self) {
         let link = &self.link;
@@ -60,15 +67,18 @@ impl LocalNode {
             let outranked =
                 greetings.iter().any(|other| other.founder && other.from.id < link.me.id);
             let unopposed = link.founder.initialized() && !outranked && !link.offered.initialized();
-            if unopposed && empty.len() >= needed {
-                return;
-            }
+            let trouble = if unopposed && empty.len() >= needed {
+                let Err(refusal) = self.check_permit().await else { return };
+                refusal
+            } else {
+                error!(
+                    Unavailable,
+                    "this node is waiting to reach a cluster through --join, or for {needed} new \
+                     nodes to found one"
+                )
+            };
             if pause == timeouts::JOIN_PAUSE_MAX {
-                link.report(error!(
-            Unavailable,
-            "this node is waiting to reach a cluster through --join, or for {needed} new nodes \
-             to found one"
-        ));
+                link.report(trouble);
             }
             sleep(pause).await;
             pause = (pause + timeouts::JOIN_PAUSE_STEP).min(timeouts::JOIN_PAUSE_MAX);

@@ -1,167 +1,156 @@
-//! Rebuilding the catalog, on an operator's command, when most of its voters are lost for good.
+//! Beginning a new history of the catalog, on an operator's command: a recovery, when most of its
+//! voters are lost for good, or a restore, when the nodes' folders have come from a backup.
 //!
 //! The node that gets the command works in three steps.
 //!
-//! 1. It inspects every node that it can reach, and refuses if the catalog may still be alive.
-//! 2. It fences those nodes: each durably records a new generation. From then on they give the old
-//!    catalog no vote, and the old catalog stops as soon as it hears from one of them.
+//! 1. It inspects every node that it can reach. A recovery is refused if the catalog may still be
+//!    alive, or if any of those nodes can reach a voter that seems to be lost.
+//! 2. It fences the nodes that take part: each durably records a new generation. From then on they
+//!    give the old catalog no vote. After a recovery, the old catalog stops as soon as it hears from
+//!    one of them. After a restore, the two ignore each other.
 //! 3. The node with the newest log saves its state as the first snapshot of the new generation, and
 //!    leads.
 //!
-//! No log is changed until the new generation has a leader, so an interrupted recovery can be run
-//! again.
+//! No log is changed until the new generation has a leader, so an interrupted run can be repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
-use halocline_core::{Error, NodeId, Peer, Result, ensure, error};
+use futures::future::try_join_all;
+use halocline_core::{Error, Peer, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::census::Census;
 use crate::{
     Recovery,
     codec::encode,
+    lineage::{Branch, Hold},
     node::LocalNode,
-    raft::{Position, generation_of, peer},
     timeouts,
     wire::{
         Report, Request,
-        recovery::{Assess, Fence, Finding, Inspect, Rebuild, RecoveryCall, RecoveryRequest},
+        recovery::{Assess, Fence, Finding, Probe, Rebuild, RecoveryCall, RecoveryRequest},
     },
 };
-
-const INSPECTIONS_AT_ONCE: usize = 256;
-
-/// What all the nodes that answered have said.
-struct Census {
-    findings: BTreeMap<NodeId, Finding>,
-    /// The newest position that any node knew to be committed, before the nodes described their
-    /// logs.
-    seen: Option<Position>,
-}
-
-impl Census {
-    fn newest(&self) -> Option<(&Peer, &Report)> {
-        let logs = self.findings.values().filter_map(|it| Some((&it.peer, it.log.as_ref()?)));
-        logs.filter(|(_, log)| log.last.is_some()).max_by_key(|(_, log)| log.last)
-    }
-
-    fn generation(&self) -> u64 {
-        self.findings.values().map(|finding| finding.generation).max().unwrap_or(0)
-    }
-
-    fn silent_voters(&self) -> Vec<String> {
-        let Some((_, Report { membership, .. })) = self.newest() else { return Vec::new() };
-        let voters =
-            membership.nodes().filter(|(id, _)| membership.voter_ids().any(|it| it == **id));
-        let silent = voters.map(peer).filter(|voter| !self.findings.contains_key(&voter.id));
-        BTreeSet::from_iter(silent.map(|voter| voter.addr)).into_iter().collect()
-    }
-
-    /// Whether the voters that answered can elect a leader by themselves.
-    fn has_quorum(&self, newest: &Report) -> bool {
-        let has_answered = |id: &&u64| self.findings.contains_key(&NodeId(**id));
-        let mut sets = newest.membership.get_joint_config().iter();
-        // They can never elect one if an earlier recovery has fenced them, or if all their logs
-        // lack an entry that was committed.
-        let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
-        !is_stuck && sets.all(|set| 2 * set.iter().filter(has_answered).count() > set.len())
-    }
-}
 
 impl LocalNode {
     /// Recovers the catalog, provided that `lost` names exactly the silent voters. If `lost` is
     /// `None`, it changes nothing and reports what it would do.
     pub async fn recover(&self, lost: Option<&[String]>) -> Result<Recovery> {
         let census = self.census_without_leader().await?;
-        let (source, newest) = census.newest().ok_or_else(|| {
-            error!(
-                NotFound,
-                "no node that answers has a copy of the catalog; start one of its voters"
-            )
-        })?;
-        ensure!(
-            !census.has_quorum(newest),
-            Conflict,
-            "most of the catalog's voters answer, so it needs no recovery; if it has not started \
-             within a minute, their logs say why"
-        );
+        let (source, newest) = newest(&census)?;
+        if census.has_quorum(newest) {
+            let why = "most of the catalog's voters answer, so it needs no recovery; if it has not \
+                       started within a minute, their logs say why";
+            return Err(needless(&census, why));
+        }
+        let silent = census.silent_voters();
+        self.check_silent(&silent, &census).await?;
         let survivors = BTreeSet::from_iter(census.findings.keys().copied());
         let missing = census.seen.zip(newest.last).filter(|(seen, last)| seen > last);
         let recovery = Recovery {
             source: source.addr.clone(),
             survivors: survivors.len(),
-            silent_voters: census.silent_voters(),
+            silent_voters: addresses(silent),
             known_missing: missing
                 .map_or(0, |(seen, last)| seen.index.saturating_sub(last.index).max(1)),
-            salvage: self.call_peer(source, Assess { survivors: survivors.clone() }).await?,
+            salvage: self.call_peer(source, Assess { survivors }).await?,
         };
         let Some(lost) = lost else { return Ok(recovery) };
         check_lost(lost, &recovery.silent_voters)?;
-
-        // Two recoveries that cannot hear each other have different sources. Adding the source's
-        // rank among the voters gives them different generations.
-        let rank = newest.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
-        let generation = census.generation() + 1 + rank as u64;
-        let peers = census.findings.values().map(|finding| &finding.peer);
-        try_join_all(peers.map(|peer| self.call_peer(peer, Fence { generation }))).await?;
-        self.call_peer(source, Rebuild { generation, survivors }).await?;
+        let is_restore = census.is_held(source.id);
+        self.begin_branch(census, is_restore).await?;
         Ok(recovery)
+    }
+
+    /// Begins a new history from the folders that have been put back, or from all of them if none
+    /// is known to have been. Returns the number of nodes that take part.
+    pub async fn restore(&self) -> Result<usize> {
+        self.check_joined()?;
+        let census = self.census(true).await;
+        let (_, newest) = newest(&census)?;
+        ensure!(
+            census.has_majority(newest, |_| true),
+            Conflict,
+            "most of the backup's voters are needed, and those at [{}] are not running on a folder \
+             that has been put back; if their backups are lost, see `halocline recover --help`",
+            addresses(census.silent_voters()).join(", ")
+        );
+        let nodes = census.findings.len();
+        self.begin_branch(census, true).await.map(|()| nodes)
+    }
+
+    async fn begin_branch(&self, mut census: Census, is_restore: bool) -> Result<()> {
+        let (source, log) = newest(&census)?;
+        // Two recoveries that cannot hear each other have different sources. Adding the source's
+        // rank among the voters gives them different generations, and so different job ids.
+        let rank = log.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
+        let generation = census.generation() + 1 + rank as u64;
+        let branch = Branch { id: self.link.platform.host.random(), is_restore };
+        let hold = is_restore.then_some(Hold::Awaits(branch.id));
+        let fence = || Fence { lineage: census.lineage.clone(), generation, hold };
+        let peers = BTreeSet::from_iter(census.findings.values().map(|it| it.peer.clone()));
+        try_join_all(peers.iter().map(|peer| self.call_peer(peer, fence()))).await?;
+
+        // A catalog that was running has gone on since the census.
+        census.findings = self.inspect(peers.clone()).await;
+        let is_whole = census.findings.len() == peers.len();
+        ensure!(is_whole, Unavailable, "a node fell silent during the recovery; run it again");
+        let (source, _) = newest(&census)?;
+        let (lineage, survivors) = (census.lineage.clone(), peers.iter().map(|it| it.id).collect());
+        self.call_peer(source, Rebuild { lineage, branch, generation, survivors }).await?;
+        // This node learns the new lineage from the source, and passes it on.
+        self.link.greet(source.addr.clone()).await;
+        self.link.greet_all(peers.into_iter().map(|peer| peer.addr).collect()).await;
+        Ok(())
+    }
+
+    fn check_joined(&self) -> Result<()> {
+        let has_joined = self.link.cluster.initialized();
+        ensure!(has_joined, Unavailable, "this node has yet to join a cluster");
+        Ok(())
+    }
+
+    /// Refuses if any node that answered can reach one of these voters. That voter is not lost, and
+    /// may have a newer log than any in the census.
+    async fn check_silent(&self, voters: &BTreeSet<Peer>, census: &Census) -> Result<()> {
+        let probe = async |node: &Peer| {
+            let answering = self.call_peer(node, Probe { voters: voters.clone() }).await?;
+            let Some(voter) = answering.first() else { return Ok(()) };
+            Err(error!(
+                Conflict,
+                "the voter at {} is not lost: it answers the node at {}; run the recovery through \
+                 that node, or stop the voter",
+                voter.addr,
+                node.addr
+            ))
+        };
+        try_join_all(census.findings.values().map(|finding| probe(&finding.peer))).await.map(drop)
     }
 
     /// Takes a census in which no node has a leader. Nodes go on believing in a leader for a few
     /// seconds after it is lost, so this retries for a while.
     async fn census_without_leader(&self) -> Result<Census> {
-        ensure!(
-            self.link.cluster.initialized(),
-            Unavailable,
-            "this node has yet to join a cluster"
-        );
+        self.check_joined()?;
         let started = Instant::now();
         loop {
-            let census = self.census().await;
+            let census = self.census(false).await;
             let Some(led) = census.findings.values().find(|finding| finding.has_leader) else {
                 return Ok(census);
             };
-            ensure!(
-                started.elapsed() < timeouts::REQUEST,
-                Conflict,
-                "the catalog is alive, so it needs no recovery: its leader answers the node at {}",
-                led.peer.addr
-            );
+            if started.elapsed() >= timeouts::REQUEST {
+                let why = format!(
+                    "the catalog is alive, so it needs no recovery: its leader answers the node \
+                     at {}",
+                    led.peer.addr
+                );
+                return Err(needless(&census, &why));
+            }
             sleep(timeouts::INSPECTION_PAUSE).await;
         }
     }
 
-    /// Asks every node that this one knows of, and those that they know of.
-    async fn census(&self) -> Census {
-        let link = &self.link;
-        let (mut asked, mut greetings) = (BTreeSet::new(), vec![link.greeting()]);
-        // Each greeting may tell of more addresses. A slow node gets a second chance.
-        for _ in 0..2 {
-            let answered = BTreeSet::from_iter(greetings.iter().map(|it| it.from.addr.clone()));
-            asked.retain(|addr| answered.contains(addr));
-            loop {
-                let next = &link.addresses() - &asked;
-                if next.is_empty() {
-                    break;
-                }
-                asked.extend(next.iter().cloned());
-                greetings.extend(link.greet_all(next).await);
-            }
-        }
-        greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
-        let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
-        let inspect = |peer: Peer| async move {
-            let finding = timeout(timeouts::INSPECTION, self.call_peer(&peer, Inspect {}));
-            Some((peer.id, finding.await.ok()?.ok()?))
-        };
-        let peers = BTreeSet::from_iter(greetings.into_iter().map(|greeting| greeting.from));
-        let findings = stream::iter(peers).map(inspect).buffer_unordered(INSPECTIONS_AT_ONCE);
-        Census { findings: findings.filter_map(std::future::ready).collect().await, seen }
-    }
-
-    async fn call_peer<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
+    pub(super) async fn call_peer<C: RecoveryCall>(&self, to: &Peer, call: C) -> Result<C::Reply> {
         let request = Request::Recovery(call.into());
         let answer = timeout(timeouts::RECOVERY_STEP, self.link.send(to, &request)).await;
         let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
@@ -174,24 +163,53 @@ impl LocalNode {
         let (link, seat) = (&self.link, &self.seat);
         Ok(match request {
             RecoveryRequest::Inspect(call) => {
-                let (peer, generation) = (link.me.clone(), link.generation());
+                let (peer, standing) = (link.me.clone(), link.standing());
                 let has_leader = self.steady_since().is_some();
-                reply(&call, Finding { peer, generation, has_leader, log: seat.report().await })
+                reply(&call, Finding { peer, standing, has_leader, log: seat.report().await })
+            }
+            RecoveryRequest::Probe(call) => {
+                let addresses = call.voters.iter().map(|voter| voter.addr.clone()).collect();
+                let greeters = link.greet_all(addresses).await.into_iter().map(|it| it.from);
+                // An emptied node at a voter's address has another id.
+                let is_voter = |node: &Peer| call.voters.iter().any(|voter| voter.id == node.id);
+                reply(&call, greeters.filter(is_voter).collect())
             }
             RecoveryRequest::Assess(call) => {
                 reply(&call, seat.taken().await.salvage(&call.survivors).await)
             }
             RecoveryRequest::Fence(call) => {
-                link.hear_generation(call.generation);
-                link.save_memory().await?;
+                link.fence(&call.lineage, call.generation, call.hold).await?;
                 reply(&call, ())
             }
             RecoveryRequest::Rebuild(call) => {
-                seat.rebuild(call.generation, &call.survivors).await?;
+                seat.rebuild(&call).await?;
                 reply(&call, ())
             }
         })
     }
+}
+
+fn newest(census: &Census) -> Result<(&Peer, &Report)> {
+    census.newest().ok_or_else(|| {
+        error!(NotFound, "no node that answers has a copy of the catalog; start one of its voters")
+    })
+}
+
+fn addresses(nodes: BTreeSet<Peer>) -> Vec<String> {
+    BTreeSet::from_iter(nodes.into_iter().map(|node| node.addr)).into_iter().collect()
+}
+
+/// Refuses to recover a catalog that works. That may be the work of an interrupted run, which
+/// printed no token.
+fn needless(census: &Census, why: &str) -> Error {
+    if census.generation() == 0 {
+        return error!(Conflict, "{why}");
+    }
+    error!(
+        Conflict,
+        "{why}. An earlier recovery has rebuilt it, and revoked every token; for a new one, run \
+         `halocline token create admin --admin --secrets DIR`"
+    )
 }
 
 /// Encodes the answer to a call. The compiler checks that it has the type that the caller expects.

@@ -14,8 +14,10 @@ use crate::{ReplicaState, Salvage, timeouts};
 
 /// Each generation takes its job ids, version numbers and stamps from a range of this size.
 const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
-/// What a restore skips of them: over five years of 5,000 jobs a day.
+/// What a restore by release 0.2.0 skipped of them.
 const NUMBERS_A_RESTORE: u64 = 10_000_000;
+/// A date before this, which is in 2001, comes from a clock that has not been set.
+const EARLIEST_DATE_MS: u64 = 1_000_000_000_000;
 const SKIPPED_SET_IDS: u32 = 1_000_000;
 /// The arrays that a [`Salvage`] names.
 const LISTED: usize = 100;
@@ -50,13 +52,50 @@ impl State {
         first: Digest,
         wall_ms: u64,
     ) {
+        let ranges = generation - self.recovered.generation;
+        let floor = (self.newest_number() / NUMBERS_A_GENERATION + ranges) * NUMBERS_A_GENERATION;
+        self.begin(generation, floor, survivors, first, wall_ms);
+    }
+
+    /// As [`recover`](Self::recover), for a state from a backup. The backup may have been restored
+    /// before, and nothing in it says so. Numbers therefore go on from the date in milliseconds,
+    /// which rises faster than they are used, or from a `random` distance if the date is too early.
+    pub fn restore_backup(
+        &mut self,
+        generation: u64,
+        survivors: &BTreeSet<NodeId>,
+        first: Digest,
+        wall_ms: u64,
+        random: u64,
+    ) {
+        let newest = self.newest_number();
+        let floor = if wall_ms > newest.max(EARLIEST_DATE_MS) {
+            wall_ms
+        } else {
+            newest + NUMBERS_A_GENERATION + random % EARLIEST_DATE_MS
+        };
+        self.begin(generation, floor, survivors, first, wall_ms);
+    }
+
+    /// The highest job id or version number so far.
+    fn newest_number(&self) -> u64 {
+        self.names.values().map(Name::last_number).fold(self.last_job, u64::max)
+    }
+
+    fn begin(
+        &mut self,
+        generation: u64,
+        floor: u64,
+        survivors: &BTreeSet<NodeId>,
+        first: Digest,
+        wall_ms: u64,
+    ) {
         // Their users may have been told that they had failed, or had been cancelled.
         for job in Vec::from_iter(self.running.keys().copied()) {
             let cause =
                 error!(Unavailable, "the catalog was recovered while the job ran; submit it again");
             self.fail(job, cause, wall_ms);
         }
-        let floor = generation * NUMBERS_A_GENERATION;
         let earlier = self.recovered.lost_jobs.take();
         let start = earlier.map_or(JobId(self.last_job + 1), |lost| lost.ids.start);
         self.skip_numbers(floor);
@@ -69,11 +108,11 @@ impl State {
         self.recheck_replicas(survivors, floor);
     }
 
-    /// Allows for whatever happened after the backup that the cluster was restored from: it skips
-    /// the numbers that may have been used, and revokes every token.
+    /// Replays the entry with which release 0.2.0 ended a restore: it skips some numbers, and
+    /// revokes every token.
     pub(super) fn restored(&mut self, attempt: u64, first: Digest) {
         if std::mem::replace(&mut self.recovered.restore_attempt, attempt) != attempt {
-            let newest = self.names.values().map(Name::last_number).fold(self.last_job, u64::max);
+            let newest = self.newest_number();
             self.skip_numbers((newest / NUMBERS_A_RESTORE + 1) * NUMBERS_A_RESTORE);
             self.access.revoke_all(first, 0);
         }
@@ -164,10 +203,20 @@ impl State {
     }
 
     pub fn salvage(&self, survivors: &BTreeSet<NodeId>, last_change_ms: Option<u64>) -> Salvage {
-        let is_kept = |set| self.sets[set].sources().any(|node| survivors.contains(&node));
-        let unkept =
-            self.list("").filter(|it| !self.versions[&it.cells].shards.values().all(is_kept));
-        let mut unkept: Vec<_> = unkept.map(|version| version.name.clone()).collect();
+        // A replica in any other state may lack some of the set's shards.
+        let is_kept =
+            |set| self.sets[set].with(ReplicaState::Settled).any(|node| survivors.contains(&node));
+        let is_unkept = |cells| !self.versions[cells].shards.values().all(is_kept);
+        let mut unkept = Vec::new();
+        for (name, record) in &self.names {
+            let entries = record.readable.iter().filter(|(_, entry)| is_unkept(&entry.cells));
+            unkept.extend(entries.map(|(number, entry)| match entry.superseded_ms {
+                None => name.clone(),
+                Some(_) => format!("{name}@{number}"),
+            }));
+        }
+        // Current versions come first.
+        unkept.sort_by_key(|name| name.contains('@'));
         let unkept_count = unkept.len() as u64;
         unkept.truncate(LISTED);
         Salvage {

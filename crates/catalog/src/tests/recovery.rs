@@ -1,5 +1,7 @@
 //! Rebuilding the catalog after the loss of three voters, and what becomes of them if they return.
 
+mod histories;
+
 use halocline_core::{Digest, ErrorKind::*, Result};
 use halocline_platform::sim::NetFaults;
 use tokio::time::{sleep, timeout};
@@ -141,6 +143,27 @@ async fn a_recovery_is_refused_while_the_catalog_may_be_alive() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_that_answers_any_node_cannot_be_named_as_lost() {
+    let mut rig = Rig::founded(9, 7).await;
+    let ranks = rig.by_rank().await;
+    let addresses: Vec<String> = ranks.iter().map(|&at| rig.machines[at].addr().into()).collect();
+    // Of the two voters that will survive, only the first has this version.
+    rig.isolate(&[ranks[4]]);
+    let version = rig.create("sst", &ranks[..3]).await;
+    sleep(seconds(1)).await;
+    rig.cut_power(ranks[..3].iter().copied());
+    rig.net.heal();
+
+    rig.net.partition(&[&addresses[6]], &[&addresses[3]]);
+    let refusal = rig.node(ranks[6]).recover(&addresses[..4]).await.unwrap_err();
+    let why = format!("the voter at {} is not lost", addresses[3]);
+    assert!(refusal.kind == Conflict && refusal.message.contains(&why), "{refusal}");
+
+    rig.node(ranks[5]).recover(&addresses[..3]).await.unwrap();
+    assert_eq!(rig.open(ranks[5], "sst").await, Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_voters_that_return_join_the_new_catalog_even_if_they_never_stopped() {
     for seed in 0..24 {
         let (mut split, kept_running) = (Split::new(seed, 8).await, seed % 2 == 0);
@@ -254,7 +277,8 @@ async fn a_node_deletes_nothing_until_it_has_listed_its_shards_and_then_keeps_wh
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_ends_every_token_and_reuses_no_number() {
+async fn a_restore_of_disks_that_were_rolled_back_unnoticed_ends_every_token_and_reuses_no_number()
+{
     let mut rig = Rig::founded(8, 5).await;
     rig.add_user("ann", false).await.unwrap();
     let backup = Vec::from_iter(rig.machines.iter().map(|machine| machine.drive().snapshot()));
@@ -268,6 +292,7 @@ async fn a_restore_ends_every_token_and_reuses_no_number() {
     rig.node(1).end_restore().await.unwrap();
     assert_eq!(rig.node(4).tokens().await, Ok(Vec::new()));
     assert!(rig.node(3).authenticate(Digest::of(b"ann")).await.is_err());
+    rig.healthy().await;
     let new = rig.create("sst", &[0, 1, 2]).await;
     assert!(new.number > lost.number && new.cells.job > lost.cells.job);
 }

@@ -6,7 +6,10 @@ use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Report;
-use crate::Salvage;
+use crate::{
+    Salvage,
+    lineage::{Branch, Hold, Lineage, Standing},
+};
 
 /// One of the requests of a recovery.
 pub(crate) trait RecoveryCall: Into<RecoveryRequest> {
@@ -40,11 +43,18 @@ calls! {
     Assess -> Salvage,
     Fence -> (),
     Rebuild -> (),
+    Probe -> Vec<Peer>,
 }
 
 /// Asks a node to describe itself and its log.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Inspect {}
+
+/// Asks a node which of these voters answer it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub voters: BTreeSet<Peer>,
+}
 
 /// Asks a voter what a recovery from its log would keep.
 #[derive(Serialize, Deserialize)]
@@ -55,12 +65,19 @@ pub(crate) struct Assess {
 /// Makes a node durably refuse every generation before this one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Fence {
+    /// The lineage that the node must have.
+    pub lineage: Lineage,
     pub generation: u64,
+    /// The hold that it is to have until the generation begins.
+    pub hold: Option<Hold>,
 }
 
 /// Makes a voter begin this generation from its own log.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Rebuild {
+    /// The lineage that the branch goes on from.
+    pub lineage: Lineage,
+    pub branch: Branch,
     pub generation: u64,
     pub survivors: BTreeSet<NodeId>,
 }
@@ -68,7 +85,7 @@ pub(crate) struct Rebuild {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Finding {
     pub peer: Peer,
-    pub generation: u64,
+    pub standing: Standing,
     /// Whether a leader has answered the node's heartbeats in the last few seconds.
     pub has_leader: bool,
     pub log: Option<Report>,

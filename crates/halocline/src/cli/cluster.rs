@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::{
     local,
+    node::Permit,
     output::{Output, counted},
 };
 
@@ -37,11 +38,21 @@ pub fn down(dir: &Path, out: Output) -> Result<()> {
 
 pub fn init(dir: &Path, out: Output) -> Result<()> {
     let secrets = Secrets::create(dir)?;
+    Permit::of(dir).grant()?;
     let (dir, token) = (dir.display().to_string(), secrets.admin_token());
     let text = format!(
         "Made the cluster's keys in {dir}. Copy that folder to every node, and keep it secret.\n\
+         For the next hour, it also lets nodes with empty folders found the cluster.\n\
          The administrator's token: {token}"
     );
     out.show(&json!({"dir": dir, "token": token}), text);
+    Ok(())
+}
+
+pub fn allow_founding(dir: &Path, out: Output) -> Result<()> {
+    Secrets::load(dir)?;
+    Permit::of(dir).grant()?;
+    let text = "For the next hour, nodes with these keys and empty folders may found one cluster.";
+    out.show(&json!({"dir": dir}), text);
     Ok(())
 }

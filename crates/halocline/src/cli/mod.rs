@@ -106,6 +106,9 @@ enum Command {
         /// The folder to make, to be copied to every machine
         #[arg(long)]
         dir: PathBuf,
+        /// Keep the keys that are there, and let empty nodes found one cluster with them in the next hour
+        #[arg(long)]
+        allow_founding: bool,
     },
     /// Run one node until it is stopped, or ask about, drain or remove one
     Node(nodes::Arguments),
@@ -223,7 +226,8 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Demo => demo::run(out).await,
         Command::Up { dir, asked } => cluster::up(&folder(dir)?, &asked, out).await,
         Command::Down { dir } => cluster::down(&folder(dir)?, out),
-        Command::Init { dir } => cluster::init(&dir, out),
+        Command::Init { dir, allow_founding: false } => cluster::init(&dir, out),
+        Command::Init { dir, .. } => cluster::allow_founding(&dir, out),
         Command::Node(arguments) => {
             arguments.command.expect("a node has its own runtime").run(&client()?, out).await
         }

@@ -23,7 +23,7 @@ pub struct Arguments {
     /// Rebuild it. Name every voter that does not answer, once you are sure that none is running
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', num_args = 0..)]
     lost: Option<Vec<String>>,
-    /// Instead, end a restore of every node's folder from a backup: revoke all tokens and URLs
+    /// Instead, start the catalog from folders that were put back from a backup
     #[arg(long, conflicts_with = "lost")]
     restored: bool,
 }

@@ -10,6 +10,7 @@ use std::{
     ops::Range,
     os::unix::fs::{DirBuilderExt, symlink},
     path::Path,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +51,23 @@ pub(super) fn counted_from(first: u16, nodes: Range<usize>) -> Result<Vec<u16>> 
         Ok(port)
     };
     nodes.map(port).collect()
+}
+
+/// Fails if a stopped node's address is taken. A process that has just exited may have it for a
+/// moment longer.
+pub(super) async fn check_free(address: &str, node: usize) -> Result<()> {
+    for _ in 0..20 {
+        if TcpListener::bind(address).is_ok() {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    TcpListener::bind(address).map(drop).with_context(|| {
+        format!(
+            "node {node} cannot listen on {address}; stop what is using it, which may be the \
+             cluster that this folder was copied from"
+        )
+    })
 }
 
 fn is_free(port: u16) -> bool {

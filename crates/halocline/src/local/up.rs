@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use halocline_catalog::Notice;
 use halocline_transport::Secrets;
 use tokio::process::Command;
 
@@ -17,7 +18,7 @@ use super::{
     process::Process,
     ready,
 };
-use crate::node::{Settings, cores};
+use crate::node::{Permit, Settings, cores, origin};
 
 /// Five nodes hold the catalog, so that it survives the loss of any two.
 const VOTERS: usize = 5;
@@ -48,7 +49,8 @@ pub struct Up {
 /// Starts the nodes in `dir` that are not running, each as a detached process of `binary`, and
 /// returns once they are members and the cluster takes jobs.
 ///
-/// If [`Up::only`] leaves most of the cluster stopped, it returns once that node listens.
+/// If [`Up::only`] leaves most of the cluster stopped, or most folders have been put back from a
+/// backup, it returns once the nodes listen.
 pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     if !dir.exists() {
         asked.node_count(0, &Remembered::default())?;
@@ -76,7 +78,16 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     starting.iter().for_each(|&index| running[index] = true);
 
     let addresses = addresses(&dir, &known, count, asked.port)?;
+    // What answered at a port that is taken would be another cluster's node.
+    for &index in &starting {
+        ports::check_free(&addresses[index], index).await?;
+    }
     remembered.write(&dir)?;
+    note_move(&dir, count)?;
+    // A lone node whose folder was erased has no cluster to join.
+    if !remembered.founded || count == 1 {
+        Permit::of(&secrets_dir(&dir)).grant()?;
+    }
     let launch = Launch { binary, dir: &dir, remembered: &remembered, addresses, running };
     let outcome = launch.run(known, token, &starting, asked.only.is_none()).await;
     if outcome.is_err() && !remembered.founded {
@@ -113,6 +124,18 @@ impl Up {
         );
         Ok(count)
     }
+}
+
+/// A cluster's whole folder holds every node, so a copy of it simply goes on from where it was.
+fn note_move(dir: &Path, count: usize) -> Result<()> {
+    if origin::is_copy(dir) {
+        for node in (0..count).map(|index| Process::new(dir, index).dir) {
+            if origin::is_copy(&node) {
+                origin::leave(&node, Notice::Moved)?;
+            }
+        }
+    }
+    origin::stamp(dir)
 }
 
 /// Has a local cluster's clients use another administrator's token from now on.
@@ -173,6 +196,9 @@ impl Launch<'_> {
     ) -> Result<Cluster> {
         let mut pids: Vec<u32> = known.iter().map(|node| node.pid).collect();
         pids.resize(self.addresses.len(), 0);
+        let is_put_back =
+            |&&index: &&usize| origin::is_put_back(&Process::new(self.dir, index).dir);
+        let put_back: Vec<usize> = starting.iter().filter(is_put_back).copied().collect();
         for &index in starting {
             pids[index] = Process::new(self.dir, index).start(self.command(index))?;
         }
@@ -191,10 +217,18 @@ impl Launch<'_> {
 
         let members =
             (0..cluster.nodes.len()).filter(|&it| !Process::new(self.dir, it).is_removed());
-        let stopped = members.clone().filter(|&index| !self.running[index]).count();
+        let stopped =
+            members.clone().filter(|it| !self.running[*it] || put_back.contains(it)).count();
         let has_majority = 2 * stopped < members.count().min(VOTERS);
         let goal = if has_majority { ready::Goal::TakesJobs } else { ready::Goal::Listens };
         ready::wait(self.dir, &cluster, starting, goal, allows_removed).await?;
+        if !has_majority && !put_back.is_empty() {
+            eprintln!(
+                "{} of the nodes' folders are copies. If they came from a backup, the cluster \
+                 waits for `halocline recover --restored`.",
+                put_back.len()
+            );
+        }
         Ok(cluster)
     }
 

@@ -3,6 +3,8 @@
 mod format;
 mod idle;
 mod log;
+pub(crate) mod origin;
+mod permit;
 mod settings;
 
 use std::{
@@ -24,6 +26,7 @@ use halocline_core::{Digest, ErrorKind, check_name, limits};
 use halocline_engine::Engine;
 use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
+pub(crate) use permit::Permit;
 pub use settings::Settings;
 pub(crate) use settings::duration;
 use tokio::{
@@ -107,6 +110,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
     format::check(&options.dir)?;
     keep_private(&options.dir);
+    origin::check(&options.dir)?;
     let socket = listen(&options.listen).await.with_context(|| {
         format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
     })?;
@@ -141,6 +145,7 @@ impl Options {
         let token = Digest::of(secrets.admin_token().as_bytes());
         let mut config = halocline_catalog::Config::new(advertise, seeds, token);
         let settings = &self.settings;
+        config.permit = Some(Arc::new(Permit::of(&self.secrets)));
         config.rack.clone_from(&self.rack);
         config.copies = settings.copy_count();
         let founders = if config.copies == 1 { 1 } else { config.founders };

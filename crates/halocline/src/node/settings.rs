@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[command(next_help_heading = "Node settings")]
 pub struct Settings {
     /// Memory for cells on each node, such as 2GiB [default: 512MiB, or 256MiB a thread]
-    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(long, value_name = "SIZE", value_parser = memory)]
     pub memory: Option<u64>,
     /// Threads that compute on each node [default: one a core; `up` shares the cores out]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
@@ -32,13 +32,13 @@ pub struct Settings {
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub founders: Option<u32>,
     /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = period)]
     pub retention: Option<Duration>,
     /// How long a node may be silent before its bricks are copied elsewhere [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = pause)]
     pub dead_after: Option<Duration>,
     /// How often each node reads and checks all that it keeps [default: 7days]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = pause)]
     pub scrub_interval: Option<Duration>,
     /// Requests a second that one user may put to one node. A change counts as ten [default: 10000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -91,10 +91,11 @@ impl Settings {
             value.map(|value| format!("--{name}={}", value.to_string()))
         }
         let time = |value: Option<Duration>| value.map(humantime::format_duration);
+        let bytes = |value: Option<u64>| value.map(|bytes| format!("{bytes}B"));
         let flags = [
-            flag("memory", self.memory),
+            flag("memory", bytes(self.memory)),
             flag("threads", self.threads),
-            flag("brick-bytes", self.brick_bytes),
+            flag("brick-bytes", bytes(self.brick_bytes)),
             flag("no-compress", self.no_compress),
             flag("copies", self.copies),
             flag("founders", self.founders),
@@ -110,7 +111,15 @@ impl Settings {
     }
 }
 
-fn size(text: &str) -> Result<u64, &'static str> {
+fn memory(text: &str) -> Result<u64, &'static str> {
+    size(text, 1 << 20)
+}
+
+/// A bare number is bytes. One below `least_bare` was probably meant in a larger unit.
+fn size(text: &str, least_bare: u32) -> Result<u64, &'static str> {
+    if text.trim().parse().is_ok_and(|bare: f64| bare > 0.0 && bare < least_bare.into()) {
+        return Err("give a size with its unit, such as 64KiB or 2GiB");
+    }
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes.filter(|&bytes| bytes > 0).ok_or("give a size above 0, such as 65536, 64KiB or 2GiB")
 }
@@ -127,8 +136,18 @@ fn absolute(text: &str) -> Result<PathBuf, String> {
 
 fn brick_size(text: &str) -> Result<u64, String> {
     let most = limits::BRICK_BYTES;
-    let bytes = Some(size(text)?).filter(|&bytes| bytes <= most);
+    let bytes = Some(size(text, 1 << 10)?).filter(|&bytes| bytes <= most);
     bytes.ok_or_else(|| format!("a brick has at most {}", ByteSize(most)))
+}
+
+/// A time with its unit. A bare number could be meant as days, and taken as seconds would end
+/// versions early.
+fn period(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).or(Err("give a time with its unit, such as 30s, 5m, 24h or 3d"))
+}
+
+fn pause(text: &str) -> Result<Duration, &'static str> {
+    Some(period(text)?).filter(|pause| !pause.is_zero()).ok_or("give a time above 0, such as 5m")
 }
 
 /// A bare number is seconds.
@@ -160,9 +179,18 @@ mod tests {
     }
 
     #[test]
+    fn a_number_that_lacks_its_unit_is_refused() {
+        let slips = "--retention=3 --dead-after=5 --scrub-interval=7 --scrub-interval=0 \
+                     --memory=8 --memory=512 --brick-bytes=64";
+        for slip in slips.split_whitespace() {
+            assert!(Flags::try_parse_from(["node", slip]).is_err(), "{slip}");
+        }
+    }
+
+    #[test]
     fn settings_survive_being_passed_on() {
         let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
-                     --founders 1 --retention 0 --dead-after 1.5 --scrub-interval 2h";
+                     --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h";
         let settings = parse(typed.split_whitespace());
         assert_eq!(settings.memory, Some(1 << 30));
         assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));

@@ -147,7 +147,7 @@ async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_vote
 }
 
 #[tokio::test]
-async fn the_last_step_of_a_restore_revokes_what_was_revoked_after_the_backup() {
+async fn a_restore_never_accepts_what_was_revoked_after_the_backup() {
     let mut lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
     let kept = lab.put("sea", sea(1)).await;
     let ann = lab.client.for_token(&lab.client.create_token("ann").await.unwrap().token).unwrap();
@@ -163,7 +163,7 @@ async fn the_last_step_of_a_restore_revokes_what_was_revoked_after_the_backup() 
     lab.command("down").await.unwrap();
     tar("-cf");
     lab.up("").await;
-    let lost = lab.put("sea", sea(2)).await;
+    let mut lost = lab.put("sea", sea(2)).await;
     lab.command("token revoke --user ann").await.unwrap();
     let all = UrlFilter { name: Some("sea".into()), ..UrlFilter::default() };
     lab.client.revoke_urls(&all).await.unwrap();
@@ -177,7 +177,7 @@ async fn the_last_step_of_a_restore_revokes_what_was_revoked_after_the_backup() 
         }
         tar("-xf");
         lab.up("").await;
-        assert!(ann.status().await.is_ok() && lab.zarr_status(0, &url.path).await == 200);
+        assert_eq!(lab.zarr_status(0, &url.path).await, 503);
 
         let before = lab.client.clone();
         lab.command("recover --restored").await.unwrap();
@@ -189,5 +189,6 @@ async fn the_last_step_of_a_restore_revokes_what_was_revoked_after_the_backup() 
         lab.check_copies(&kept).await;
         let new = lab.put("sea", sea(3)).await;
         assert!(new.info.version > lost.info.version && new.job.id > lost.job.id);
+        lost = new;
     }
 }

@@ -19,11 +19,14 @@ pub(super) struct Locked {
     pub root: PathBuf,
     /// The folder itself, which holds the lock.
     handle: fs::File,
+    /// Its device and number.
+    inode: (u64, u64),
 }
 
 struct Folder {
     root: PathBuf,
     handle: fs::File,
+    inode: (u64, u64),
     workers: Arc<Threads>,
 }
 
@@ -49,11 +52,13 @@ impl Locked {
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
-        Ok(Self { handle: fs::File::open(&root)?, root })
+        let handle = fs::File::open(&root)?;
+        let locked = handle.metadata()?;
+        Ok(Self { handle, root, inode: (locked.dev(), locked.ino()) })
     }
 
     pub fn disk(self, workers: Arc<Threads>) -> impl Disk {
-        Folder { root: self.root, handle: self.handle, workers }
+        Folder { root: self.root, handle: self.handle, inode: self.inode, workers }
     }
 }
 
@@ -82,9 +87,22 @@ fn stat_of(metadata: fs::Metadata) -> io::Result<Stat> {
     Ok(Stat { id: metadata.ino(), size: metadata.len(), modified_ms: modified.as_millis() as u64 })
 }
 
+impl Folder {
+    /// A file's whole path. It fails once another folder has taken the locked one's place, as when
+    /// a disk is mounted over it, since the files there are another node's.
+    fn path(&self, path: &str) -> io::Result<PathBuf> {
+        let found = fs::metadata(&self.root)?;
+        if (found.dev(), found.ino()) != self.inode {
+            let cause = "another folder has taken the data folder's place; start the node again";
+            return Err(io::Error::other(cause));
+        }
+        Ok(self.root.join(path))
+    }
+}
+
 impl Disk for Folder {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let (path, writes) = (self.root.join(path), access.writes());
+        let (path, writes) = (self.path(path)?, access.writes());
         let open = || OpenOptions::new().read(true).write(writes).create(writes).open(&path);
         Ok(match access {
             Access::Read => Arc::new(Cached { file: open()?, path, workers: self.workers.clone() }),
@@ -97,14 +115,14 @@ impl Disk for Folder {
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        match fs::create_dir(self.root.join(path)) {
+        match fs::create_dir(self.path(path)?) {
             Err(cause) if cause.kind() == ErrorKind::AlreadyExists => Ok(()),
             outcome => outcome,
         }
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(self.root.join(path))?
+        let mut names = fs::read_dir(self.path(path)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort_unstable();
@@ -112,27 +130,27 @@ impl Disk for Folder {
     }
 
     fn stat(&self, path: &str) -> io::Result<Stat> {
-        stat_of(fs::metadata(self.root.join(path))?)
+        stat_of(fs::metadata(self.path(path)?)?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.path(from)?, self.path(to)?)
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::hard_link(self.root.join(from), self.root.join(to))
+        fs::hard_link(self.path(from)?, self.path(to)?)
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.path(path)?)
     }
 
     fn remove_dir(&self, path: &str) -> io::Result<()> {
-        fs::remove_dir_all(self.root.join(path))
+        fs::remove_dir_all(self.path(path)?)
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        fs::File::open(self.path(path)?)?.sync_all()
     }
 
     fn device(&self) -> io::Result<u64> {

@@ -1,0 +1,83 @@
+//! Which history of the catalog a node belongs to.
+//!
+//! A recovery or a restore drops the end of one history and begins another. Each is a [`Branch`],
+//! and a node's [`Lineage`] lists those that led to its catalog. Nodes work together only while
+//! their lineages are equal, so no history can displace another by having a newer log.
+
+use halocline_core::Digest;
+use serde::{Deserialize, Serialize};
+
+/// One recovery or restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    /// A random number, which no other branch has.
+    pub id: u64,
+    /// A restore takes along only the nodes that were put back, since the cluster that was backed
+    /// up may still be in use. A recovery takes every node that it meets.
+    pub is_restore: bool,
+}
+
+/// The branches since the cluster was founded, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage(Vec<Branch>);
+
+impl Lineage {
+    pub fn then(&self, branch: Branch) -> Self {
+        Self([self.0.as_slice(), &[branch]].concat())
+    }
+
+    /// The branches that this lineage does not share with the other.
+    pub fn beyond(&self, other: &Self) -> &[Branch] {
+        let shared = self.0.iter().zip(&other.0).take_while(|(own, its)| own == its).count();
+        &self.0[shared..]
+    }
+
+    /// Whether this is the other lineage, or goes on from it.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.0.starts_with(&other.0)
+    }
+
+    /// Whether a restore lies between the two.
+    pub fn is_parted_by_restore_from(&self, other: &Self) -> bool {
+        self.beyond(other).iter().chain(other.beyond(self)).any(|branch| branch.is_restore)
+    }
+
+    /// The number by which messages name this history of a cluster.
+    pub fn history_id(&self, cluster: u64) -> u64 {
+        self.0.iter().fold(cluster, |id, it| Digest::of_value(&(id, it.id)).number() as u64)
+    }
+}
+
+/// Why a node stays out of its catalog. It keeps its files as they are, and deletes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Hold {
+    /// Its folder is a copy. If the cluster has a leader without it, it is one old disk, and joins.
+    /// Otherwise the folders may have been put back from a backup.
+    Copied,
+    /// An operator has said that its folder is part of a restore.
+    Restored,
+    /// A restore or a recovery has fenced it, and is about to begin the branch with this id.
+    Awaits(u64),
+}
+
+/// Where a node stands. It is on the node's disk before the node acts on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub lineage: Lineage,
+    /// See [`Link::generation`](crate::link::Link::generation).
+    pub generation: u64,
+    pub hold: Option<Hold>,
+}
+
+impl Standing {
+    /// Whether a node that stands here goes over to a later lineage as soon as it hears of it.
+    pub fn goes_over_to(&self, other: &Lineage) -> bool {
+        let later = other.beyond(&self.lineage);
+        let is_invited = match self.hold {
+            None => !other.is_parted_by_restore_from(&self.lineage),
+            Some(Hold::Awaits(id)) => later.iter().any(|branch| branch.id == id),
+            Some(Hold::Copied | Hold::Restored) => false,
+        };
+        is_invited && !later.is_empty() && other.descends_from(&self.lineage)
+    }
+}

@@ -1,0 +1,118 @@
+//! Finding out which nodes are there, and what their logs hold, for a recovery or a restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use halocline_core::{NodeId, Peer};
+use tokio::time::timeout;
+
+use crate::{
+    lineage::{Hold, Lineage},
+    node::LocalNode,
+    raft::{Position, generation_of, peer},
+    timeouts,
+    wire::{
+        Greeting, Report,
+        recovery::{Finding, Inspect},
+    },
+};
+
+const INSPECTIONS_AT_ONCE: usize = 256;
+
+/// What the nodes that would take part have said.
+pub(super) struct Census {
+    /// The lineage that they all have.
+    pub lineage: Lineage,
+    pub findings: BTreeMap<NodeId, Finding>,
+    /// The newest position that any of them knew to be committed, before they described their logs.
+    pub seen: Option<Position>,
+}
+
+impl Census {
+    pub fn newest(&self) -> Option<(&Peer, &Report)> {
+        let logs = self.findings.values().filter_map(|it| Some((&it.peer, it.log.as_ref()?)));
+        logs.filter(|(_, log)| log.last.is_some()).max_by_key(|(_, log)| log.last)
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.findings.values().map(|finding| finding.standing.generation).max().unwrap_or(0)
+    }
+
+    pub fn is_held(&self, node: NodeId) -> bool {
+        self.findings.get(&node).is_some_and(|finding| finding.standing.hold.is_some())
+    }
+
+    pub fn silent_voters(&self) -> BTreeSet<Peer> {
+        let Some((_, Report { membership, .. })) = self.newest() else { return BTreeSet::new() };
+        let voters =
+            membership.nodes().filter(|(id, _)| membership.voter_ids().any(|it| it == **id));
+        voters.map(peer).filter(|voter| !self.findings.contains_key(&voter.id)).collect()
+    }
+
+    /// Whether most of the voters that a log names have answered, and pass a test.
+    pub fn has_majority(&self, log: &Report, counts: impl Fn(NodeId) -> bool) -> bool {
+        let counts = |id: &&u64| self.findings.contains_key(&NodeId(**id)) && counts(NodeId(**id));
+        let mut sets = log.membership.get_joint_config().iter();
+        sets.all(|set| 2 * set.iter().filter(counts).count() > set.len())
+    }
+
+    /// Whether the voters that answered can elect a leader by themselves.
+    pub fn has_quorum(&self, newest: &Report) -> bool {
+        // They can never elect one if an earlier recovery has fenced them, or if all their logs
+        // lack an entry that was committed.
+        let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
+        !is_stuck && self.has_majority(newest, |voter| !self.is_held(voter))
+    }
+}
+
+impl LocalNode {
+    /// Asks every node that this one knows of, and those that they know of. If some folders have
+    /// been put back, only those take part, since the others hold what is to be undone.
+    pub(super) async fn census(&self, is_restore: bool) -> Census {
+        let mut greetings = self.greet_whole_cluster().await;
+        let is_put_back =
+            |it: &Greeting| it.standing.hold.is_some_and(|hold| is_restore || hold != Hold::Copied);
+        if greetings.iter().any(is_put_back) {
+            greetings.retain(|greeting| greeting.standing.hold.is_some());
+        }
+        let lineage = greetings[0].standing.lineage.clone();
+        greetings.retain(|greeting| greeting.standing.lineage == lineage);
+        let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
+        let peers = greetings.into_iter().map(|greeting| greeting.from).collect();
+        Census { lineage, findings: self.inspect(peers).await, seen }
+    }
+
+    /// The greetings of this cluster's nodes, whatever their standing. This node's is the first.
+    async fn greet_whole_cluster(&self) -> Vec<Greeting> {
+        let link = &self.link;
+        let mut greetings = Vec::<Greeting>::new();
+        // Each greeting may tell of more addresses. A slow node gets a second chance, and so does
+        // one that was greeted before this node had heard of a later lineage.
+        for _ in 0..2 {
+            let lineage = link.standing().lineage;
+            greetings.retain(|it| it.standing.lineage == lineage);
+            let mut asked = BTreeSet::from_iter(greetings.iter().map(|it| it.from.addr.clone()));
+            loop {
+                let next = &link.addresses() - &asked;
+                if next.is_empty() {
+                    break;
+                }
+                asked.extend(next.iter().cloned());
+                greetings.extend(link.greet_anyone(next).await);
+            }
+        }
+        greetings.retain(|greeting| greeting.cluster.as_ref() == link.cluster.get());
+        greetings.insert(0, link.greeting());
+        greetings
+    }
+
+    /// The findings of those of these nodes that answer.
+    pub(super) async fn inspect(&self, peers: BTreeSet<Peer>) -> BTreeMap<NodeId, Finding> {
+        let inspect = |peer: Peer| async move {
+            let finding = timeout(timeouts::INSPECTION, self.call_peer(&peer, Inspect {}));
+            Some((peer.id, finding.await.ok()?.ok()?))
+        };
+        let findings = stream::iter(peers).map(inspect).buffer_unordered(INSPECTIONS_AT_ONCE);
+        findings.filter_map(std::future::ready).collect().await
+    }
+}

@@ -1,0 +1,83 @@
+//! Noticing that a folder is a copy, as one that was put back from a backup is.
+//!
+//! The folder has a file that holds the time at which that very file was made, which no copy can
+//! keep. A disk's snapshot does keep it, so there the operator must leave a [`Notice`].
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result, ensure};
+use halocline_catalog::Notice;
+
+const FILE: &str = "origin";
+
+/// Tells the catalog if this node's folder is a copy. The caller has locked it.
+pub(super) fn check(dir: &Path) -> Result<()> {
+    if !is_copy(dir) {
+        // A new stamp differs from any backup's, so a restore that skips equal files replaces it
+        // too. If the disk is full, the old one will do.
+        stamp(dir).ok();
+        return Ok(());
+    }
+    for name in ["catalog/log", "catalog/snapshot"] {
+        ensure!(
+            has_copied_date(&dir.join(FILE)) != Some(true)
+                || has_copied_date(&dir.join(name)) != Some(false),
+            "a backup has been unpacked over {}, and {name} is not from it; remove the folder, \
+             and put the backup in its place",
+            dir.display()
+        );
+    }
+    leave(dir, Notice::Copied)?;
+    stamp(dir)
+}
+
+/// Whether a folder has been copied since it was last stamped.
+pub(crate) fn is_copy(dir: &Path) -> bool {
+    let path = dir.join(FILE);
+    let found = fs::read(&path).ok().zip(fs::metadata(&path).ok());
+    found.is_some_and(|(text, file)| text != birth(&file).as_bytes())
+}
+
+/// Whether the node in this folder will wait for a leader or an operator before it takes part.
+pub(crate) fn is_put_back(dir: &Path) -> bool {
+    let has = |notice: Notice| dir.join(notice.file()).exists();
+    has(Notice::Restored) || !has(Notice::Moved) && (has(Notice::Copied) || is_copy(dir))
+}
+
+pub(crate) fn leave(dir: &Path, notice: Notice) -> Result<()> {
+    let path = dir.join(notice.file());
+    let written = File::create(&path).and_then(|_| File::open(dir)?.sync_all());
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes a folder count as the original.
+pub(crate) fn stamp(dir: &Path) -> Result<()> {
+    let write = || -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        let birth = birth(&file.as_file().metadata()?);
+        file.write_all(birth.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(dir.join(FILE))?;
+        File::open(dir)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", dir.join(FILE).display()))
+}
+
+/// When a file was made, or its number on a file system that does not record that.
+fn birth(file: &Metadata) -> String {
+    let made = file.created().ok().and_then(|made| made.duration_since(UNIX_EPOCH).ok());
+    let nanoseconds = made.map(|made| made.as_nanos()).filter(|&made| made > 0);
+    format!("{}\n", nanoseconds.unwrap_or(file.ino().into()))
+}
+
+/// Whether a file was last changed before it was made, as one that `tar` has unpacked seems to be.
+fn has_copied_date(path: &Path) -> Option<bool> {
+    let file = fs::metadata(path).ok()?;
+    Some(file.modified().ok()? < file.created().ok()?)
+}

@@ -1,0 +1,120 @@
+"""Nodes that are started by hand found one cluster, and keep to their own folders."""
+
+import json
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import halocline
+from conftest import Cluster
+
+
+class Machine:
+    """A cluster of one node with one copy, run as on a real machine."""
+
+    def __init__(self, folder: Path) -> None:
+        self.tool = Cluster(folder)
+        self.data, self.keys, self.log = folder / "data", folder / "keys", folder / "log"
+        made = self.run("init", "--dir", self.keys, "--json")
+        self.token = json.loads(made.stdout)["token"]
+        with socket.create_server(("127.0.0.1", 0)) as spare:
+            self.address = f"127.0.0.1:{spare.getsockname()[1]}"
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def run(self, *words: object) -> subprocess.CompletedProcess[str]:
+        return self.tool.run(*words)
+
+    def start(self) -> None:
+        words = ["node", "--dir", self.data, "--secrets", self.keys, "--listen", self.address]
+        words += ["--copies", "1", "--threads", "1"]
+        with self.log.open("w") as log:
+            binary = self.run("--version").args[0]
+            self.process = subprocess.Popen([binary, *map(str, words)], stderr=log)
+
+    def stop(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def until_it_says(self, *texts: str) -> str:
+        """The first of these texts to appear in its log."""
+        wait(lambda: any(text in self.log.read_text() for text in texts))
+        return next(text for text in texts if text in self.log.read_text())
+
+    def client(self) -> halocline.Client:
+        self.until_it_says("registered")
+        return halocline.connect(f"http://{self.address}", token=self.token)
+
+
+def wait(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 180
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+@pytest.fixture
+def machine(tmp_path: Path) -> Iterator[Machine]:
+    machine = Machine(tmp_path)
+    try:
+        machine.start()
+        machine.client().put("sst", np.arange(8.0))
+        yield machine
+    finally:
+        machine.stop()
+
+
+def test_an_empty_folder_founds_a_second_cluster_only_with_leave(machine: Machine) -> None:
+    machine.stop()
+    shutil.rmtree(machine.data)
+    machine.start()
+    assert machine.until_it_says("--allow-founding", "registered") == "--allow-founding"
+    machine.run("init", "--allow-founding", "--dir", machine.keys)
+    assert list(machine.client()) == []
+
+
+def test_a_node_leaves_alone_a_folder_that_takes_the_place_of_its_own(machine: Machine) -> None:
+    client = machine.client()
+    other = shutil.copytree(machine.data, machine.data.with_name("other"))
+    shards = sorted(path.relative_to(other) for path in other.glob("shards/*/*"))
+    machine.data.rename(machine.data.with_name("hidden"))
+    other.rename(machine.data)
+    client.delete("sst", purge=True)
+    said = "another folder has taken"
+    wait(lambda: said in machine.log.read_text() or not any(machine.data.glob("shards/*/*")))
+    assert shards and all((machine.data / path).exists() for path in shards)
+
+
+def test_a_backup_that_is_unpacked_over_later_files_is_refused(machine: Machine) -> None:
+    machine.stop()
+    backup = machine.data.with_suffix(".tar")
+    tar = ["tar", "-C", machine.data, "--mtime=2020-01-01", "--exclude=log"]
+    subprocess.run([*tar, "-cf", backup, "."], check=True)
+    subprocess.run(["tar", "-C", machine.data, "-xf", backup], check=True)
+    machine.start()
+    assert machine.until_it_says("unpacked over", "registered", "is a copy") == "unpacked over"
+
+
+def test_a_copy_of_a_local_cluster_starts_only_while_the_original_is_stopped(
+    tmp_path: Path,
+) -> None:
+    original, copy = Cluster(tmp_path / "original"), Cluster(tmp_path / "copy")
+    try:
+        original.run("up", "--nodes", 1, "--copies", 1)
+        halocline.connect(original.dir).put("sst", np.arange(8.0))
+        original.run("down")
+        shutil.copytree(original.dir, copy.dir)
+        original.run("up")
+        assert "copied from" in copy.run("up", check=False).stderr
+        original.run("down")
+        copy.run("up")
+        assert list(halocline.connect(copy.dir)) == ["sst"]
+    finally:
+        original.run("down", check=False)
+        copy.run("down", check=False)
