@@ -26,7 +26,8 @@ impl Service {
                 let mut changes = handovers(state, &liveness);
                 if tick % timeouts::SLOW_ROUND_TICKS == 0 {
                     changes.extend(repairs::retirements(&metadata, &liveness, config.dead_after));
-                    changes.extend(tidying(state, self.clock_ms(), config));
+                    let kept = state.retention(self.time_as_leader() < config.dead_after);
+                    changes.extend(tidying(state, self.clock_ms(), kept, config));
                 }
                 changes
             };
@@ -70,10 +71,9 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
     orphans.into_iter().filter_map(hand_on).collect()
 }
 
-fn tidying(state: &State, clock_ms: u64, config: &Config) -> Option<Change> {
+fn tidying(state: &State, clock_ms: u64, kept: Duration, config: &Config) -> Option<Change> {
     let millis = |period: Duration| u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
-    let retention =
-        Retention { version_ms: millis(config.retention), work_ms: millis(config.work_retention) };
+    let retention = Retention { version_ms: millis(kept), work_ms: millis(config.work_retention) };
     let due_ms = state.next_deadline_ms(retention)?.min(state.clock_ms() + timeouts::CLOCK_STEP_MS);
     (clock_ms >= due_ms).then_some(Change::Tidy(retention))
 }

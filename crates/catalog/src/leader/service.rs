@@ -8,7 +8,10 @@ use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{dates::Dates, liveness::Liveness};
+use super::{
+    dates::{Clock, Dates},
+    liveness::Liveness,
+};
 use crate::{
     Outcome,
     codec::encode,
@@ -30,8 +33,8 @@ pub(super) struct Service {
     pub leased: Mutex<Instant>,
     /// When this term began.
     began: Instant,
-    /// The catalog's clock at that time.
-    first_clock_ms: u64,
+    /// This lock is taken last of all.
+    pub clock: Mutex<Clock>,
 }
 
 impl Service {
@@ -50,13 +53,13 @@ impl Service {
             dates: Mutex::default(),
             leased: Mutex::new(began),
             began,
-            first_clock_ms,
+            clock: Clock::new(first_clock_ms).into(),
         }
     }
 
     /// See [`Command::clock_ms`].
     pub fn clock_ms(&self) -> u64 {
-        self.first_clock_ms + self.time_as_leader().as_millis() as u64
+        self.clock.lock().now_ms()
     }
 
     pub fn time_as_leader(&self) -> Duration {
@@ -144,7 +147,8 @@ impl Service {
 
     pub fn is_established(&self, metadata: &Metadata) -> bool {
         let sets = metadata.membership.get_joint_config();
-        sets.iter().all(|voters| voters.len() >= self.link.config.least_voters())
+        let least = metadata.state.least_voters(self.link.config.least_voters());
+        sets.iter().all(|voters| voters.len() >= least)
     }
 
     /// Whether nodes may read and repair. A recovered catalog allows that however few voters it

@@ -74,6 +74,9 @@ pub struct NodeInfo {
     pub rack: Option<String>,
     /// The version of Halocline that it runs.
     pub release: String,
+    /// Its [`Config::retention`](crate::Config::retention), unless its release did not say.
+    #[serde(default)]
+    pub retention: Option<Duration>,
 }
 
 /// The repair and moving that is left.

@@ -159,7 +159,8 @@ impl LocalNode {
         let attempt = link.platform.host.random();
         loop {
             let (peer, copies) = (link.me.clone(), link.config.copies);
-            let info = NodeInfo { rack: link.config.rack.clone(), release: RELEASE.into() };
+            let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
+            let info = NodeInfo { rack, release: RELEASE.into(), retention };
             match link.write(change::Register { peer, attempt, copies, info }).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,

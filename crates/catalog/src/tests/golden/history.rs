@@ -59,7 +59,8 @@ impl History {
     }
 
     fn register(&mut self, id: u64) {
-        let info = NodeInfo { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
+        let (rack, retention) = (Some(format!("rack {id}")), Some(<_>::default()));
+        let info = NodeInfo { rack, release: "0.1.0".into(), retention };
         self.run(change::Register { peer: peer(id), attempt: id, copies: 3, info });
     }
 
