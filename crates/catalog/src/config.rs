@@ -42,7 +42,8 @@ impl Notice {
     }
 }
 
-/// A node's settings. The cluster uses the three periods of whichever node leads.
+/// A node's settings. The cluster uses the longest `retention` of any member, and the other
+/// periods of whichever node leads.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The `host:port` at which others reach this node.

@@ -7,8 +7,11 @@
 //! Either way, the end is written to the log before any caller is told of it. No later leader can
 //! then take it back, whatever its clocks say.
 
+mod clock;
+
 use std::collections::BTreeMap;
 
+pub(super) use clock::Clock;
 use halocline_core::NodeId;
 
 use super::service::Service;
@@ -33,8 +36,10 @@ struct Date {
 impl Service {
     pub fn hear_date(&self, node: NodeId, date_ms: u64) {
         let (metadata, mut dates) = (self.voter.metadata(), self.dates.lock());
+        let voters = Vec::from_iter(metadata.membership.voter_ids().map(NodeId));
+        self.clock.lock().hear(node, date_ms, &voters);
         dates.0.insert(node, date_ms.saturating_sub(self.clock_ms()));
-        dates.0.retain(|node, _| metadata.membership.voter_ids().any(|voter| voter == node.0));
+        dates.0.retain(|node, _| voters.contains(node));
     }
 
     fn date(&self) -> Result<Option<Date>, Refusal> {

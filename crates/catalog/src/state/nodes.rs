@@ -1,6 +1,9 @@
 //! Registering and retiring nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -158,6 +161,15 @@ impl State {
     /// A node's incarnation, unless it is retired or unknown.
     pub fn incarnation(&self, id: NodeId) -> Option<u64> {
         self.nodes.get(&id).filter(|node| !node.retired).map(|node| node.incarnation)
+    }
+
+    /// How long versions are kept: the longest that any member asks for, so that no one node's
+    /// setting ends them early. A member that has not registered since an upgrade has not said, and
+    /// nothing ends while it is still `awaited`.
+    pub fn retention(&self, awaited: bool) -> Duration {
+        let asked = self.active_nodes().map(|(_, node)| node.info.retention);
+        let asked = asked.filter_map(|it| it.or(awaited.then_some(Duration::MAX)));
+        asked.max().unwrap_or(Duration::MAX)
     }
 
     pub fn node_info(&self, id: NodeId) -> &NodeInfo {

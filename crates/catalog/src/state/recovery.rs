@@ -10,7 +10,7 @@ use halocline_core::{Digest, JobId, NodeId, ShardId, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Name};
-use crate::{ReplicaState, Salvage, timeouts};
+use crate::{ReplicaState, Salvage, config::VOTERS, timeouts};
 
 /// Each generation takes its job ids, version numbers and stamps from a range of this size.
 const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
@@ -34,6 +34,8 @@ pub(super) struct Recovered {
     pub lost_jobs: Option<LostJobs>,
     /// Tells a repeat of the last restore from a new one.
     restore_attempt: u64,
+    /// Whether the last generation began with a restore.
+    is_restore: bool,
 }
 
 /// The ids that jobs of the missing entries may have had. Their work is kept as a failed job's is.
@@ -75,6 +77,7 @@ impl State {
             newest + NUMBERS_A_GENERATION + random % EARLIEST_DATE_MS
         };
         self.begin(generation, floor, survivors, first, wall_ms);
+        self.recovered.is_restore = true;
     }
 
     /// The highest job id or version number so far.
@@ -101,7 +104,7 @@ impl State {
         self.skip_numbers(floor);
         let ids = start..JobId(self.last_job + 1);
         self.recovered.lost_jobs = Some(LostJobs { ids, since_ms: self.clock_ms });
-        self.recovered.generation = generation;
+        (self.recovered.generation, self.recovered.is_restore) = (generation, false);
         self.recovered.inventoried.clear();
         self.access.revoke_all(first, floor);
         self.postpone_expiries();
@@ -159,6 +162,13 @@ impl State {
                 self.retire(id, self.roster_stamp);
             }
         }
+    }
+
+    /// The voters that the catalog needs to take jobs, if `usual` is the number at its founding. A
+    /// machine may be off during a restore. Four voters commit on three disks, as five do while one
+    /// of them is down.
+    pub fn least_voters(&self, usual: usize) -> usize {
+        if self.recovered.is_restore { usual.min(VOTERS - 1) } else { usual }
     }
 
     pub fn is_recovered(&self) -> bool {

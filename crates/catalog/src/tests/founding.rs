@@ -103,3 +103,20 @@ async fn small_clusters_of_one_copy_simply_restart() {
         assert_eq!(rig.open(0, "sst").await.unwrap(), version);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_version_is_kept_for_the_longest_retention_of_any_node() {
+    let mut rig = Rig::new(8, 5);
+    rig.config.retention = seconds(2);
+    rig.start_all(0..4).await;
+    rig.config.retention = seconds(60);
+    rig.start_all([4]).await;
+    assert_ne!(rig.by_rank().await[0], 4);
+    for _ in 0..2 {
+        rig.create("sst", &[0, 1, 2]).await;
+    }
+    sleep(seconds(55)).await;
+    rig.node(0).open("sst", Some(1)).await.unwrap();
+    sleep(seconds(10)).await;
+    assert_eq!(rig.node(0).open("sst", Some(1)).await.unwrap_err().kind, ErrorKind::Gone);
+}

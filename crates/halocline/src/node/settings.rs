@@ -91,11 +91,10 @@ impl Settings {
             value.map(|value| format!("--{name}={}", value.to_string()))
         }
         let time = |value: Option<Duration>| value.map(humantime::format_duration);
-        let bytes = |value: Option<u64>| value.map(|bytes| format!("{bytes}B"));
         let flags = [
-            flag("memory", bytes(self.memory)),
+            flag("memory", self.memory.map(|bytes| format!("{bytes}B"))),
             flag("threads", self.threads),
-            flag("brick-bytes", bytes(self.brick_bytes)),
+            flag("brick-bytes", self.brick_bytes),
             flag("no-compress", self.no_compress),
             flag("copies", self.copies),
             flag("founders", self.founders),
@@ -111,15 +110,13 @@ impl Settings {
     }
 }
 
+/// A small number with no unit was not meant as bytes.
 fn memory(text: &str) -> Result<u64, &'static str> {
-    size(text, 1 << 20)
+    let is_slip = |bytes: &u64| *bytes < 1 << 20 && text.trim().parse::<f64>().is_ok();
+    Some(size(text)?).filter(|it| !is_slip(it)).ok_or("give a size with its unit, such as 2GiB")
 }
 
-/// A bare number is bytes. One below `least_bare` was probably meant in a larger unit.
-fn size(text: &str, least_bare: u32) -> Result<u64, &'static str> {
-    if text.trim().parse().is_ok_and(|bare: f64| bare > 0.0 && bare < least_bare.into()) {
-        return Err("give a size with its unit, such as 64KiB or 2GiB");
-    }
+fn size(text: &str) -> Result<u64, &'static str> {
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes.filter(|&bytes| bytes > 0).ok_or("give a size above 0, such as 65536, 64KiB or 2GiB")
 }
@@ -136,7 +133,7 @@ fn absolute(text: &str) -> Result<PathBuf, String> {
 
 fn brick_size(text: &str) -> Result<u64, String> {
     let most = limits::BRICK_BYTES;
-    let bytes = Some(size(text, 1 << 10)?).filter(|&bytes| bytes <= most);
+    let bytes = Some(size(text)?).filter(|&bytes| bytes <= most);
     bytes.ok_or_else(|| format!("a brick has at most {}", ByteSize(most)))
 }
 
@@ -181,7 +178,7 @@ mod tests {
     #[test]
     fn a_number_that_lacks_its_unit_is_refused() {
         let slips = "--retention=3 --dead-after=5 --scrub-interval=7 --scrub-interval=0 \
-                     --memory=8 --memory=512 --brick-bytes=64";
+                     --memory=8 --memory=512";
         for slip in slips.split_whitespace() {
             assert!(Flags::try_parse_from(["node", slip]).is_err(), "{slip}");
         }

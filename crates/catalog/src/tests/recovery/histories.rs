@@ -87,6 +87,7 @@ async fn nodes_that_were_not_put_back_stay_out_of_a_restored_cluster() {
     let put_back = rig.back_up().await;
     // Three nodes are added, and become voters.
     rig.start_all(5..8).await;
+    rig.healthy().await;
     rig.cut_power([0, 1]);
     rig.healthy().await;
     rig.cut_power([2]);
@@ -102,6 +103,7 @@ async fn nodes_that_were_not_put_back_stay_out_of_a_restored_cluster() {
     sleep(seconds(30)).await;
     assert_eq!(rig.open(0, "sst").await, Ok(sst.clone()));
     assert_eq!(rig.node(0).fresh_members().await.unwrap().len(), 4);
+    rig.create("fresh", &[0, 1, 2]).await;
 
     rig.cut_power(4..8);
     rig.start_all([4]).await;
