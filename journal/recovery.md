@@ -20,8 +20,7 @@ rests on the catalog never forgetting.
 | | | Making every node a former keeper of every group | Each read would be given every node as a possible source |
 | Fewer than five survivors | Reads, repair and tokens, but no jobs | Waiting for five | The data is wanted at once, but a commit must still survive two losses |
 
-A restore from a backup is the same problem with a healthy quorum, so it is an ordinary log entry. Every disk went back together, so
-only tokens and numbers need care.
+A restore from a backup goes the same way, and [histories.md](histories.md) says how it differs.
 
 ## What is left
 
@@ -29,5 +28,4 @@ only tokens and numbers need care.
   names each lost voter, and the old catalog stops at first contact.
 - From the new leader's election until it has copied the catalog, only one node has it in use. The others' old logs are renamed, not deleted, but no
   command reads them.
-- Restoring one backup twice skips to the same numbers both times.
 - Versions that only the lost entries named cannot be rebuilt from their shards, which hold no name, layout or labels.

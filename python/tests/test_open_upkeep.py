@@ -70,11 +70,6 @@ def test_a_machine_that_returns_with_a_new_disk_is_not_called_drained(own_cluste
         pytest.fail(f"it was called drained, but is {now['phase']}")
 
 
-@pytest.mark.xfail(
-    reason="the guide gives --keep 1, which keeps a removed array's last version",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
 def test_the_guides_prune_drops_removed_arrays(own_cluster: Cluster) -> None:
     [flags] = re.findall(r"^halocline prune (.*?) --dry-run", GUIDE.read_text(), re.MULTILINE)
     own_cluster.run("generate", "sst", "--shape", "time=4,lat=8,lon=8")
@@ -84,11 +79,6 @@ def test_the_guides_prune_drops_removed_arrays(own_cluster: Cluster) -> None:
         pytest.fail("the removed array is still kept")
 
 
-@pytest.mark.xfail(
-    reason="a voter opens the backup's log beside a later snapshot, and goes on from the snapshot",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
 def test_a_backup_that_is_put_over_the_folders_is_restored_or_refused(
     own_cluster: Cluster, tmp_path: Path
 ) -> None:

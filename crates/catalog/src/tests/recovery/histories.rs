@@ -88,10 +88,11 @@ async fn nodes_that_were_not_put_back_stay_out_of_a_restored_cluster() {
     // Three nodes are added, and become voters.
     rig.start_all(5..8).await;
     rig.healthy().await;
-    rig.cut_power([0, 1]);
-    rig.healthy().await;
-    rig.cut_power([2]);
-    rig.healthy().await;
+    for voter in 0..3 {
+        rig.cut_power([voter]);
+        sleep(seconds(20)).await;
+        rig.healthy().await;
+    }
     rig.create("sst", &[5, 6, 7]).await;
 
     rig.cut_power(0..8);
