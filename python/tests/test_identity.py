@@ -94,7 +94,7 @@ def test_a_node_leaves_alone_a_folder_that_takes_the_place_of_its_own(machine: M
 def test_a_backup_that_is_unpacked_over_later_files_is_refused(machine: Machine) -> None:
     machine.stop()
     backup = machine.data.with_suffix(".tar")
-    tar = ["tar", "-C", machine.data, "--mtime=2020-01-01", "--exclude=log"]
+    tar = ["tar", "-C", str(machine.data), "--mtime=2020-01-01", "--exclude=log"]
     subprocess.run([*tar, "-cf", backup, "."], check=True)
     subprocess.run(["tar", "-C", machine.data, "-xf", backup], check=True)
     machine.start()

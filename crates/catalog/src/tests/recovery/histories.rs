@@ -201,11 +201,13 @@ async fn a_fence_outlasts_the_nodes_memory() {
     let (mut rig, _) = Rig::with_spares(14, 0).await;
     rig.cut_power(2..5);
     let lost = rig.node(0).plan_recovery().await.unwrap();
-    let fenced = usize::from(lost.source == rig.machines[0].addr());
     rig.node(0).recover(&lost.silent_voters).await.unwrap();
 
     // This stands for a crash between the fence and the setting aside of the log.
     rig.cut_power(0..2);
+    let is_set_aside = |(path, _): &(String, u64)| path == "catalog/log.before-recovery";
+    let fenced = (0..2).find(|&at| rig.machines[at].drive().files().iter().any(is_set_aside));
+    let fenced = fenced.unwrap();
     let disk = rig.machines[fenced].boot().disk;
     disk.remove_file("catalog/memory").unwrap();
     disk.remove_file("catalog/snapshot").ok();
