@@ -88,7 +88,8 @@ def test_a_node_leaves_alone_a_folder_that_takes_the_place_of_its_own(machine: M
     client.delete("sst", purge=True)
     said = "another folder has taken"
     wait(lambda: said in machine.log.read_text() or not any(machine.data.glob("shards/*/*")))
-    assert shards and all((machine.data / path).exists() for path in shards)
+    assert shards
+    assert all((machine.data / path).exists() for path in shards)
 
 
 def test_a_backup_that_is_unpacked_over_later_files_is_refused(machine: Machine) -> None:
