@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
-use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits};
+use halocline_core::{
+    Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits, parse_stored_json,
+};
 use halocline_planner::Explained;
 use halocline_protocol::check_unique_keys;
 
@@ -48,7 +50,7 @@ pub fn origin(description: &str) -> Result<Origin> {
 }
 
 fn parse_origin(description: &str) -> Result<Origin> {
-    serde_json::from_str(description)
+    parse_stored_json(description)
         .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
 }
 

@@ -32,6 +32,7 @@ mod scan;
 mod schema;
 mod stencil;
 mod step;
+mod stored_json;
 mod tree;
 
 pub use canvas::Canvas;
@@ -59,4 +60,5 @@ pub use step::{
     MissingTaps, Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals,
     Values, Weights, WrittenCoord,
 };
+pub use stored_json::parse_stored_json;
 pub use tree::{Column, Subtree};
