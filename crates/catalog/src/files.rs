@@ -27,7 +27,11 @@ fn path(name: &str) -> String {
 }
 
 fn damaged(name: &str) -> halocline_core::Error {
-    error!(Corrupt, "{} is damaged; empty this node's folder, and it will rejoin", path(name))
+    let advice = match name {
+        "identity" => "once `halocline status` is healthy without this node, empty its folder",
+        _ => "keep this node's folder, since the file is fetched again once there is a leader",
+    };
+    error!(Corrupt, "{} is damaged; {advice}", path(name))
 }
 
 pub(crate) fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {
@@ -45,7 +49,8 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     }
     let file = disk.open(&path(name), Access::Read)?;
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(&mut bytes, 0)?;
+    // A bad sector is damage like any other.
+    file.read_at(&mut bytes, 0).map_err(|cause| damaged(name).caused_by(cause))?;
     let format = bytes.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
     let format = u32::from_le_bytes(*format.ok_or_else(|| damaged(name))?);
     ensure!(

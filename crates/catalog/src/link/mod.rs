@@ -185,6 +185,15 @@ impl Link {
         Ok(())
     }
 
+    /// Writes both files again as they were last saved.
+    pub async fn rewrite_files(&self) -> Result<()> {
+        let (standing, memory) = &*self.saved.lock().await;
+        let Some(&cluster) = self.cluster.get() else { return Ok(()) };
+        let (node, standing) = (self.me.id, standing.clone());
+        Identity { node, cluster: Some(cluster), standing }.save(&self.platform).await?;
+        memory.clone().save(&self.platform).await
+    }
+
     pub async fn save_standing(&self) -> Result<()> {
         let (saved, _) = &mut *self.saved.lock().await;
         let (cluster, standing) = (self.cluster.get().copied(), self.standing());

@@ -110,11 +110,14 @@ async fn on_full_disks_jobs_are_refused_but_restarts_elections_and_removals_work
         rig.machines.iter().for_each(|machine| machine.drive().set_faults(faults));
     };
     set_capacity(&rig, Some(0));
-    let refusal = until("a refusal", async || {
-        rig.node(0).put_labels("ann", vec![vec![7; 100_000].into()], &[]).await.err()
-    })
-    .await;
-    assert_eq!(refusal.kind, ErrorKind::Full);
+    // The large pieces may leave room for small changes.
+    for bytes in [100_000, 1000] {
+        let refusal = until("a refusal", async || {
+            rig.node(0).put_labels("ann", vec![vec![7; bytes].into()], &[]).await.err()
+        })
+        .await;
+        assert_eq!(refusal.kind, ErrorKind::Full);
+    }
 
     rig.cut_power(0..5);
     rig.start_all(0..5).await;

@@ -7,7 +7,8 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -74,6 +75,19 @@ fn check_marks(dir: &Path, marks: &[u8]) -> Result<bool> {
         );
     }
     Ok(FORMATS.iter().all(|(part, number)| formats.get(*part) == Some(number)))
+}
+
+/// Writes the marks afresh in each scrub interval, so that a start does not find them rotten.
+pub(super) async fn scrub(dir: PathBuf, interval: Duration) {
+    loop {
+        tokio::time::sleep(interval / 2).await;
+        let dir = dir.clone();
+        // A folder that has no marks is no longer this node's.
+        let renew = move || fs::metadata(dir.join(FILE)).and_then(|_| mark(&dir));
+        if let Ok(Err(cause)) = tokio::task::spawn_blocking(renew).await {
+            tracing::warn!("the scrub could not write {FILE} afresh: {cause}");
+        }
+    }
 }
 
 fn mark(dir: &Path) -> io::Result<()> {

@@ -116,6 +116,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     })?;
     let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
+    tokio::spawn(format::scrub(options.dir.clone(), engine.scrub_interval));
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
