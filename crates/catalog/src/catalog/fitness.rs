@@ -18,9 +18,14 @@ impl Catalog {
     /// would otherwise show only at the next start. False if it must be tried again.
     pub async fn rewrite_files(&self) -> bool {
         let node = &self.0.node;
+        // A folder that has been emptied must not come to look like a node's again.
+        if node.check_disk().await.is_err() {
+            return false;
+        }
+        let is_own_rewritten = node.link.rewrite_files().await.is_ok();
         match node.seat.voter() {
-            Some(voter) => voter.rewrite_files().await,
-            None => true,
+            Some(voter) => voter.rewrite_files().await && is_own_rewritten,
+            None => is_own_rewritten,
         }
     }
 

@@ -19,7 +19,7 @@ async fn force_snapshots(cluster: &Cluster) {
 
 #[test]
 fn the_scrub_mends_the_catalogs_files_before_a_power_cut_finds_their_rot() {
-    for file in ["snapshot", "log"] {
+    for file in ["snapshot", "log", "identity"] {
         let mut setup = Setup::new(0);
         setup.settings.scrub_interval = 20 * SECOND;
         let cluster = Cluster::new(setup);
