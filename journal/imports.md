@@ -68,7 +68,7 @@ five nodes from a folder, and 6.3 s from MinIO on loopback, most of it for heade
 
 ## On separate machines
 
-Twelve one-core VMs, 1,536 days; [the times](../docs/performance.md#archives) are 3.1 times what plain TCP needs for the same bytes between the same nodes.
+Twelve one-core VMs, 1,536 days; [the times](runs.md#archives) are 3.1 times what plain TCP needs for the same bytes between the same nodes.
 One node, watched over four imports, used 3.7 s of CPU for each, and the rest of its machine 3.6 s, mostly for the tunnels. So the two costs add up, where a
 real network would overlap them. Before a keeper asked for several tiles at once, the import made 102,000 calls and took 10.0 to 10.8 s; now it makes 38,000.
 

@@ -1,7 +1,7 @@
 # Large runs
 
 **Aim.** The four jobs, the lab day and three faults at once, on 300 and then 1,000 one-core VMs, with 200,000 chunks and 512 MiB a node.
-The figures for 300 and 1,000 are in [docs/performance.md](../docs/performance.md). These are the rehearsals, in seconds, for all three runs.
+The figures for 300 and 1,000 are in [the measured runs](runs.md). These are the rehearsals, in seconds, for all three runs.
 The one on 30 had the same program as the run on 1,000.
 
 | Nodes | Floor | cumsum | ffill | cummax | smooth |

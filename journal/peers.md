@@ -237,7 +237,7 @@ CPU is the machine's seconds a run.
 three passes took about twice one cumsum at `9ce2d09`. Dask's 32x1 runs waited 37 s for the host's cores, of 2,430 s that they used.
 `--way typed` was not timed, nor were the lines with three copies or on separate machines.
 
-**The last sitting** is in [the performance page](../docs/performance.md#whole-calculations). The two commits took three turns each, and Dask ran in the second. First runs are in brackets.
+**The last sitting** is in [the measured runs](runs.md#whole-calculations). The two commits took three turns each, and Dask ran in the second. First runs are in brackets.
 
 | Line | 3fdb86b | its CPU s a run | e99a191 | its CPU | Dask 32x1 | CPU | Dask 8x4 | CPU |
 |---|---|---|---|---|---|---|---|---|

@@ -7,7 +7,7 @@ carries 40 to 160 MB/s.
 **How many groups a node is in decides the time.** A node that keeps 1.5 GiB in three groups leaves three stand-ins to
 fetch 512 MiB each: 3 to 12 s by arithmetic. In twelve groups with up to 24 partners, every node copies a little. More
 groups mean more triples whose loss is fatal: 1,200 of the 4.5 million triples of 300 nodes. Twelve was chosen, and only
-it was built. The measured times are in [docs/performance.md](../docs/performance.md#under-faults).
+it was built. The measured times are in [the measured runs](runs.md#under-faults).
 
 **A stand-in makes a group, and changes none.** The commit cites the nodes that hold each shard, and the catalog finds or
 makes the group with exactly those members. That one rule also covers a group whose members changed during the job, so
