@@ -59,11 +59,11 @@ def _unique(ledger: Ledger) -> Iterator[Violation]:
 
 
 def _through_restarts(ledger: Ledger) -> Iterator[Violation]:
-    """A rolling upgrade fails no job that the nodes compute. An upload's parts are not safe yet."""
+    """A rolling upgrade is no fault, so it fails no job or upload."""
     spans = [fault for fault in ledger.faults if fault.args["kind"] == "restart"]
     for number, starter in ledger.starters.items():
         seen, job = ledger.ending(number)
-        if starter.op != "upload" and (job["error"] or {}).get("kind") == "unavailable":
+        if (job["error"] or {}).get("kind") == "unavailable":
             sent = ledger.first_sent(starter)
             if any(span.start <= sent and seen.end <= span.end for span in spans):
                 yield Violation("failed-in-restart", f"nodes were only restarted in turn: {job}")

@@ -19,6 +19,8 @@ SLOW_KINDS = ("erase-in-repair", "restart", "black-out")
 """A second disk lost in the repair of one; a rolling upgrade; and one beyond the fault model."""
 SILENT_KINDS = ("rot", "miscalculate")
 """Faults in which a node goes on answering, with damaged files or with wrong arithmetic."""
+EVERY_KIND = (*KINDS, *MOVES, *SLOW_KINDS, *SILENT_KINDS)
+"""The tests run each of these."""
 
 _TARGETS = ("leader", "coordinator", "any")
 _OUTAGES = (0.0, 1.0, 4.0, 9.0)  # The longest outlasts --dead-after.
@@ -99,8 +101,14 @@ class Nemesis:
         self._await_status(session, self._repaired)
 
     def _rot(self, session: Session, nodes: list[int]) -> Json:
-        """Rot counts as a loss until the scrub has found it, so this waits for a whole scrub."""
-        files = sum(self._cluster.rot(node, self._rng.getrandbits(32)) for node in nodes)
+        """The nodes rot again while they repair what the load has found.
+
+        Rot counts as a loss until the scrub has found it, so this then waits for a whole scrub.
+        """
+        files = 0
+        for pause in (0, 2, 2):
+            time.sleep(pause)
+            files += sum(self._cluster.rot(node, self._rng.getrandbits(32)) for node in nodes)
         rotted = session.shared.now()
         time.sleep(SCRUB_SECONDS)
 

@@ -16,6 +16,7 @@ mod retries;
 mod rot;
 mod space;
 mod stalls;
+mod unexcused;
 
 use std::time::Duration;
 
