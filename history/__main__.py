@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history.checker.report import Report, check
 from history.faults.cluster import FaultError, running
-from history.faults.nemesis import KINDS, MOVES, SILENT_KINDS, SLOW_KINDS, Nemesis
+from history.faults.nemesis import EVERY_KIND, KINDS, Nemesis
 from history.log import load
 from history.recorder.run import Load, record
 from history.recorder.wire import Wire
@@ -45,9 +45,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--binary", default=os.environ.get("HALOCLINE_BIN", "halocline"))
         command.add_argument("--nodes", type=int, default=7)
         command.add_argument("--brick-bytes", default=bricks, help=f"(default {bricks})")
-        command.add_argument(
-            "--kinds", nargs="+", choices=KINDS + MOVES + SLOW_KINDS + SILENT_KINDS, default=kinds
-        )
+        command.add_argument("--kinds", nargs="+", choices=EVERY_KIND, default=kinds)
     for command, options in [(recorder, Load), (faults, Load), (sweeper, Sweep)]:
         for field in fields(options):
             text = f"{_HELP[field.name]} (default {field.default})"

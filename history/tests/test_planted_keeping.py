@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from history.log import Call
-from history.tests.planting import SUM, broken, last, sightings
+from history.tests.planting import MAP, SUM, broken, last, sightings
 
 KEPT, BRIEF, ANN = "s0-name0", "s0-name1", "s0-ann"
 
@@ -87,8 +87,9 @@ def test_a_revocation_that_takes_other_urls_too(tended: list[Call]) -> None:
     assert broken(tended) == {"shut-out"}
 
 
-def test_a_job_that_a_clean_restart_fails(calls: list[Call]) -> None:
-    failed = copy.deepcopy(last(calls, "submit", output=SUM))
+@pytest.mark.parametrize(("op", "output"), [("submit", SUM), ("upload", MAP)])
+def test_a_job_that_a_clean_restart_fails(calls: list[Call], op: str, output: str) -> None:
+    failed = copy.deepcopy(last(calls, op, output=output))
     failed.quiet, failed.args["request_id"] = False, "another"
     error = {"kind": "unavailable", "message": "?"}
     failed.reply.update(id=1000, state="failed", result=None, error=error)

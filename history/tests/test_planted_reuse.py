@@ -1,0 +1,25 @@
+"""What a resubmit owes in the quiet phase, for a job that ran while nodes failed."""
+
+import pytest
+
+from history.log import Call
+from history.tests.planting import broken, last, sightings
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_later", "rules"),
+    [("black-out", True, {"no-reuse"}), ("erase", False, {"no-reuse"}), ("erase", True, set())],
+)
+def test_no_reuse_is_excused_only_if_files_have_gone_since(
+    calls: list[Call], kind: str, is_later: bool, rules: set[str]
+) -> None:
+    resubmit = last(calls, "resubmit")
+    output = resubmit.reply["output"]
+    first = last(calls, "submit", output=output)
+    for call in calls:
+        if call.args.get("request_id") == first.args["request_id"]:
+            call.quiet = False
+    for job in sightings(calls, output, "committed"):
+        job["stats"]["chunks_reused"] = 0
+    fault = Call("fault", {"kind": kind}, 0, resubmit.start if is_later else 0, status=200)
+    assert broken([*calls, fault]) == rules
