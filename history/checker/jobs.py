@@ -10,6 +10,8 @@ from history.checker.oracle import Oracle
 from history.log import Call, Json, was_thwarted
 from history.reference import Array
 
+_SPARE_FILES = {"kill", "pause", "kill-all", "restart", "black-out"}
+
 
 def check(ledger: Ledger, oracle: Oracle) -> Iterator[Violation]:
     for request, attempts in ledger.attempts.items():
@@ -152,8 +154,10 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
 def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:
     owed, reused = owed_reuse(ledger, resubmit, job), job["stats"]["chunks_reused"]
     # A fault may put finished work out of reach, so all of it is owed only in peace.
-    in_peace = ledger.starters[resubmit.args["id"]].quiet
-    if ledger.in_peace(resubmit) and not in_peace:
+    first = ledger.starters[resubmit.args["id"]]
+    in_peace, sent = first.quiet, ledger.first_sent(first)
+    since = {fault.args["kind"] for fault in ledger.faults if fault.end >= sent}
+    if ledger.in_peace(resubmit) and not in_peace and since - _SPARE_FILES:
         return  # Nothing repairs a failed job's work, and many disks may have gone since.
     if reused < (owed if in_peace else min(owed, 1)):
         yield Violation("no-reuse", f"job {job['id']} reused {reused} of {owed} chunks: {resubmit}")
