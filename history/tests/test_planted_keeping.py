@@ -92,8 +92,9 @@ def test_a_job_that_a_clean_restart_fails(calls: list[Call], op: str, output: st
     failed = copy.deepcopy(last(calls, op, output=output))
     failed.quiet, failed.args["request_id"] = False, "another"
     error = {"kind": "unavailable", "message": "?"}
-    failed.reply.update(id=1000, state="failed", result=None, error=error)
-    failed.reply["unfinished"] = [[[0, 1], [0, 1], [0, 1]]]
+    assert failed.job
+    failed.job.update(id=1000, state="failed", result=None, error=error)
+    failed.job["unfinished"] = [[[0, 1], [0, 1], [0, 1]]]
     assert broken([*calls, failed]) == set()
     restart = Call("fault", {"kind": "restart"}, 0, failed.end, status=200)
     assert broken([*calls, failed, restart]) == {"failed-in-restart"}
