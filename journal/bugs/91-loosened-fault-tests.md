@@ -24,7 +24,7 @@ history check's 14 kinds of fault. Somebody who wrote none of them has now judge
 |---|---|
 | Under faults, one reused chunk is enough | The replicas that have the rest may be down |
 | An upload fails in the simulator if every holder of a part had a fault | Its cells are not confirmed until it commits, and it fails explicitly |
-| A voter stays draining while fewer than five nodes serve | The catalog needs it, its data must still have moved, and `status` says so |
+| A voter stays draining while fewer than five nodes serve | The catalog needs it, and its data must still have moved |
 | The recorder draws no result over 64 MiB, and does not lengthen an inner time axis | Both refusals are documented, and name their cause |
 | `full.rs` takes a refusal for a failure | Both say `full`, and another test has the failure |
 | A 410 during a purge | It needs a purge of a version that could have been current |
