@@ -17,6 +17,7 @@ mod retries;
 mod rot;
 mod space;
 mod stalls;
+mod unexcused;
 
 use std::time::Duration;
 
