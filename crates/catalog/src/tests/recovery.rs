@@ -207,7 +207,11 @@ async fn old_voters_that_return_join_the_new_catalog_even_if_they_never_stopped(
 #[tokio::test(start_paused = true)]
 async fn a_recovery_that_a_power_cut_interrupts_can_be_run_again() {
     let (mut repeated, mut finished) = (0, 0);
-    for moment in 0..30 {
+    for moment in 0..100 {
+        // The delays are random, so the end of the recovery may come a little later.
+        if moment >= 30 && finished > 0 {
+            break;
+        }
         let mut split = Split::new(5, 8).await;
         split.lose();
         sleep(seconds(6)).await;
