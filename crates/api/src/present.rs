@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
-use halocline_core::{Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits};
+use halocline_core::{
+    Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits, parse_stored_json,
+};
 use halocline_planner::Explained;
 use halocline_protocol::check_unique_keys;
 
@@ -48,7 +50,7 @@ pub fn origin(description: &str) -> Result<Origin> {
 }
 
 fn parse_origin(description: &str) -> Result<Origin> {
-    serde_json::from_str(description)
+    parse_stored_json(description)
         .map_err(|cause| error!(Corrupt, "a job's description is in an unknown format: {cause}"))
 }
 
@@ -90,6 +92,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
 pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
     attrs.shift_remove(Labels::SOURCE_VARIABLE);
+    attrs.shift_remove(Labels::LATER_MEANINGS);
     // Release 0.1.0 stored a file's valid range as it was, even in packed units.
     Labels::drop_valid_range(&mut attrs);
     Labels::drop_packing(&mut attrs);

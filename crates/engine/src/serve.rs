@@ -20,7 +20,8 @@ impl Handler for Engine {
         }
         let engine = self.clone();
         async move {
-            let answer = panics::contain(engine.answer(request)).await.flatten();
+            let answer = engine.local.catalog.unless_stalled(engine.answer(request));
+            let answer = panics::contain(answer).await.flatten().flatten();
             answer.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
         }
         .boxed()

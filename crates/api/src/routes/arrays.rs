@@ -82,6 +82,9 @@ pub async fn labels(
         3 * stored.memory_bytes() + if which.dates { date_bytes(stored) } else { 0 }
     };
     let (stored, room) = api.room.with_labels(&user.name, &version, bytes).await?;
+    if which.dates {
+        super::dates::confirm(&api, &version, &stored).await?;
+    }
     let json = blocking(move || -> Result<_> {
         let labels = present::labels(&version, &stored)?;
         let labels = if which.dates { with_dates(labels) } else { labels.into() };

@@ -58,23 +58,27 @@ async fn a_node_that_plans_wrongly_does_not_submit_its_plan() {
 #[tokio::test]
 async fn a_job_that_is_run_again_is_planned_rightly_again() {
     let mut lab = Lab::start("--nodes 5").await;
-    let sea = lab.put("sea", sea(1)).await;
-    let first = lab.compute(&sea, &times(0.3), "out").await;
+    let sea = lab.put("sea", Cases::new(1).sea(DType::Float32, [8, 16, 16], [4, 2, 2])).await;
+    // The stored digits are read rightly on any node, but the odd one casts them wrongly.
+    let steps = times(16_777_217.0);
+    let first = lab.compute(&sea, &steps, "out").await;
     lab.spoil(ODD).await;
     let job = lab.via(ODD).run_again(first.job.id, false, Duration::ZERO).await.unwrap();
-    lab.check_bits(job, &sea, &times(0.3)).await;
+    lab.check_bits(job, &sea, &steps).await;
     lab.check_named_for_request().await;
 }
 
 /// Uploads one cell for each of these times, with an attribute that is no binary fraction.
-async fn upload_times(client: &Client, placing: &Placing, times: &[f64]) {
+async fn upload_times(client: &Client, placing: &Placing, unit: &str, times: &[f64]) {
     let (dims, shape) = (vec!["time".to_owned()], [times.len() as u64]);
     let bytes = times.iter().flat_map(|time| time.to_le_bytes()).collect();
     let time = Coord {
         name: "time".into(),
         dims: dims.clone(),
         values: CoordValues::Numbers(DType::Float64, bytes),
-        attrs: [("units".to_owned(), json!("days since 2000-01-01"))].into_iter().collect(),
+        attrs: [("units".to_owned(), json!(format!("{unit} since 2000-01-01")))]
+            .into_iter()
+            .collect(),
     };
     let mut labels = Labels { coords: vec![time], ..Labels::default() };
     if placing.append_dim.is_none() {
@@ -95,6 +99,18 @@ async fn labels_that_one_node_works_out_are_checked() {
         lab.via(1).labels(committed(&lab.end(job).await).unwrap()).await.unwrap()
     };
     let expected = generate(&lab, lab.via(1)).await;
+
+    // An append converts its times, and these lie just short of halfway between two microseconds.
+    let hour = |i: u32| ((f64::from(i) * 1e7 + 0.5) / 3_600e6).next_down();
+    let hours = Vec::from_iter((1..200).map(hour));
+    let append = Placing { append_dim: Some("time".into()), region: None };
+    upload_times(&lab.client, &Placing::default(), "days", &[0.0]).await;
+    upload_times(&lab.client, &append, "hours", &hours).await;
+    let series = lab.client.array("series", None).await.unwrap();
+    let appended = lab.client.labels(&series).await.unwrap();
+    assert_eq!(appended.attrs["accuracy"], json!(0.3));
+    lab.client.remove("series", false).await.unwrap();
+
     lab.spoil(ODD).await;
     assert_eq!(generate(&lab, lab.via(ODD)).await, expected);
     lab.check_named_for_request().await;
@@ -103,14 +119,12 @@ async fn labels_that_one_node_works_out_are_checked() {
         let sound = lab.via(1).with_given_nodes_only();
         sound.labels(&sound.array("series", None).await.unwrap()).await.unwrap()
     };
-    upload_times(&lab.via(ODD), &Placing::default(), &[0.0]).await;
+    upload_times(&lab.via(ODD), &Placing::default(), "days", &[0.0]).await;
     assert_eq!(stored().await.attrs["accuracy"], json!(0.3));
     lab.check_named_for_request().await;
 
-    // An append stores the attributes again, as its node has read them.
-    let append = Placing { append_dim: Some("time".into()), region: None };
-    upload_times(&lab.via(ODD), &append, &[1.0]).await;
-    assert_eq!(stored().await.attrs["accuracy"], json!(0.3));
+    upload_times(&lab.via(ODD), &append, "hours", &hours).await;
+    assert_eq!(stored().await, appended);
     lab.check_named_for_request().await;
 }
 

@@ -64,7 +64,8 @@ impl History {
     }
 
     fn register(&mut self, id: u64) {
-        let info = NodeInfo { rack: Some(format!("rack {id}")), release: "0.1.0".into() };
+        let (rack, retention) = (Some(format!("rack {id}")), Some(<_>::default()));
+        let info = NodeInfo { rack, release: "0.1.0".into(), retention };
         self.run(change::Register { peer: peer(id), attempt: id, copies: 3, info });
     }
 
@@ -204,6 +205,7 @@ impl History {
             Step::Review(set),
             Step::Refill { set, to: eight },
             Step::Grown(eight),
+            Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });
         self.run(change::ChangeReplicas(vec![Step::Move {

@@ -17,9 +17,10 @@ use super::{
     variant,
 };
 use crate::{
-    Acted, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope, ShareFilter,
-    ShareList, SharedVersion, Status, UsageListing, Verdict,
+    Acted, DeadNode, Disks, Inquiry, JobFilter, Listing, NodeStatus, Outlook, Pruning, Scope,
+    ShareFilter, ShareList, SharedVersion, Status, Trouble, UsageListing, Verdict,
     config::Cluster,
+    lineage::{Branch, Hold, Lineage, Standing},
     raft::{Entry, Membership, Meta, Position, Types, Vote},
     state::{Applied, State},
     tests::fixtures::user,
@@ -29,7 +30,7 @@ use crate::{
         read::{
             Query, Read, {self},
         },
-        recovery::{Assess, Fence, Finding, Inspect, Rebuild, RecoveryRequest},
+        recovery::{Assess, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest},
     },
 };
 
@@ -56,7 +57,7 @@ fn the_messages_of_this_protocol_have_not_changed() {
     leader_requests.extend(reads.queries.into_iter().map(LeaderRequest::Read));
     assert_every_variant(&leader_requests);
 
-    let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE)];
+    let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE), Request::CallBack];
     requests.extend(messages.into_iter().map(Request::Voter));
     requests.extend(recoveries.into_iter().map(Request::Recovery));
     requests.extend(leader_requests.into_iter().map(Request::Leader));
@@ -100,8 +101,16 @@ fn greeting() -> Greeting {
         contacts: vec![peer(2).addr],
         nodes: 9,
         seen: Some(position()),
-        generation: 0,
+        voters: 5,
+        standing: standing(),
     }
+}
+
+const BRANCH: Branch = Branch { id: 8, is_restore: true };
+
+fn standing() -> Standing {
+    let lineage = Lineage::default().then(BRANCH);
+    Standing { lineage, generation: 1, hold: Some(Hold::Awaits(9)) }
 }
 
 fn voter_messages() -> Vec<Message> {
@@ -136,8 +145,15 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
     vec![
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
-        Fence { generation: 1 }.into(),
-        Rebuild { generation: 1, survivors: [NODE].into() }.into(),
+        Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
+        Probe { voters: [peer(1)].into() }.into(),
+        Rebuild {
+            lineage: <_>::default(),
+            branch: BRANCH,
+            generation: 1,
+            survivors: [NODE].into(),
+        }
+        .into(),
     ]
 }
 
@@ -175,7 +191,10 @@ fn other_replies(state: &State) -> Vec<Sample> {
         Sample::new("rejected appends", &[conflict, Rejected::HigherVote(vote())]),
         Sample::new("reply to a vote", &VoteResponse::<Types>::new(vote(), seen, true)),
         Sample::new("reply to a snapshot", &SnapshotResponse::<Types>::new(vote())),
-        Sample::new("finding", &Finding { peer: peer(1), generation: 0, has_leader: false, log }),
+        Sample::new(
+            "finding",
+            &Finding { peer: peer(1), standing: standing(), has_leader: false, log },
+        ),
         Sample::new("salvage", &state.salvage(&[NODE].into(), Some(1 << 40))),
     ]
 }
@@ -234,7 +253,7 @@ impl Reads {
         self.add(read::FindNode { name: peer(3).addr }, read::FoundNode { id: NODE, stamp: 8 });
         self.add(read::Holdings { inquiry }, holdings);
         self.add(read::Ready {}, true);
-        self.add(read::Status {}, status(state));
+        self.add(read::Status { missing: [NODE].into() }, status(state));
         self.add(read::Outlook { nodes: vec![peer(3).addr] }, outlook);
         self.add(read::Clock {}, 1000);
     }
@@ -263,6 +282,7 @@ fn status(state: &State) -> Status {
         peer: state.peer(NODE),
         info: state.node_info(NODE).clone(),
         alive: true,
+        trouble: None,
         voter: true,
         leader: false,
         phase: state.phase(NODE, true),
@@ -275,12 +295,19 @@ fn status(state: &State) -> Status {
         oldest_check: Some(Duration::from_secs(1)),
     };
     Status {
+        dead_nodes: vec![DeadNode {
+            peer: node.peer.clone(),
+            info: node.info.clone(),
+            trouble: Some(Trouble::DiskFails),
+            has_last_copy: false,
+        }],
         nodes: vec![node],
         copies: 3,
         ready: true,
         data_losses_tolerable: 2,
         catalog_losses_tolerable: 1,
         spread: state.rack_spread(&[NODE].into()),
+        survives_rack_loss: false,
         groups: 3,
         backlog: state.backlog(&[].into()).0,
         arrays: 2,
