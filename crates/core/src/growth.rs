@@ -17,7 +17,6 @@ impl Layout {
         choose: impl Fn(&Schema) -> Self,
     ) -> Self {
         let (fresh, time) = (choose(schema), self.time_axis);
-        let (has, wants) = (self.cuts[time], fresh.cuts[time]);
         let largest = |layout: &Self, region: &Region| -> u64 {
             let sides = layout.cuts.iter().zip(region.shape()).map(|(cut, len)| cut.brick.min(len));
             sides.fold(schema.dtype.size() as u64, u64::saturating_mul)
@@ -28,16 +27,23 @@ impl Layout {
         let mut across = (0..self.cuts.len()).filter(|&axis| axis != time);
         let has_small_tiles = tile_cells(&fresh) >= OUTGROWN * tile_cells(&self)
             && across.any(|axis| self.cuts[axis].tile < fresh.cuts[axis].tile);
+        let is_dwarfed_by = |other: &Self| {
+            let (has, wants) = (self.cuts[time], other.cuts[time]);
+            wants.brick >= OUTGROWN * has.brick
+                || wants.tile >= OUTGROWN * has.tile
+                || largest(other, &whole_time) / OUTGROWN >= largest(&self, &whole_time)
+        };
+        let cells = &schema.region.0[time];
+        let ahead = cells.start..cells.start + HEADROOM * schema.region.len(time);
+        let planned = choose(&Schema { region: schema.region.with(time, ahead), ..schema.clone() });
+        // A short array's bricks may span more time than a long one's, as when it fits in one chunk.
+        // A rewrite would then gain nothing, and be due again the next night.
         let is_outgrown = has_small_tiles
-            || wants.brick >= OUTGROWN * has.brick
-            || wants.tile >= OUTGROWN * has.tile
-            || largest(&fresh, &whole_time) / OUTGROWN >= largest(&self, &whole_time)
+            || (is_dwarfed_by(&fresh) && is_dwarfed_by(&planned))
             || largest(&self, &schema.region) > 2 * limits::BRICK_BYTES
             || largest(&self, written) > limits::BRICK_BYTES;
         if is_outgrown {
-            let cells = &schema.region.0[time];
-            let planned = cells.start..cells.start + HEADROOM * schema.region.len(time);
-            choose(&Schema { region: schema.region.with(time, planned), ..schema.clone() })
+            planned
         } else if self.numbers(&schema.region) {
             self
         } else {

@@ -1,6 +1,10 @@
 //! A node's way to its locations: the threads that read and write there, and the engine's view.
 
-use std::{panic::resume_unwind, path::PathBuf, sync::Arc};
+use std::{
+    panic::resume_unwind,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -11,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
-    Locations,
+    Checker, Locations,
     export::{Part, Running},
     mark::Mark,
     places::Places,
@@ -27,6 +31,7 @@ const BUCKET_THREADS: usize = 16;
 pub struct Gateway {
     pub(crate) places: Arc<Places>,
     pub(crate) exports: Arc<Running>,
+    pub(crate) checker: Arc<OnceLock<Checker>>,
     threads: Arc<Threads>,
 }
 
@@ -81,7 +86,12 @@ impl Gateway {
             })
             .build()?;
         let places = Arc::new(Places::new(locations, runtime.handle())?);
-        Ok(Self { places, exports: Arc::default(), threads: Arc::new(Threads(Some(runtime))) })
+        Ok(Self {
+            places,
+            exports: Arc::default(),
+            checker: Arc::default(),
+            threads: Arc::new(Threads(Some(runtime))),
+        })
     }
 
     pub(crate) fn files(&self) -> Arc<dyn Files> {
@@ -109,7 +119,7 @@ impl Outside for Gateway {
         let gateway = self.clone();
         Box::pin(async move {
             match postcard::from_bytes(&work)? {
-                Work::Survey(question, paths) => gateway.read_headers(question, paths).await,
+                Work::Survey(question, paths) => gateway.survey(question, paths).await,
                 Work::CheckMark(mark) => gateway.check_mark(mark).await.map(|()| Bytes::new()),
                 Work::Export(part) => gateway.write_part(part, cells).await,
             }

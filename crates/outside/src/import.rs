@@ -13,8 +13,9 @@ use futures::{TryStreamExt, future::try_join_all};
 use halocline_core::{Digest, Error, Labels, Op, Packing, Region, Result, Schema, ensure};
 use halocline_engine::{Engine, Intake, Reading};
 use halocline_formats::{Header, Question, Reader, Series, Survey};
+use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Gateway, gateway::Work};
+use crate::{Gateway, check::Check, gateway::Work};
 
 /// The headers that one chore reads.
 const CHORE_FILES: usize = 32;
@@ -33,6 +34,12 @@ pub struct Import {
     pub variable: Option<String>,
     /// Whether a valid range can mask some of its cells.
     pub has_range: bool,
+}
+
+/// All the files of an import, as one array.
+pub(crate) struct Joined {
+    series: Series,
+    labels: Labels,
 }
 
 impl Gateway {
@@ -56,40 +63,69 @@ impl Gateway {
         let chores: Vec<_> = survey.paths.chunks(CHORE_FILES).map(chore).collect();
         // This node reads the first header again, so two nodes must agree on what is in the folder.
         let answers = engine.ingest().share_out_to_others(user, chores.into_iter());
-        let answers: Vec<Bytes> = answers.try_collect().await?;
+        let headers: Vec<Bytes> = answers.try_collect().await?;
 
-        let finishing = self.blocking(move |gateway| -> Result<_> {
-            let mut headers = Vec::new();
-            for answer in answers {
-                headers.extend(postcard::from_bytes::<Vec<Header>>(&answer)?);
-            }
-            let (series, labels) = survey.finish(&gateway.files(), headers)?;
-            // Every node fetches the plan, and its paths are much alike.
-            let plan = zstd::encode_all(&postcard::to_stdvec(&series)?[..], 0)?;
-            Ok((plan, series, labels))
-        });
-        let (plan, series, labels) = finishing.await?;
+        let check = Check::Join { question: survey.question.clone(), headers: headers.clone() };
+        let Joined { series, labels } =
+            self.confirm(check, self.join(survey.question, headers)).await?;
+        let encoding = self.blocking(move |_| compress(&series).map(|plan| (plan, series)));
+        let (plan, series) = encoding.await?;
         let (op, files) = (engine.ingest().plan_import(&plan).await?, series.files());
         let Series { schema, variable, has_range, .. } = series;
         Ok(Import { op, schema, labels, files, variable, has_range })
     }
 
+    /// Reads some headers for another node, and gives them compressed once a witness agrees.
+    pub(crate) async fn survey(&self, question: Question, paths: Vec<PathBuf>) -> Result<Bytes> {
+        let headers = self.read_headers(&question, &paths).await?;
+        let fingerprints = headers.iter().map(Header::fingerprint).collect();
+        let own = self.blocking(move |_| Ok((compress(&headers)?, Digest::of_value(&headers))));
+        Ok(self.confirm(Check::Headers { question, paths, fingerprints }, own).await?.into())
+    }
+
     pub(crate) async fn read_headers(
         &self,
-        question: Question,
-        paths: Vec<PathBuf>,
-    ) -> Result<Bytes> {
-        let ask = |path: PathBuf| {
-            let question = question.clone();
+        question: &Question,
+        paths: &[PathBuf],
+    ) -> Result<Vec<Header>> {
+        let ask = |path: &PathBuf| {
+            let (question, path) = (question.clone(), path.clone());
             self.blocking(move |gateway| question.ask(&gateway.files(), &path))
         };
-        Ok(postcard::to_stdvec(&try_join_all(paths.into_iter().map(ask)).await?)?.into())
+        try_join_all(paths.iter().map(ask)).await
+    }
+
+    /// Joins the answers of [`Self::survey`], and gives the hash of the result too.
+    pub(crate) async fn join(
+        &self,
+        question: Question,
+        answers: Vec<Bytes>,
+    ) -> Result<(Joined, Digest)> {
+        let joining = self.blocking(move |gateway| {
+            let mut headers = Vec::new();
+            for answer in answers {
+                headers.extend(decompress::<Vec<Header>>(&answer)?);
+            }
+            let (series, labels) = question.join(&gateway.files(), headers)?;
+            let hash = Digest::of_value(&(&series, &labels));
+            Ok((Joined { series, labels }, hash))
+        });
+        joining.await
     }
 
     pub(crate) fn open_plan(&self, plan: &[u8]) -> Result<Box<dyn Intake>> {
-        let series = postcard::from_bytes(&zstd::decode_all(plan)?)?;
+        let series = decompress(plan)?;
         Ok(Box::new(Planned { gateway: self.clone(), reader: Reader::new(self.files(), series) }))
     }
+}
+
+/// Headers and plans are sent to other nodes, and their paths are much alike.
+fn compress(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(zstd::encode_all(&postcard::to_stdvec(value)?[..], 0)?)
+}
+
+fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    Ok(postcard::from_bytes(&zstd::decode_all(bytes)?)?)
 }
 
 struct Planned {

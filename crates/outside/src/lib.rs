@@ -5,6 +5,7 @@
 //! a file there, so neither a user nor a straggling node can harm what is in place.
 
 mod bucket;
+mod check;
 mod config;
 mod export;
 mod folder;
@@ -13,6 +14,7 @@ mod import;
 mod mark;
 mod places;
 
+pub use check::Checker;
 pub use config::Locations;
 pub use export::{Export, Exported};
 pub use gateway::Gateway;

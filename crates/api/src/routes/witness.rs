@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{Digest, ErrorKind, Field, Result, Schema, ensure, panics};
+use halocline_outside::Checker;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -51,6 +52,20 @@ pub enum Task {
     Dates(Pin),
 }
 
+/// What a witness is sent.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Task(Task),
+    /// A check of an import's files, which only the gateway understands.
+    Files(Bytes),
+}
+
+impl Question {
+    fn encode(self) -> Result<Bytes> {
+        Ok(postcard::to_extend(&self, postcard::to_stdvec(RELEASE)?)?.into())
+    }
+}
+
 impl Task {
     /// Gives the value that `own` works out, once another node has found the hash that comes with it.
     pub async fn confirm<T>(
@@ -63,10 +78,9 @@ impl Task {
             Self::Generate { .. } | Self::Attributes(_) | Self::Edit { .. } => "an array's labels",
             Self::Dates(_) => "an array's dates",
         };
-        let question = postcard::to_extend(&self, postcard::to_stdvec(RELEASE)?)?;
-        drop(self);
+        let question = Question::Task(self).encode()?;
         let timeout = TIMEOUT + TIMEOUT_PER_KIB * (question.len() >> 10) as u32;
-        api.engine.witnesses().confirm(what, question.into(), timeout, own).await
+        api.engine.witnesses().confirm(what, question, timeout, own).await
     }
 
     async fn repeat(self, api: &Api) -> Result<Digest> {
@@ -98,29 +112,33 @@ pub fn hash_as_json(value: &impl Serialize) -> Digest {
     Digest::of(&serde_json::to_vec(value).expect("plain data always serialises"))
 }
 
-/// Makes this node a witness for the others.
+/// Makes this node a witness for the others, and lets its gateway ask them.
 pub fn serve(api: Api) {
     let (witnesses, turns) =
         (api.engine.witnesses().clone(), Arc::new(Semaphore::new(TASKS_AT_ONCE)));
+    let wrap = |check| Question::Files(check).encode();
+    api.gateway.check_with(Checker { witnesses: witnesses.clone(), wrap });
     witnesses.answer_with(move |question| {
         let (api, turns) = (api.clone(), turns.clone());
-        async move {
-            let _turn = turns.acquire().await;
-            answer(&api, &question).await
-        }
-        .boxed()
+        async move { answer(&api, &turns, &question).await }.boxed()
     });
 }
 
-async fn answer(api: &Api, question: &[u8]) -> Result<Digest> {
-    let (release, task): (&str, _) = postcard::take_from_bytes(question)?;
+async fn answer(api: &Api, turns: &Semaphore, question: &[u8]) -> Result<Digest> {
+    let (release, question): (&str, _) = postcard::take_from_bytes(question)?;
     let addr = &api.catalog().me().addr;
     ensure!(
         release == RELEASE,
         Unavailable,
         "node {addr} runs {RELEASE}, and cannot check {release}"
     );
-    match panics::contain(postcard::from_bytes::<Task>(task)?.repeat(api)).await.flatten() {
+    let task = match postcard::from_bytes(question)? {
+        Question::Task(task) => task,
+        // Slow storage must not hold up plans, so these wait only for the gateway's own threads.
+        Question::Files(check) => return api.gateway.repeat(&check).await,
+    };
+    let _turn = turns.acquire().await;
+    match panics::contain(task.repeat(api)).await.flatten() {
         // To refuse what the other node accepted is a result too, and counts as a vote.
         Err(refusal) if matches!(refusal.kind, ErrorKind::Invalid | ErrorKind::Internal) => {
             Ok(Digest::of(refusal.message.as_bytes()))

@@ -9,11 +9,12 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use halocline_core::{Choice, Digest, Peer, ReplicaSet, Result, ShardId, ensure};
+use halocline_core::{Choice, Digest, ErrorKind, Peer, ReplicaSet, Result, ShardId, ensure};
 use halocline_platform::Account;
 use halocline_store::{Buffer, Contents, Draft, Entry, Inheritance, Manifest};
 
 use crate::{
+    Witnesses,
     replicator::Replicator,
     timeouts,
     wire::{BATCH_BYTES, EncodedCells, GetContents, GetManifest, GetTiles, Named, batches},
@@ -152,9 +153,10 @@ impl Replicator {
         if let Some(inheritance) = inheritance {
             draft.inherit(inheritance).await?;
         }
+        let (dtype, tiling) = (contents.dtype, contents.tiling.clone());
         let mut checker = (contents, Buffer::default());
-        while let Some(encoded_tiles) = arriving.try_next().await? {
-            let mut encoded_tiles = encoded_tiles.into_iter();
+        while let Some(arrived) = arriving.try_next().await? {
+            let mut encoded_tiles = arrived.clone().into_iter();
             while encoded_tiles.len() > 0 {
                 let step = draft.pack(move |packer| {
                     let (contents, cells) = &mut checker;
@@ -171,7 +173,12 @@ impl Replicator {
                     }
                     Ok((checker, encoded_tiles))
                 });
-                (checker, encoded_tiles) = step.await?;
+                let packed = step.await;
+                if packed.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+                    let (catalog, peers) = (self.local.catalog.clone(), self.local.peers.clone());
+                    Witnesses::new(catalog, peers).check_decoding(dtype, &tiling, &arrived).await;
+                }
+                (checker, encoded_tiles) = packed?;
             }
         }
         draft.finish(entry.key, total_hashes, ()).await.map(drop)
