@@ -2,7 +2,7 @@
 //!
 //! Every replica uses the one program that is recorded, so comparing their bricks cannot show that a
 //! constant in it is wrong. The node therefore puts the same question to a witness, and compares
-//! the hashes of their answers. The engine does not know what the questions mean.
+//! the hashes of their answers. The decoding of a tile is put to the same kind of vote.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -10,15 +10,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, join, ready};
 use halocline_catalog::{Catalog, Member};
-use halocline_core::{Digest, NodeId, Peer, Result, ensure, error};
+use halocline_core::{DType, Digest, NodeId, Peer, Result, Tiling, ensure, error};
+use halocline_kernels::tile;
+use halocline_store::Buffer;
 use parking_lot::Mutex;
 
 use crate::{
     crosscheck::vote::{Ballot, Decision},
     local::{Peers, errand},
-    wire::{GetDigest, Suspects},
+    timeouts,
+    wire::{EncodedCells, GetDigest, Query, Suspects},
 };
 
 /// The nodes that may be asked one question. Two are enough, and the rest allow for nodes that have
@@ -55,11 +58,17 @@ impl Witnesses {
         GetDigest { question }: GetDigest,
     ) -> Result<(NodeId, Digest)> {
         let me = self.catalog.me();
+        let request = match question {
+            Query::Request(request) => request,
+            Query::Tile { dtype, shape, encoded } => {
+                return Ok((me.id, decoded_hash(dtype, &shape, &encoded)));
+            }
+        };
         let answerer = self
             .answerer
             .get()
             .ok_or_else(|| error!(Unavailable, "node {} is starting", me.addr))?;
-        Ok((me.id, answerer(question).await?))
+        Ok((me.id, answerer(request).await?))
     }
 
     /// Gives the value that `own` works out, once a majority has found the same hash for `question`.
@@ -71,6 +80,36 @@ impl Witnesses {
         &self,
         what: &str,
         question: Bytes,
+        max_wait: Duration,
+        own: impl Future<Output = Result<(T, Digest)>>,
+    ) -> Result<T> {
+        self.vote(what, Query::Request(question), max_wait, own).await
+    }
+
+    /// Puts the first of these tiles that fails its checksum here to a vote. Decoding packed cells is
+    /// arithmetic, so a node that miscalculates takes sound copies for damaged, and would never get
+    /// as far as a vote on a brick. Bytes that really are damaged give every node the same cells.
+    pub(crate) async fn check_decoding(
+        &self,
+        dtype: DType,
+        tiling: &Tiling,
+        tiles: &[(u64, EncodedCells)],
+    ) {
+        for (number, EncodedCells { hash, encoded }) in tiles.iter().cloned() {
+            let shape = tiling.tile(&tiling.positions().point(number)).shape();
+            let own = decoded_hash(dtype, &shape, &encoded);
+            if own != hash {
+                let (tile, own) = (Query::Tile { dtype, shape, encoded }, ready(Ok(((), own))));
+                // The copy has failed either way, and the vote reports whoever loses it.
+                return drop(self.vote("a tile's cells", tile, timeouts::SLOW_READ, own).await);
+            }
+        }
+    }
+
+    async fn vote<T>(
+        &self,
+        what: &str,
+        question: Query,
         max_wait: Duration,
         own: impl Future<Output = Result<(T, Digest)>>,
     ) -> Result<T> {
@@ -143,4 +182,11 @@ impl Witnesses {
         *self.latest.lock() = Some(witness);
         Ok((witness, hash))
     }
+}
+
+/// The hash of the cells that some stored bytes give. All malformed tiles have the same.
+fn decoded_hash(dtype: DType, shape: &[u64], encoded: &[u8]) -> Digest {
+    let mut cells = Buffer::new(shape.iter().product::<u64>() as usize * dtype.size());
+    tile::decode(dtype, shape, encoded, &mut cells)
+        .map_or(Digest::default(), |()| tile::hash(&cells))
 }

@@ -10,6 +10,7 @@
 use std::io;
 
 use halocline_core::{Counter, Digest, Result, ShardId, ensure};
+use halocline_platform::Access;
 
 use crate::{
     Brick, Buffer, Contents, Draft, Entry, Packer, Store,
@@ -18,6 +19,8 @@ use crate::{
 
 /// Tiles copied in one turn on a core.
 const STEP_TILES: usize = 24;
+/// Bytes of a file that are copied at a time.
+const COPY_BYTES: u64 = 1 << 20;
 
 /// Tiles of an earlier brick that a new one has too.
 pub struct Inheritance {
@@ -154,18 +157,40 @@ impl Store {
     }
 
     /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
+    /// A file that has as many names as its file system allows is copied instead.
     fn link_over(&self, from: &str, shard: ShardId, name: &str) -> Result<()> {
+        use io::ErrorKind::{AlreadyExists, TooManyLinks};
         let disk = &self.platform.disk;
         match disk.link(from, name) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            Err(error) if error.kind() == AlreadyExists => {
+                if disk.stat(from)?.id == disk.stat(name)?.id {
+                    return Ok(());
+                }
+            }
+            Err(error) if error.kind() == TooManyLinks => {}
             linked => return Ok(linked?),
         }
-        if disk.stat(from)?.id != disk.stat(name)?.id {
-            let draft = self.draft_path(shard);
-            disk.link(from, &draft)?;
-            disk.rename(&draft, name)?;
+        let draft = self.draft_path(shard);
+        let made = match disk.link(from, &draft) {
+            Err(error) if error.kind() == TooManyLinks => self.copy_file(from, &draft),
+            linked => linked,
+        };
+        let named = made.and_then(|()| disk.rename(&draft, name));
+        Ok(named.inspect_err(|_| drop(disk.remove_file(&draft)))?)
+    }
+
+    /// Copies a file and syncs the copy. That has the same time, and so the same condition.
+    fn copy_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let disk = &self.platform.disk;
+        let (from, to) = (disk.open(from, Access::Read)?, disk.open(to, Access::Write)?);
+        let (size, mut buffer) = (from.size()?, Buffer::default());
+        for offset in (0..size).step_by(COPY_BYTES as usize) {
+            let bytes = buffer.reset(COPY_BYTES.min(size - offset) as usize);
+            from.read_at(bytes, offset)?;
+            to.write_at(bytes, offset)?;
         }
-        Ok(())
+        to.set_modified(from.stat()?.modified_ms)?;
+        to.sync_all()
     }
 }
 

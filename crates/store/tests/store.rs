@@ -1,15 +1,19 @@
 //! What the store promises, on a disk that can lose power and flip bits.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering},
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 use halocline_core::{
-    BrickId, Counter, DType, Digest, JobId, Layout, Result, Schema, ShardId, StageId, Tiling,
+    BrickId, Counter, DType, Digest, ErrorKind, JobId, Layout, Result, Schema, ShardId, StageId,
+    Tiling,
 };
 use halocline_platform::{
-    Account, Share,
+    Access, Account, Disk, File, Share, Space, Stat,
     sim::{Machine, Net},
 };
 use halocline_store::{Buffer, Draft, Entry, Inheritance, Key, Manifest, Store, Totals};
@@ -254,4 +258,62 @@ async fn totals_are_found_after_a_restart_and_a_damaged_one_is_a_miss() {
     assert_eq!(found, [Some(vec![1; 100]), Some(vec![2; 100]), None]);
     totals.retain(|_| false);
     assert_eq!((totals.get(Digest([1; 16])), machine.drive().files()), (None, vec![]));
+}
+
+/// A disk on which every file has as many names as it may.
+struct Unlinkable(Arc<dyn Disk>);
+
+macro_rules! pass_on {
+    ($($name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($argument: $type),*) -> io::Result<$result> {
+            self.0.$name($($argument),*)
+        })*
+    };
+}
+
+impl Disk for Unlinkable {
+    fn link(&self, _: &str, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::TooManyLinks.into())
+    }
+
+    pass_on! {
+        open(path: &str, access: Access) -> Arc<dyn File>;
+        create_dir(path: &str) -> ();
+        list(path: &str) -> Vec<String>;
+        stat(path: &str) -> Stat;
+        rename(from: &str, to: &str) -> ();
+        remove_file(path: &str) -> ();
+        remove_dir(path: &str) -> ();
+        sync_dir(path: &str) -> ();
+        space() -> Space;
+        device() -> u64;
+    }
+}
+
+#[tokio::test]
+async fn a_brick_at_the_limit_on_links_is_copied() {
+    let mut platform = Machine::new(&Net::new(0), "n:1").boot();
+    platform.disk = Arc::new(Unlinkable(platform.disk));
+    let (store, tiling) = (Store::open(platform, true, |_| {}).unwrap(), tiling(3000));
+    let entry = write(&store, shard(1), &tiling).await;
+    let first = store.brick(shard(1), entry, &account()).unwrap();
+    let (mut second, mut read) = (store.link(&first, shard(2), entry).unwrap(), Buffer::default());
+    for position in tiling.positions().points() {
+        second.read_tile(&position, &mut read).unwrap();
+        assert!(read[..] == cells(&tiling, &position));
+    }
+}
+
+#[tokio::test]
+async fn a_brick_takes_over_no_tile_of_other_cells() {
+    let store = Store::open(Machine::new(&Net::new(0), "n:1").boot(), true, |_| {}).unwrap();
+    let entry = write(&store, shard(1), &tiling(40)).await;
+    for other in [tiling(30), tiling(3000)] {
+        let brick = store.brick(shard(1), entry, &account()).unwrap();
+        let tiles = other.positions().points().collect();
+        let mut draft =
+            Draft::new(&store, shard(2), DType::UInt8, other, &account()).await.unwrap();
+        let refusal = draft.inherit(Inheritance { brick, tiles }).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Internal);
+    }
 }

@@ -65,6 +65,19 @@ impl Arrays {
         self.0.insert(Stored::Stage(index), Kept { cells, layout, region, located });
     }
 
+    /// Whether any of these nodes holds some of a finished stage.
+    pub fn has_stage_on(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        let stages = self.0.iter().filter(|(array, _)| matches!(array, Stored::Stage(_)));
+        stages.flat_map(|(_, kept)| kept.located.placement.nodes()).any(|peer| is_among(peer.id))
+    }
+
+    /// Whether some shard has no replica but these nodes.
+    pub fn has_shard_only_on(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        self.0.values().any(|Kept { located: Located { placement, .. }, .. }| {
+            placement.shards().any(|it| placement.replicas(it).iter().all(|peer| is_among(peer.id)))
+        })
+    }
+
     fn placement(&self, array: Stored) -> &Placement {
         &self.0[&array].located.placement
     }

@@ -28,6 +28,8 @@ use crate::{
 
 /// A job whose fence has reached this is not passed on to another coordinator again.
 const MOST_COORDINATORS: u64 = 16;
+/// How often one coordinator may go back to a job's first stage.
+const MOST_STARTS_OVER: usize = 16;
 
 /// What the node that took a request has in hand, and a successor would not.
 pub struct InitialState {
@@ -56,6 +58,8 @@ pub struct JobDriver {
     participants: Participants,
     observers: Observers,
     costs: Costs,
+    /// The stage that was stuck, each time that the job went back to its first.
+    stuck_stages: Vec<u32>,
 }
 
 impl JobDriver {
@@ -70,6 +74,7 @@ impl JobDriver {
             participants: Participants::default(),
             observers,
             costs: Costs::new(Account::new(share)),
+            stuck_stages: Vec::new(),
         }
     }
 
@@ -125,7 +130,7 @@ impl JobDriver {
                 let job = &self.job.submission;
                 let stage = &job.program.stages[index as usize];
                 let bricks = unfinished.bricks(job.layout_of(index as usize), &stage.output);
-                self.retry_or_give_up(index, error, bricks).await.map_continue(|()| index)
+                self.retry_or_give_up(index, error, bricks).await
             }
             Err(Halt::Tied(_)) => {
                 unreachable!("the catalog ends the attempt in which there is a tie")
@@ -198,29 +203,50 @@ impl JobDriver {
         }
     }
 
-    /// Decides what to do about a stage that could not make some bricks. It continues to try again.
+    /// Decides what to do about a stage that could not make some bricks. It continues with the
+    /// stage to try next.
     async fn retry_or_give_up(
-        &self,
+        &mut self,
         index: u32,
         error: Error,
         unfinished: Vec<BrickId>,
-    ) -> ControlFlow<Ending> {
+    ) -> ControlFlow<Ending, u32> {
         // Whatever one replica says of its own copy, an absent one may have a good one.
         if error.is_retryable() && error.kind != ErrorKind::Full {
             // A replica that has restarted takes no assignment until the catalog has let it rejoin.
             if self.catalog().steady_for() < timeouts::REJOIN {
-                return ControlFlow::Continue(());
+                return ControlFlow::Continue(index);
             }
-            // Nobody repairs an earlier stage's output, but a successor computes it again.
-            let successor_may_succeed =
-                index > 0 || self.participants.may_be_out_of_reach(&self.local);
-            if successor_may_succeed && self.job.fence < MOST_COORDINATORS {
+            let may_be_out_of_reach = self.participants.may_be_out_of_reach(&self.local);
+            if may_be_out_of_reach && self.job.fence < MOST_COORDINATORS {
                 return ControlFlow::Break(self.resign().await);
+            }
+            if index > 0 && self.prepare_to_start_over(index).await {
+                return ControlFlow::Continue(0);
             }
         }
         // Only the last stage's bricks are the output's.
         let unfinished = (index == self.last_stage()).then_some(unfinished);
         ControlFlow::Break(self.fail(error, unfinished).await)
+    }
+
+    /// Nobody repairs an earlier stage's output, so the job may have to compute that again. It says
+    /// whether that could help, and if so forgets those stages. It does the first time that a stage is
+    /// stuck, and whenever it has lost a node that holds one. Nothing helps if a source is lost.
+    async fn prepare_to_start_over(&mut self, stuck: u32) -> bool {
+        let has_lost_work = self.arrays.has_stage_on(|node| self.participants.is_absent(node));
+        let may_help = has_lost_work || !self.stuck_stages.contains(&stuck);
+        if !may_help || self.stuck_stages.len() >= MOST_STARTS_OVER {
+            return false;
+        }
+        self.stuck_stages.push(stuck);
+        match Arrays::of_sources(self.catalog(), &self.job.submission, None).await {
+            Ok(sources) if !sources.has_shard_only_on(|node| !self.catalog().hears(node)) => {
+                self.arrays = sources;
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Passes the job to any other live node, which starts again from the first stage.

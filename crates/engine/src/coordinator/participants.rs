@@ -60,6 +60,10 @@ impl Participants {
         self.tasks_given = tally.tasks_given();
     }
 
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.absent.contains(&node)
+    }
+
     pub fn cut_off(&self) -> &BTreeSet<NodeId> {
         &self.cut_off
     }

@@ -202,3 +202,12 @@ pub struct HaloReply {
     /// None if none of the halo lies at the times that were asked for.
     pub cells: Option<EncodedCells>,
 }
+
+/// What a witness is asked to work out outside any job.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Query {
+    /// Some part of a user's request. The engine does not know what it means.
+    Request(Bytes),
+    /// The cells that a tile's stored form gives.
+    Tile { dtype: DType, shape: Vec<u64>, encoded: Bytes },
+}

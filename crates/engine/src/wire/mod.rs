@@ -117,8 +117,8 @@ calls! {
     /// Has a node put a question to witnesses that the caller cannot reach. None if it cannot either.
     Bulk ForwardQuestion { question: GetOpinion, witnesses: Vec<Peer>, max_wait: Duration } -> Option<Opinion>;
 
-    /// Has a witness work out what the caller has for a request, and give its own ID and the hash.
-    Control GetDigest { question: Bytes } -> (NodeId, Digest);
+    /// Has a witness work out what the caller has outside any job, and give its own ID and the hash.
+    Control GetDigest { question: Query } -> (NodeId, Digest);
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<EncodedCells>, CopyBytesSent;

@@ -1,16 +1,19 @@
 //! Stored numbers, dates and files' labels that pass through a node whose arithmetic is wrong.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use halocline::{
-    client::{Client, Placing, committed},
-    model::{ArrayInfo, Suspicion, UrlRequest},
+    client::{Client, Placing, committed, request_id},
+    model::{ArrayInfo, NewImport, Suspicion, UrlRequest},
 };
 use halocline_core::{Coord, CoordValues, DType, Labels, Region, Schema};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::lab::{HANG, Lab};
+use crate::lab::{HANG, Lab, eventually};
 
 /// The node that rounds upwards.
 const ODD: usize = 0;
@@ -70,6 +73,19 @@ impl Site {
     async fn zarr_key(&self, array: &ArrayInfo, key: &str) -> String {
         let url = self.lab.client.zarr_url(array, &UrlRequest::default()).await.unwrap().url;
         format!("{}/{key}", url[url.find("/zarr/").unwrap()..].trim_end_matches('/'))
+    }
+
+    /// Imports through `node`, or through another if that one refuses, and gives the labels stored.
+    async fn import(&self, node: usize, sources: &str) -> Labels {
+        let request = NewImport {
+            request_id: request_id(),
+            output: "imported".into(),
+            sources: vec![self.url(sources)],
+            overwrite: true,
+            ..NewImport::default()
+        };
+        let job = self.lab.via(node).import(&request, HANG).await.unwrap();
+        self.only(SOUND).labels(committed(&self.lab.end(job).await).unwrap()).await.unwrap()
     }
 }
 
@@ -147,4 +163,65 @@ async fn dates_that_one_node_works_out_are_checked() {
     let key = site.zarr_key(&series, "time/c/0").await;
     assert_eq!(site.lab.get(ODD, &key).await.status(), 503);
     site.check_named().await;
+}
+
+/// Writes a Zarr array of one chunk along `time`.
+fn write_cells(folder: &Path, dtype: &str, cells: &[u8], mut attrs: Value) {
+    let len = cells.len() / dtype[2..].parse::<usize>().unwrap();
+    let metadata = json!({
+        "zarr_format": 2, "shape": [len], "chunks": [len], "dtype": dtype, "order": "C",
+        "compressor": null, "filters": null, "fill_value": null,
+    });
+    attrs["_ARRAY_DIMENSIONS"] = json!(["time"]);
+    fs::create_dir_all(folder).unwrap();
+    fs::write(folder.join(".zarray"), metadata.to_string()).unwrap();
+    fs::write(folder.join(".zattrs"), attrs.to_string()).unwrap();
+    fs::write(folder.join("0"), cells).unwrap();
+}
+
+#[tokio::test]
+async fn the_attributes_of_an_import_are_checked() {
+    let mut site = Site::start().await;
+    write_cells(&site.path("one.zarr/sst"), "<f8", &bytes(&[1.0]), json!({"accuracy": 0.3}));
+    site.lab.spoil(ODD).await;
+    assert_eq!(site.import(ODD, "one.zarr").await.attrs["accuracy"], json!(0.3));
+    site.check_named().await;
+}
+
+#[tokio::test]
+async fn the_headers_that_another_node_reads_for_an_import_are_checked() {
+    let mut site = Site::start().await;
+    // These are enough files for every node to read some headers.
+    for day in 0..160_i32 {
+        let store = site.path(&format!("{day}.day"));
+        let units = json!({"units": "days since 2000-01-01"});
+        write_cells(&store.join("time"), "<i4", &day.to_le_bytes(), units);
+        let packed = json!({"scale_factor": 0.3});
+        write_cells(&store.join("depth"), "<i4", &(day + 1).to_le_bytes(), packed);
+        write_cells(&store.join("sst"), "<f8", &bytes(&[1.0]), json!({"coordinates": "depth"}));
+    }
+    let expected = site.import(SOUND, "*.day").await;
+    site.lab.spoil(ODD).await;
+    assert!(site.import(SOUND, "*.day").await == expected, "the labels differ");
+    site.check_named().await;
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_decode_packed_cells_is_named() {
+    let mut site = Site::start().await;
+    let cells = Vec::from_iter((0..4096_i16).flat_map(|it| it.wrapping_mul(7919).to_le_bytes()));
+    write_cells(&site.path("one.zarr/sst"), "<i2", &cells, json!({"scale_factor": 0.01}));
+    site.import(SOUND, "one.zarr").await;
+    let replica = (0..site.lab.size()).find(|&node| !site.lab.files(node).is_empty()).unwrap();
+    site.lab.spoil(replica).await;
+
+    let array = site.lab.client.array("imported", None).await.unwrap();
+    assert!(site.lab.client.verify(&array).await.unwrap().copies_damaged > 0);
+    let named = [(replica, Suspicion { job: None, set_aside: true })];
+    eventually("it is named", async || site.lab.suspects().await == named).await;
+    let is_whole = async || {
+        let found = site.lab.client.verify(&array).await.unwrap();
+        found.copies_good == 3 * found.bricks
+    };
+    eventually("another node has its copies", is_whole).await;
 }

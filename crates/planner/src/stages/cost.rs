@@ -3,7 +3,7 @@
 //! Costs are nanoseconds of one core, on each replica. They choose between plans with the same
 //! bits, so they need only be roughly right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Action, DType, Function, Layout, Operator, Reach, StencilKind, Table};
 
@@ -41,7 +41,8 @@ pub struct Costs {
     /// The part of its inputs that a replica computes a second time, for the bricks' totals or
     /// boundaries.
     pub repeat: f64,
-    /// Whether it ends a step that is not elementwise, and so may be stored.
+    /// Whether it may be stored: it ends a step that is not elementwise, or it follows one and has
+    /// several users, each of which would otherwise compute it and all the elementwise steps before it.
     pub may_store: bool,
     /// Whether it has to be stored, whatever that costs.
     pub must_store: bool,
@@ -58,14 +59,26 @@ impl Model {
         copies: u32,
     ) -> Self {
         let mut all = vec![Costs::default(); graph.operators.len()];
+        let (mut users, mut follows_exchange) = (vec![0; all.len()], vec![false; all.len()]);
         for (&id, operator) in operators {
+            operator
+                .inputs
+                .iter()
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .for_each(|&it| users[it] += 1);
+            follows_exchange[id] =
+                operator.exchanges() || operator.inputs.iter().any(|&it| follows_exchange[it]);
+        }
+        for (&id, operator) in operators {
+            let is_shared = users[id] > 1 && follows_exchange[id];
             let bytes = operator.wanted.cells() as f64 * operator.dtype.size() as f64;
             all[id] = Costs {
                 compute: operator.reads().cells() as f64 * each_cell(operator),
                 store: STAGE + bytes * WRITE_BYTE,
                 read: bytes * READ_BYTE,
                 repeat: traffic::summarised(operator, layout(id)) / f64::from(copies),
-                may_store: operator.exchanges() || graph.endings.contains(&id),
+                may_store: operator.exchanges() || graph.endings.contains(&id) || is_shared,
                 must_store: can_overflow(operator, graph),
             };
         }

@@ -1,4 +1,4 @@
-//! Choosing the operators to store. An elementwise step is stored only if it is the last.
+//! Choosing the operators to store. An elementwise step is stored only if it is the last, or shared.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -31,6 +31,7 @@ pub fn write(
     let layout = |id: Id| &sources[graph.grids[id].expect("it has met a stored array")].layout;
     for (&id, operator) in &operators {
         traffic::check_halo(operator, graph, layout(id))?;
+        traffic::check_carry(operator, layout(id))?;
     }
     let stored = cut::choose(&cost::Model::new(graph, &operators, layout, copies), &operators);
     let (mut formulas, mut steps) = (Vec::new(), Vec::new());

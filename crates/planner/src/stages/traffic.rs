@@ -1,13 +1,16 @@
 //! What an operator needs of other bricks, estimated from one whole brick.
 
 use halocline_core::{
-    Action, Layout, Operator, Reach, Region, Result, Stencil, StencilKind, Table, ensure, limits,
+    Action, Layout, Operator, Reach, Region, Result, Scan, ScanKind, Stencil, StencilKind, Table,
+    ensure, limits,
 };
 
 use crate::graph::Graph;
 
 /// Bytes of one cell of a carry or a total.
 const TOTAL_BYTES: f64 = 8.0;
+/// The largest carry into one brick, which travels in one message.
+const CARRY_BYTES: u64 = 96 << 20;
 
 /// The lengths of a whole brick, clipped to a region.
 fn brick(layout: &Layout, region: &Region) -> Region {
@@ -73,6 +76,23 @@ pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result
          past the limit of {} MiB; narrow the window, or select less of the other dimensions",
         bytes.div_ceil(1 << 20),
         limits::HALO_BYTES >> 20
+    );
+    Ok(())
+}
+
+/// Refuses a scan whose carries would not fit in a message.
+pub fn check_carry(operator: &Operator, layout: &Layout) -> Result<()> {
+    let Action::Scan(Scan { kind, axis, .. }) = operator.action else { return Ok(()) };
+    let (reads, is_sum) = (operator.reads(), matches!(kind, ScanKind::Sum { .. }));
+    let size = if is_sum { TOTAL_BYTES as u64 } else { operator.dtype.size() as u64 };
+    let bytes = brick(layout, &reads).with(axis, 0..1).cells() * size;
+    ensure!(
+        bytes <= CARRY_BYTES || layout.positions(&reads).len(axis) == 1,
+        Invalid,
+        "the scan is too wide for this array: each brick would need a carry of {} MiB, past the \
+         limit of {} MiB; select less of the other dimensions",
+        bytes.div_ceil(1 << 20),
+        CARRY_BYTES >> 20
     );
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Where plans are cut, and how much they read.
 
-use halocline_core::{Action, DType, Region};
+use halocline_core::{Action, DType, Layout, Region};
 use halocline_planner::{Source, describe};
 use serde_json::{Value, json};
 
@@ -158,4 +158,33 @@ fn a_plan_reads_as_one_expression() {
         {"op": "divide", "other": 1.0, "reflected": true},
     ]);
     assert_eq!(describe("t", 2, &steps(&heat)), "(1.0 / t@2.where(cond=values(z=2), other=false))");
+}
+
+#[test]
+fn an_iterated_stencil_repeats_no_earlier_stage() {
+    let laplacian = json!({
+        "op": "stencil", "dims": ["lat", "lon"], "shape": [3, 3], "missing": "center",
+        "weights": [0, 1, 0, 1, -4, 1, 0, 1, 0], "edges": ["nearest", "periodic"],
+    });
+    let mut plan = vec![json!({"op": "open", "source": "sst", "version": 1})];
+    for _ in 0..80 {
+        let add = json!({"op": "add", "other": {"step": plan.len() - 1}});
+        plan.extend([laplacian.clone(), json!({"op": "multiply", "other": 0.1}), add]);
+    }
+    let stages = stages(&sea(), plan.into());
+    assert_eq!(stages.concat().matches("add").count(), 80, "{stages:#?}");
+}
+
+#[test]
+fn a_carry_past_the_limit_is_refused_before_any_work() {
+    let dims = [("time", 256), ("member", 8), ("depth", 64), ("lat", 32), ("lon", 32)];
+    let mut source = array("x", DType::Int8, &dims);
+    source.schema.chunks = vec![8, 1, 8, 32, 32];
+    source.layout = Layout::choose(&source.schema, 64 << 20, 20);
+    let refusal = |dim| {
+        let steps = json!([{"op": "cumsum", "dim": dim}]);
+        planned(std::slice::from_ref(&source), &steps).err().map(|error| error.message)
+    };
+    assert!(refusal("member").unwrap().contains("past the limit of 96 MiB"));
+    assert_eq!(refusal("time"), None);
 }

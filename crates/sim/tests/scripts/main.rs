@@ -15,6 +15,7 @@ mod repairs;
 mod retries;
 mod rot;
 mod space;
+mod stages;
 mod stalls;
 
 use std::time::Duration;

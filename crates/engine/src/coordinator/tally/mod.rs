@@ -97,6 +97,8 @@ struct WorkerState {
     copies_asked: u32,
     bricks_done: u64,
     bytes_written: u64,
+    /// When it last finished a brick.
+    progressed: Option<Instant>,
 }
 
 pub struct Tally {
@@ -167,6 +169,7 @@ impl Tally {
             copies_asked: 0,
             bricks_done: 0,
             bytes_written: 0,
+            progressed: None,
         })
     }
 
@@ -227,7 +230,7 @@ impl Tally {
         let node = self.nodes.get_mut(&id).expect("the node had an assignment");
         let bytes_written = report.counts.get(Counter::BytesWritten);
         if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
-            self.last_progress = now;
+            (self.last_progress, node.progressed) = (now, Some(now));
         }
         if node.is_down {
             node.returned = Some(now);

@@ -6,7 +6,7 @@ use halocline_catalog::{Member, Racks};
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
-use super::{Attempt, Halt, Shard, Tally, Unfinished, is_copy};
+use super::{Attempt, Halt, Shard, Tally, Unfinished, WorkerState, is_copy};
 use crate::{
     timeouts,
     wire::{ShardTask, TaskState},
@@ -65,14 +65,21 @@ impl Tally {
 
     fn next_task(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, ShardTask)> {
         let shard = &self.shards[&index];
-        let is_slow = |attempt: &Attempt| {
-            let allowance =
-                if is_copy(&attempt.task) { 4 * timeouts::SLOW_TASK } else { timeouts::SLOW_TASK };
-            shard.quickest.is_some_and(|quickest| now - attempt.since > allowance + 4 * quickest)
+        let is_slow = |node: &WorkerState, attempt: &Attempt| {
+            // A copy takes as long as its shard is large, however quickly the shard was linked.
+            let (since, allowance) = if is_copy(&attempt.task) {
+                (
+                    node.progressed.map_or(attempt.since, |it| it.max(attempt.since)),
+                    4 * timeouts::SLOW_TASK,
+                )
+            } else {
+                (attempt.since, timeouts::SLOW_TASK)
+            };
+            shard.quickest.is_some_and(|quickest| now - since > allowance + 4 * quickest)
         };
         let hopeful = self
             .live(index)
-            .filter(|(_, attempt)| attempt.is_working() && !is_slow(attempt))
+            .filter(|(node, attempt)| attempt.is_working() && !is_slow(node, attempt))
             .count();
         let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
         let task = match self.holders(index).next() {

@@ -153,6 +153,21 @@ fn a_stage_outlasts_a_long_retry_and_fails_with_it() {
 }
 
 #[test]
+fn a_substitute_is_replaced_only_once_it_stops_writing() {
+    let mut tally = tally(Instant::now());
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    tally.lose(NodeId(2));
+    let [substitute] = tally.staffed(&[2], Duration::ZERO)[..] else { panic!() };
+    for bricks in 1..10u32 {
+        let counts = [(Counter::BytesWritten, bricks.into())].into_iter().collect();
+        let (report, after) = (Report { counts, ..Report::default() }, bricks * 3 * SLOW_TASK);
+        assert!(tally.report(NodeId(substitute), &report, tally.started + after).is_ok());
+        assert!(tally.staffed(&[2], after + SLOW_TASK).is_empty());
+    }
+    assert_eq!(tally.staffed(&[2], 40 * SLOW_TASK).len(), 1);
+}
+
+#[test]
 fn a_node_that_has_forgotten_the_run_has_no_receipt() {
     let mut tally = tally(Instant::now());
     (0..3).for_each(|id| tally.seal(id, "right"));

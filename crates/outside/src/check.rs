@@ -1,0 +1,68 @@
+//! Having a witness repeat what one node works out from an import's files, before there is a job.
+//!
+//! Reading a header parses attributes and unpacks coordinates, and joining headers converts times.
+//! Each of the two has its own vote, so that a difference is blamed on the node that caused it. A
+//! question names the state of its files, so that a file which changes makes no node a suspect.
+
+use std::{path::PathBuf, time::Duration};
+
+use bytes::Bytes;
+use halocline_core::{Digest, Result, error};
+use halocline_engine::Witnesses;
+use halocline_formats::Question;
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+
+/// How long a witness that is alive may read before another is asked too.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A gateway's way to other nodes' gateways.
+pub struct Checker {
+    /// The engine's witnesses.
+    pub witnesses: Witnesses,
+    /// Wraps a check's bytes, so that the witness passes them to [`Gateway::repeat`].
+    pub wrap: fn(Bytes) -> Result<Bytes>,
+}
+
+/// What a witness is asked to do.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Check {
+    /// Reads the headers of files that have these fingerprints.
+    Headers { question: Question, paths: Vec<PathBuf>, fingerprints: Vec<Digest> },
+    /// Joins headers, which are compressed lists in any order.
+    Join { question: Question, headers: Vec<Bytes> },
+}
+
+impl Gateway {
+    /// Sets how this gateway asks witnesses. Only the first call has any effect.
+    pub fn check_with(&self, checker: Checker) {
+        self.checker.get_or_init(|| checker);
+    }
+
+    /// Gives the value that `own` works out, once another node has found the hash that comes with it.
+    pub(crate) async fn confirm<T>(
+        &self,
+        check: Check,
+        own: impl Future<Output = Result<(T, Digest)>>,
+    ) -> Result<T> {
+        let starting = || error!(Unavailable, "the node is starting");
+        let Checker { witnesses, wrap } = self.checker.get().ok_or_else(starting)?;
+        let question = wrap(postcard::to_stdvec(&check)?.into())?;
+        witnesses.confirm("an import's labels", question, TIMEOUT, own).await
+    }
+
+    /// Does a check as a witness. An error is no vote, since this node may not see the same files.
+    pub async fn repeat(&self, check: &[u8]) -> Result<Digest> {
+        match postcard::from_bytes(check)? {
+            Check::Headers { question, paths, fingerprints } => {
+                let headers = self.read_headers(&question, &paths).await?;
+                for (header, earlier) in headers.iter().zip(fingerprints) {
+                    header.check_files(earlier)?;
+                }
+                Ok(Digest::of_value(&headers))
+            }
+            Check::Join { question, headers } => Ok(self.join(question, headers).await?.1),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Jobs of several stages that cannot be finished.
+
+use fastrand::Rng;
+use halocline_catalog::JobState;
+use halocline_sim::{Client, Cluster, Setup, repaired};
+use serde_json::{Value, json};
+
+use crate::{SECOND, committed, noise, rot::bricks};
+
+/// The first stage reads only the array `c`, and the second reads `a`.
+fn less_the_others_mean() -> Value {
+    json!([
+        {"op": "isel", "ranges": {}}, {"op": "open", "source": "c"},
+        {"op": "mean", "dims": ["time"]}, {"op": "recall", "step": 0},
+        {"op": "subtract", "other": {"step": 2}},
+    ])
+}
+
+#[test]
+fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
+    let cluster = Cluster::new(Setup::new(0));
+    let client = Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(&client).await;
+        let (source, _) = committed(&client, client.upload("a", noise(2)).await).await;
+        let (other, _) = committed(&client, client.upload("c", noise(3)).await).await;
+        let first_shard = format!("shards/{}.0.0/", source.cells.job);
+        for machine in &cluster.machines {
+            let lost = bricks(machine, source.cells).into_iter();
+            for path in lost.filter(|path| path.starts_with(&first_shard)) {
+                machine.drive().flip_bit(&path, 9).unwrap();
+            }
+        }
+        let job =
+            client.derive_from(&source, &[other], &less_the_others_mean(), "b").await.unwrap();
+        assert_eq!(job.submission.program.stages.len(), 2);
+        cluster.sleep(30 * SECOND).await;
+        let ended = cluster.ask(0, async move |engine| engine.catalog().job(job.id).await).await;
+        let JobState::Failed { unfinished, .. } = ended.unwrap().state else {
+            panic!("it goes on")
+        };
+        let chunks: u64 = unfinished.iter().map(|chunks| chunks.cells()).sum();
+        assert!((1..source.schema.chunk_count()).contains(&chunks), "{unfinished:?}");
+    });
+}
