@@ -79,11 +79,6 @@ def test_the_guides_prune_drops_removed_arrays(own_cluster: Cluster) -> None:
         pytest.fail("the removed array is still kept")
 
 
-@pytest.mark.xfail(
-    reason="a voter opens the backup's log beside a later snapshot, and goes on from the snapshot",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
 def test_a_backup_that_is_put_over_the_folders_is_restored_or_refused(
     own_cluster: Cluster, tmp_path: Path
 ) -> None:
