@@ -17,6 +17,7 @@ mod rot;
 mod space;
 mod stages;
 mod stalls;
+mod unexcused;
 
 use std::time::Duration;
 
