@@ -51,6 +51,13 @@ impl Pinned {
         within.try_for_each(|path| self.open(path).map(drop))
     }
 
+    /// A hash of the state in which each path that has been opened was found.
+    pub fn state(&self) -> Digest {
+        Digest::of_value(&Vec::from_iter(
+            self.seen.lock().iter().map(|(path, it)| (key(path), *it)),
+        ))
+    }
+
     /// The result of some parsing, unless a read has failed or the parser has panicked.
     pub fn vouch<T>(&self, parse: impl FnOnce() -> Result<T>) -> Result<T> {
         let result = contain(parse);

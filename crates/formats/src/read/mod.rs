@@ -60,6 +60,8 @@ pub struct Description {
     pub has_range: bool,
     /// For each coordinate, the number of its cells that a valid range masked.
     pub masked_labels: Vec<u64>,
+    /// A hash of the state of every file that was read for it, its coordinates' included.
+    pub state: Digest,
 }
 
 /// The series that a file is one of.
@@ -115,7 +117,17 @@ impl Description {
             };
             let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
             let address = Address { root, variable: variable.path.clone(), pins, ranges };
-            Ok(Self { address, schema, stored_chunks, packing, labels, has_range, masked_labels })
+            let state = watched.state();
+            Ok(Self {
+                address,
+                schema,
+                stored_chunks,
+                packing,
+                labels,
+                has_range,
+                masked_labels,
+                state,
+            })
         };
         watched.vouch(read)
     }

@@ -76,6 +76,8 @@ pub struct Header {
     pub(super) left_out: Vec<String>,
     /// A hash of all its labels.
     labels: Digest,
+    /// See [`Description::state`].
+    state: Digest,
 }
 
 impl Header {
@@ -87,9 +89,9 @@ impl Header {
         Err(about_file(&self.path)(fault(&changed())))
     }
 
-    /// A hash of the state of the files that hold the variable's cells.
+    /// A hash of the state of the files that hold the variable's cells and labels.
     pub fn fingerprint(&self) -> Digest {
-        self.address.fingerprint()
+        Digest::of_value(&(self.address.fingerprint(), self.state))
     }
 }
 
@@ -153,8 +155,10 @@ impl Question {
         let first = &headers[0];
         let again = self.describe(files, &first.path);
         let again = again.and_then(|again| {
-            let is_same =
-                again.address == first.address && Digest::of_value(&again.labels) == first.labels;
+            // Other labels from the same files are a miscalculation, which is for a witness to find.
+            let has_same_labels =
+                again.state == first.state || Digest::of_value(&again.labels) == first.labels;
+            let is_same = again.address == first.address && has_same_labels;
             is_same.then_some(again).ok_or_else(|| fault(&changed()))
         });
         let mut labels = again.map_err(about_file(&first.path))?.labels;
@@ -221,6 +225,7 @@ impl Question {
             grid,
             left_out,
             labels: digest,
+            state: file.state,
         })
     }
 }
