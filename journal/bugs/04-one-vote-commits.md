@@ -8,12 +8,15 @@ witness, a silence that only the third coordinator saw, and a witness's late hea
 **Fix.** A vote is excused only by a loss that the fault model counts.
 
 - A replica or a witness that fails says whether its own copy of the source is damaged or missing. No other failure excuses it.
-- A silent replica is excused once the leader has missed it, or two go-betweens cannot reach it either. That replaces the third coordinator's privilege.
+- A replica that is silent or failing is excused once the leader has missed it, or two go-betweens cannot reach it either. That replaces the third coordinator's privilege.
 - A witness that the leader has missed must also be silent to the node that asks.
 - A replica that was passed over in an earlier stage used to fail in the next, for lack of that stage's cells, and was excused. Two such replicas left one vote with no
   lasting fault at all. It now copies those cells and votes. For an append that is also far less to copy than the shard that it was sent before.
+
+At first only a silent replica could be excused. Flawed seed 175 then failed a job: a node with one link left, to the coordinator, answered it and failed every task.
 
 **Tests.** `a_wrong_replica_commits_nothing_beside_two_whose_writes_fail` in the simulator, and `a_failed_task_excuses_no_vote_unless_its_source_is_lost` and
 `no_coordinator_takes_its_own_word_that_two_replicas_are_down` in the tally's tests.
 
 **Cost.** A job fails as `full` if two replicas of a shard have no room, or one has none while another is lost. It used to commit through substitutes.
+The same holds for disks on which every write fails, until the leader counts their nodes as lost.

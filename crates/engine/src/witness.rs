@@ -95,6 +95,11 @@ impl Witnesses {
         tiling: &Tiling,
         tiles: &[(u64, EncodedCells)],
     ) {
+        // A node that is named already would lose the same vote at each try of its repair.
+        let is_named = |it: &Member| it.peer == *self.catalog.me() && it.sanction.is_some();
+        if self.catalog.members().iter().any(is_named) {
+            return;
+        }
         for (number, EncodedCells { hash, encoded }) in tiles.iter().cloned() {
             let shape = tiling.tile(&tiling.positions().point(number)).shape();
             let own = decoded_hash(dtype, &shape, &encoded);

@@ -24,7 +24,9 @@ pub struct Participants {
     assigned: BTreeSet<Peer>,
     /// Those that were not answering while the last stage stood still. Some may have come back since.
     absent: BTreeSet<NodeId>,
-    /// Those of them that other nodes could not reach either, since a stage last finished.
+    /// Those that answered, and failed to give a vote that the last stage needed.
+    failing: BTreeSet<NodeId>,
+    /// Those of either kind that other nodes could not reach, since a stage last finished.
     cut_off: BTreeSet<NodeId>,
     /// The incarnations whose receipts the catalog has refused. A node that cannot reach the catalog
     /// may not know that its own has ended.
@@ -56,7 +58,8 @@ impl Participants {
 
     pub fn note_end_of_stage(&mut self, tally: &Tally) {
         let ids = self.assigned.iter().map(|peer| peer.id);
-        self.absent = ids.filter(|&id| tally.has_been_absent(id)).collect();
+        self.absent = ids.clone().filter(|&id| tally.has_been_absent(id)).collect();
+        self.failing = ids.filter(|&id| tally.has_failed_to_vote(id)).collect();
         self.tasks_given = tally.tasks_given();
     }
 
@@ -72,11 +75,13 @@ impl Participants {
         self.cut_off.clear();
     }
 
-    /// Has go-betweens try the absent workers that the catalog still hears, as it does a node with a
+    /// Has go-betweens try the absent and failing workers that the catalog still hears, as it does a node with a
     /// single link left. True if that shows any more of them to be cut off.
     pub async fn find_cut_off(&mut self, local: &LocalNode, run: RunId) -> bool {
         let is_in_doubt = |Peer { id, .. }: &&Peer| {
-            self.absent.contains(id) && !self.cut_off.contains(id) && local.catalog.hears(*id)
+            (self.absent.contains(id) || self.failing.contains(id))
+                && !self.cut_off.contains(id)
+                && local.catalog.hears(*id)
         };
         let doubted: Vec<_> = self.assigned.iter().filter(is_in_doubt).cloned().collect();
         if doubted.is_empty() {

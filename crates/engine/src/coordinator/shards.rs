@@ -14,7 +14,7 @@ pub struct ShardPlan {
     pub replicas: ReplicaSet,
     /// The nodes that are given the task at the start. Any other node gets the shard as a copy.
     pub makers: Vec<Peer>,
-    /// The nodes that several others have failed to reach. While they are down, they owe no vote.
+    /// The nodes that several others have failed to reach. They owe no vote if they are down or fail.
     pub cut_off: BTreeSet<NodeId>,
     pub task: ShardTask,
 }

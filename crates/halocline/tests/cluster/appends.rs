@@ -111,6 +111,8 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
             let shares = [computed(&rerun), read, share("bytes_written")];
             // Merging runs copies tiles, so some nights read and write up to a row of bricks.
             assert!(shares[0] <= 0.02 && shares[1].max(shares[2]) < 0.12, "day {day}: {shares:?}");
+            let checked = rerun.count("bytes_read") - rerun.read_to_compute();
+            assert!(checked <= 3 * rerun.info.stored_bytes, "each copy is checked once at most");
             worst.iter_mut().zip(shares).for_each(|(worst, share)| *worst = worst.max(share));
         }
         lab.compute(&sea, &backward(), "back").await;

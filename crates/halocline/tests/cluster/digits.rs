@@ -30,7 +30,7 @@ impl Site {
         let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (root, list) = (folder.path().display(), folder.path().join("locations.toml"));
         fs::write(&list, format!("[[location]]\nurl = 'file://{root}'\nwrite = true")).unwrap();
-        Self { lab: Lab::start(&format!("--nodes 5 --locations {}", list.display())).await, folder }
+        Self { lab: Lab::start(&format!("--nodes 6 --locations {}", list.display())).await, folder }
     }
 
     fn path(&self, name: &str) -> PathBuf {

@@ -26,6 +26,7 @@ mod plan_witness;
 mod plans;
 mod racks;
 mod recovery;
+mod reuse;
 mod scale;
 mod takeover;
 mod upgrades;

@@ -9,6 +9,7 @@ mod links;
 mod messages;
 mod miscalculation;
 mod moves;
+mod open;
 mod panics;
 mod patience;
 mod repairs;

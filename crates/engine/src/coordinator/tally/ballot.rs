@@ -57,11 +57,11 @@ impl Tally {
         Err(Halt::Tied(format!("nodes {} made different bricks", voters.join(" and "))))
     }
 
-    /// Notes which of the nodes that are down the catalog has missed too. Their votes are given up.
+    /// Notes which nodes the catalog has missed.
     pub(super) fn note_missed(&mut self, members: &[Member]) {
         for (id, node) in &mut self.nodes {
             let is_heard = |member: &Member| member.peer.id == *id && member.alive;
-            node.is_missed = node.is_down && !members.iter().any(is_heard);
+            node.is_missed = !members.iter().any(is_heard);
         }
         self.open.clone().into_iter().for_each(|index| self.count_votes(index));
     }
@@ -80,6 +80,14 @@ impl Tally {
         self.recount(index);
     }
 
+    /// Whether a node has failed at a shard that still waits for its vote.
+    pub fn has_failed_to_vote(&self, node: NodeId) -> bool {
+        self.open.iter().map(|index| &self.shards[index]).any(|shard| {
+            let has_failed = shard.attempts.get(&node).is_some_and(|it| it.failure.is_some());
+            has_failed && shard.decision == Decision::Pending && shard.ballot.voters().count() > 0
+        })
+    }
+
     /// Whether some node still owes the shard a vote. Only one that counts as lost is excused: a
     /// full disk or a failed task is no loss. Nor is the coordinator's own failure to reach it,
     /// since the coordinator may be the node that is cut off.
@@ -87,7 +95,8 @@ impl Tally {
         let shard = &self.shards[&index];
         shard.attempts.iter().any(|(id, attempt)| {
             let node = &self.nodes[id];
-            let is_gone = node.is_down && (node.is_missed || shard.cut_off.contains(id));
+            let is_in_trouble = node.is_down || attempt.failure.is_some();
+            let is_gone = is_in_trouble && (node.is_missed || shard.cut_off.contains(id));
             let is_excused = is_gone || node.lost_sources.contains(&index);
             !is_copy(&attempt.task) && !shard.ballot.has_voted(*id) && !is_excused
         })

@@ -84,7 +84,7 @@ struct Shard {
 struct WorkerState {
     peer: Peer,
     is_down: bool,
-    /// Whether the catalog's leader has lost touch with it too.
+    /// Whether the catalog's leader has lost touch with it.
     is_missed: bool,
     /// When it last answered after a silence.
     returned: Option<Instant>,

@@ -129,6 +129,20 @@ fn a_failed_task_excuses_no_vote_unless_its_source_is_lost() {
 }
 
 #[test]
+fn a_replica_that_answers_and_fails_is_excused_if_others_cannot_reach_it() {
+    let mut tally = tally(Instant::now());
+    tally.seal(0, "unconfirmed");
+    for id in [1, 2] {
+        let error = error!(Unavailable, "no other node answers");
+        tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
+    }
+    assert!(tally.staffed(&[1], Duration::ZERO).is_empty());
+    assert!(tally.has_failed_to_vote(NodeId(2)));
+    tally.shard(0).cut_off = [NodeId(2)].into();
+    assert_eq!(tally.staffed(&[1], Duration::ZERO).len(), 2);
+}
+
+#[test]
 fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "unconfirmed");

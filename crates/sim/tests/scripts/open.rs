@@ -1,0 +1,34 @@
+//! Known issues. Each test shows one, and is expected to fail.
+
+use halocline_platform::sim::Machine;
+use halocline_sim::{Cluster, Setup};
+
+use crate::{cumsum, derive, miscalculation::spoil_once, play, rot::bricks};
+
+#[test]
+#[should_panic(expected = "wrong cells")]
+fn two_nodes_that_err_alike_commit_nothing_wrong() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let holds = |machine: &&Machine| !bricks(machine, source.cells).is_empty();
+        for replica in cluster.machines.iter().filter(holds).take(2) {
+            replica.on_computed(|what, bytes| bytes[0] ^= u8::from(what == "cells"));
+        }
+        derive(client, &source, &cumsum()).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "nothing was reused")]
+fn sound_nodes_work_is_reused_after_another_node_is_named() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let _culprit = spoil_once(&cluster, "cells", 0);
+        derive(client, &source, &cumsum()).await;
+        let (_, rerun) = derive(client, &source, &cumsum()).await;
+        assert!(rerun.stats.counts["chunks_reused"] > 0, "nothing was reused");
+    });
+}
