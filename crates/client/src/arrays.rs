@@ -47,6 +47,12 @@ impl Client {
         self.json::<model::Labels>(about(array, Method::GET, "labels")).await?.try_into()
     }
 
+    /// Those, with the hidden attributes that an export keeps for the restored array.
+    pub(crate) async fn exported_labels(&self, array: &ArrayInfo) -> Result<Labels> {
+        let call = about(array, Method::GET, "labels").query("records", true);
+        self.json::<model::Labels>(call).await?.try_into()
+    }
+
     /// Reads and checks every copy of a version.
     pub async fn verify(&self, array: &ArrayInfo) -> Result<Verification> {
         self.json(about(array, Method::POST, "verify").long()).await

@@ -68,7 +68,7 @@ impl Client {
             to.check_for_nodes(chosen.region == whole && chosen.dropped == 0)?;
             return self.export(array, url, show).await;
         }
-        let labels = self.labels(array).await?.select(&whole, &chosen)?;
+        let labels = self.exported_labels(array).await?.select(&whole, &chosen)?;
         let (schema, tile) = (chosen.shown(), chosen.squeeze(&array.tile_shape));
         match to.format {
             ExportFormat::Zarr => {

@@ -11,7 +11,10 @@ use halocline_formats::{Ticks, is_time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::space::{act, done};
+use super::{
+    edit::exported_labels,
+    space::{act, done},
+};
 use crate::{
     Api, blocking,
     extract::{Path, Query},
@@ -52,6 +55,9 @@ pub struct WhichLabels {
     /// Whether to add the dates that each time coordinate stands for.
     #[serde(default)]
     pub dates: bool,
+    /// Whether to add the hidden attributes that an export keeps for the restored array.
+    #[serde(default)]
+    pub records: bool,
 }
 
 /// A version's coordinates and attributes.
@@ -68,7 +74,8 @@ pub async fn labels(
     let dates = if which.dates { date_bytes(&stored) } else { 0 };
     let room = api.engine.reserve(3 * present::label_bytes(&stored) + dates).await;
     let json = blocking(move || -> Result<_> {
-        let labels = present::labels(&version, &stored)?;
+        let own = if which.records { exported_labels } else { present::labels };
+        let labels = own(&version, &stored)?;
         let labels = if which.dates { with_dates(labels) } else { labels.into() };
         Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
     });

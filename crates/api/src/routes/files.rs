@@ -13,7 +13,7 @@ use crate::{
     extract::{LARGE_JSON, Payload, Query},
     failure::Reply,
     model::{Export, Job, NewExport, NewImport, Origin},
-    node_url, present,
+    node_url,
 };
 
 /// The sources that a job's record names. The rest are only counted.
@@ -99,7 +99,7 @@ pub async fn export(
         (version.schema.bytes(), version.clone(), api.catalog().clone());
     let labels = async move {
         let stored = catalog.labels(&labelled.labels).await?;
-        blocking(move || present::labels(&labelled, &stored)).await
+        blocking(move || edit::exported_labels(&labelled, &stored)).await
     };
     let export = halocline_outside::Export { user: user.name, version, url: url.into() };
     let done = api.gateway.export(&api.engine, export, labels, wait.duration()).await?;

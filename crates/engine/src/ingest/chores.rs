@@ -19,6 +19,8 @@ const NODE_CHORES: usize = 4;
 /// The nodes that are asked at a time, when all must do the same chore.
 const NODES_AT_ONCE: usize = 32;
 const ATTEMPTS: usize = 6;
+/// The nodes that must fail to reach the storage before it is taken to be out. Two may be cut off.
+const OUTAGES: usize = 3;
 
 impl Ingest {
     /// Has each chore done by the least busy node, and gives the results as they come.
@@ -70,12 +72,13 @@ impl Ingest {
         stream::iter(chores).map(assign).buffer_unordered(NODE_CHORES * count.max(4))
     }
 
-    /// Has every live node do a chore, and gives the first refusal. A silent node is passed over.
+    /// Has every live node do a chore, and gives the first refusal. One that is silent, or that
+    /// cannot reach the storage, is passed over.
     pub async fn on_every_node(&self, user: &str, chore: Chore) -> Result<()> {
         let call = &Perform { user: user.to_owned(), chore };
         let ask = |peer: Peer| async move {
             match self.send_chore(&peer, call).await {
-                Err(cause) if !is_unanswered(&cause) => Err(cause),
+                Err(cause) if cause.kind != ErrorKind::Unavailable => Err(cause),
                 _ => Ok(()),
             }
         };
@@ -93,6 +96,7 @@ impl Ingest {
 
     async fn assign(&self, call: Perform, nodes: &Mutex<Vec<(usize, Peer)>>) -> Result<Bytes> {
         let mut outcome = Err(error!(Unavailable, "no node is answering"));
+        let mut outages = 0;
         for _ in 0..ATTEMPTS {
             let chosen =
                 nodes.lock().iter_mut().enumerate().min_by_key(|(_, (load, _))| *load).map(
@@ -103,7 +107,9 @@ impl Ingest {
                 );
             let Some((index, peer)) = chosen else { break };
             outcome = self.send_chore(&peer, &call).await;
-            if !outcome.as_ref().is_err_and(is_unanswered) {
+            let failure = outcome.as_ref().err().filter(|it| it.kind == ErrorKind::Unavailable);
+            outages += usize::from(failure.is_some_and(|cause| !is_unanswered(cause)));
+            if failure.is_none() || outages == OUTAGES {
                 nodes.lock()[index].0 -= 1;
                 break;
             }
@@ -130,7 +136,7 @@ impl Ingest {
     }
 }
 
-/// Whether the node failed, so that another may do better. An outage of the storage is final.
+/// Whether the node failed, rather than its storage, whose client has tried again already.
 fn is_unanswered(cause: &Error) -> bool {
     cause.kind == ErrorKind::Unavailable && cause.is_retryable()
 }
