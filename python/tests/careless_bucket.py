@@ -23,6 +23,12 @@ class Careless:
     forgotten: set[str] = field(default_factory=set)
     #: Called with the key of each read, before it is answered.
     before_read: Callable[[str], object] = lambda _: None
+    #: The same for each write.
+    before_write: Callable[[str], object] = lambda _: None
+    #: Whether each listing says that it is cut short, with no way to the rest.
+    cuts_listings: bool = False
+    #: The number of reads that are still to be answered with `SlowDown`.
+    slow_downs: int = 0
 
     def listing(self, prefix: str, delimiter: str | None) -> bytes:
         entries = set()
@@ -38,7 +44,8 @@ class Careless:
                     f"<ETag>{_tag(contents)}</ETag>"
                     "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
                 )
-        return f"<ListBucketResult>{''.join(sorted(entries))}</ListBucketResult>".encode()
+        end = "<IsTruncated>true</IsTruncated>" if self.cuts_listings else ""
+        return f"<ListBucketResult>{''.join(sorted(entries))}{end}</ListBucketResult>".encode()
 
 
 def _tag(contents: bytes) -> str:
@@ -60,6 +67,7 @@ def careless() -> Iterator[Careless]:
 
         def do_PUT(self) -> None:
             contents = self.rfile.read(int(self.headers["Content-Length"]))
+            state.before_write(self.key)
             state.writes.append(self.key)
             if self.key not in state.forgotten:
                 state.objects[self.key] = contents
@@ -69,7 +77,10 @@ def careless() -> Iterator[Careless]:
             query = dict(parse_qsl(urlsplit(self.path).query))
             state.before_read(self.key)
             contents = state.objects.get(self.key)
-            if "list-type" in query:
+            if state.slow_downs > 0:
+                state.slow_downs -= 1
+                self.answer(503, b"<Error><Code>SlowDown</Code></Error>", {})
+            elif "list-type" in query:
                 self.answer(200, state.listing(query.get("prefix", ""), query.get("delimiter")), {})
             elif contents is None:
                 self.answer(404, b"", {})

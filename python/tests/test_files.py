@@ -24,6 +24,8 @@ from support import fresh, without_history
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 Options = dict[str, Any]
+#: An export has none of the variables that these attributes name, so it does not show them.
+DANGLING = ("bounds", "grid_mapping")
 Copy = Callable[..., xr.DataArray]
 
 
@@ -54,7 +56,7 @@ def assert_alike(found: xr.DataArray, due: xr.DataArray) -> None:
     for ours, theirs in [(found, due), *((found[name], due[name]) for name in due.coords)]:
         assert ours.dims == theirs.dims
         assert {k: plain(v) for k, v in ours.attrs.items()} == {
-            k: plain(v) for k, v in theirs.attrs.items()
+            k: plain(v) for k, v in theirs.attrs.items() if k not in DANGLING
         }
         if theirs.dtype.kind in "OSUT":
             texts = [x.decode() if isinstance(x, bytes) else x for x in theirs.values.flat]

@@ -5,12 +5,15 @@ import shutil
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import cftime
 import numpy as np
 import pytest
 import xarray as xr
 
+import halocline
 from careless_bucket import Careless, careless
 from importing import Importer, importer
 from storage import BUCKET
@@ -120,6 +123,97 @@ def test_an_export_that_was_deleted_after_it_finished_is_written_again(
     answers = (http("POST", "/v1/exports?wait=60", request) for _ in range(2))
     assert next(answer for status, answer in answers if status == 200)["finished"]
     xr.testing.assert_equal(site.load(request["url"]).to_xarray(), DATA)
+
+
+@pytest.mark.parametrize(("scheme", "ending"), [("", ".zarr"), ("", ".nc"), ("file://", ".zarr")])
+def test_a_restored_archive_takes_what_the_archive_took(
+    site: Importer, scheme: str, ending: str
+) -> None:
+    days, put = sea(3, 3, 5).rename("analysed_sst").drop_attrs(), site.client.put
+    put(name := fresh(), days[:1])
+    put(name, days[1:2].assign_attrs(units="K"), append_dim="time")
+    site.cluster.run("export", name, f"{scheme}{(path := site.path(ending))}")
+    assert "halocline:" not in str(xr.load_dataset(path)[name].attrs)
+    restored = site.load(f"{scheme}{path}").name
+    for other in [days[2:].rename("salinity"), days[2:].assign_attrs(units="degC")]:
+        with pytest.raises(halocline.Invalid, match="does not fit"):
+            put(restored, other, append_dim="time")
+    assert put(restored, days[2:], append_dim="time").shape == days.shape
+
+
+@pytest.mark.parametrize("ending", [".zarr", ".nc"])
+def test_odd_attributes_are_exported_and_restored(site: Importer, ending: str) -> None:
+    attrs = {"history": "x" * 700_000, "qualite\u0301": "good", "grid_mapping": "crs"}
+    data = DATA.copy(deep=True).assign_attrs(attrs).assign_coords({"a:": 1.0})
+    data["lat"].attrs["bounds"] = "lat_bnds"
+    opened = xr.load_dataset(path := export(site, data, ending))["sst"]
+    assert "good" in opened.attrs.values()
+    assert not {"grid_mapping", "bounds"} & {*opened.attrs, *opened.lat.attrs}
+    restored = site.load(path).to_xarray()
+    xr.testing.assert_equal(restored, data)
+    assert restored.attrs["history"] == attrs["history"]
+    assert (restored.grid_mapping, restored.lat.bounds) == ("crs", "lat_bnds")
+
+
+@pytest.mark.parametrize("ending", [".zarr", ".nc"])
+def test_a_missing_cftime_date_is_shown_as_no_other(site: Importer, ending: str) -> None:
+    attrs = {"units": "days since 2000-01-01", "calendar": "360_day"}
+    data = xr.DataArray(np.ones(3), {"seen": ("x", [1, np.nan, 30], attrs)}, ["x"])
+    seen = xr.load_dataset(path := export(site, data, ending)).seen
+    assert seen.isnull().values.tolist() == [False, True, False]
+    assert str(cftime.num2date(30, seen.units, seen.calendar)) == "2000-02-01 00:00:00"
+    assert str(site.load(path)["seen"].values) == str(site.client["sst"]["seen"].values)
+
+
+def test_a_path_of_another_format_is_given_no_store(site: Importer) -> None:
+    name, path = site.client.put(fresh(), DATA).name, site.path(".csv")
+    assert "not .csv" in site.cluster.run("export", name, path, check=False).stderr
+    assert not path.exists()
+
+
+def test_a_shard_is_not_fetched_again_for_each_chunk(site: Importer, bucket: Careless) -> None:
+    data, url, reads = sea(16, 40, 60), f"s3://{BUCKET}/{fresh()}", list[str]()
+    site.client.put(fresh(), data, chunks=(1, 4, 6)).export(url)
+    bucket.before_read = reads.append
+    xr.testing.assert_equal(site.load(url).to_xarray(), data)
+    assert len([key for key in reads if key.endswith("/c/0/0/0")]) < 40
+
+
+def test_an_unfinished_export_is_named_to_whoever_exports_a_later_version(
+    site: Importer, bucket: Careless
+) -> None:
+    name, place = site.client.put(fresh(), DATA[:3]).name, fresh()
+    bucket.forgotten = {f"{place}/{name}/c/0/0/0"}
+    url = f"s3://{BUCKET}/{place}"
+    assert site.cluster.run("export", name, url, check=False).returncode == 1
+    bucket.forgotten = set()
+    site.client.put(name, DATA[3:], append_dim="time")
+    assert f"export {name}@1 to finish" in site.cluster.run("export", name, url, check=False).stderr
+    site.cluster.run("export", f"{name}@1", url)
+    xr.testing.assert_equal(site.load(url).to_xarray(), DATA[:3])
+
+
+def test_two_exports_that_both_find_a_place_empty_do_not_both_write(
+    site: Importer, bucket: Careless
+) -> None:
+    name, place, both = site.client.put(fresh(), DATA).name, fresh(), threading.Barrier(2)
+    site.client.put(name, DATA + 1)
+    held: list[str] = []
+
+    def hold_the_first_writes(key: str) -> None:
+        held.append(key)
+        if len(held) <= 2:
+            both.wait(60)
+            # The second lands once the first export has gone on.
+            time.sleep(0.5 * (key is held[1]))
+
+    bucket.before_write = hold_the_first_writes
+    with ThreadPoolExecutor() as pool:
+        commands = [["export", f"{name}@{number}", f"s3://{BUCKET}/{place}"] for number in (1, 2)]
+        done = list(pool.map(lambda it: site.cluster.run(*it, check=False), commands))
+    bucket.before_write = lambda _: None
+    assert bucket.writes.count(f"{place}/{name}/.halocline-export") <= 1
+    assert any("holds something else" in it.stderr for it in done)
 
 
 def test_an_export_does_not_follow_a_link_into_a_read_only_location(tmp_path: Path) -> None:

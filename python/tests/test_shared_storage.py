@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 from collections.abc import Iterator
-from contextlib import chdir
+from contextlib import chdir, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -143,3 +143,16 @@ def test_no_metadata_is_written_until_every_file_has_been_counted(
     server.forgotten.clear()
     array.export(url)
     xr.testing.assert_equal(client.import_files(fresh(), url).result().to_xarray(), sea(times=3))
+
+
+def test_a_pattern_leaves_out_no_folder_that_one_node_lacks(site: Site) -> None:
+    name = fresh()
+    for year in (2019, 2020, 2021):
+        (folder := site.shared / name / str(year)).mkdir(parents=True)
+        xr.DataArray([1.0], {"year": [year]}, name="rain").to_netcdf(folder / "rain.nc")
+    (site.apart / name).mkdir()
+    (site.apart / name / "2019").mkdir()
+    os.link(site.shared / name / "2019/rain.nc", site.apart / name / "2019/rain.nc")
+    with site.through(4) as client, suppress(halocline.Invalid):
+        job = client.import_files(name, f"{MOUNT}/{name}/*/*.nc", concat_dim="year")
+        assert job.result().shape == (3,)

@@ -18,8 +18,9 @@ from careless_bucket import Careless, careless
 from importing import READERS, Importer, importer
 from storage import BUCKET
 from support import fresh, sea
+from test_http import Http
 
-pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:Numcodecs codecs")
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:Duplicate name")
 
 
 @pytest.fixture(scope="module")
@@ -131,3 +132,24 @@ def test_the_checksum_of_a_large_entry_of_a_zip_is_checked(
     damaged[start + 1000] ^= 16
     path.write_bytes(damaged)
     assert "checksum" in site.refusal(path)
+
+
+def test_a_listing_is_whole_or_refused(site: Importer, bucket: Careless) -> None:
+    name, data = fresh(), sea(1, 3, 2)
+    data.to_netcdf(path := site.path(".nc"))
+    bucket.objects |= {f"{name}/a.nc": path.read_bytes(), f"{name}//notes.txt": b"notes"}
+    xr.testing.assert_equal(site.load(f"s3://{BUCKET}/{name}/*.nc").to_xarray(), data)
+    bucket.cuts_listings = True
+    try:
+        assert "cut its listing short" in site.refusal(f"s3://{BUCKET}/{name}/*.nc")
+    finally:
+        bucket.cuts_listings = False
+
+
+def test_a_request_is_tried_for_as_long_as_promised_however_many_tries_that_takes(
+    site: Importer, bucket: Careless
+) -> None:
+    sea(1, 3, 2).to_netcdf(path := site.path(".nc"))
+    bucket.objects[path.name], bucket.slow_downs = path.read_bytes(), 12
+    request = {"request_id": fresh(), "output": fresh(), "sources": [f"s3://{BUCKET}/{path.name}"]}
+    Http(site.cluster.file["url"], site.cluster.file["token"]).ok("POST", "/v1/imports", request)

@@ -22,7 +22,7 @@ pub use cf::{
     label, lacked, positions, time_step, times,
 };
 pub use grid::default_chunks;
-pub use integrity::FileSums;
+pub use integrity::{FileSums, records::of as records};
 pub use locate::locate;
 pub use numbers::{cast, common_type};
 pub use series::{

@@ -14,8 +14,8 @@ use futures::TryStreamExt;
 use halocline_core::{Digest, Result, error};
 use halocline_formats::files::{Blob, Entry, Files, Stamp, changed, outage};
 use object_store::{
-    ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    RetryConfig, StaticCredentialProvider,
+    BackoffConfig, ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMode, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3, AmazonS3Builder, AwsCredential},
     client::HttpError,
     path::Path as Key,
@@ -25,12 +25,18 @@ use tokio::runtime::Handle;
 
 use crate::{
     config::Location,
+    listings,
     places::{Place, denied},
 };
 
 /// How long a failing request is tried again.
 const RETRY_TIME: Duration = Duration::from_secs(30);
-/// The same for a write that the library will not try again.
+/// The longest wait between two tries.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// For this long after a request has failed all that time, each is tried only once more. Otherwise a
+/// node that is cut off would hold each piece of work for as long, before another got it.
+const OUTAGE_TIME: Duration = Duration::from_secs(60);
+/// How long to try a write that the library will not try again.
 const RESET_TIME: Duration = Duration::from_secs(3);
 /// How long a read may stand still. A whole chunk may take any time.
 const STALL_TIME: Duration = Duration::from_secs(20);
@@ -42,11 +48,19 @@ const BLOCKS: usize = 16;
 
 #[derive(Clone)]
 pub struct Bucket {
-    store: AmazonS3,
-    writer: AmazonS3,
+    patient: Clients,
+    hasty: Clients,
+    /// When a request last failed in an outage, unless one has succeeded since.
+    outage: Arc<Mutex<Option<Instant>>>,
     prefix: PathBuf,
     runtime: Handle,
     secrets: Arc<[String]>,
+}
+
+#[derive(Clone)]
+struct Clients {
+    reader: AmazonS3,
+    writer: AmazonS3,
 }
 
 impl Bucket {
@@ -70,19 +84,32 @@ impl Bucket {
             .with_endpoint(text(&location.endpoint))
             .with_region(location.region.as_deref().unwrap_or("us-east-1"))
             .with_bucket_name(name)
-            .with_retry(RetryConfig { retry_timeout: RETRY_TIME, ..RetryConfig::default() });
-        let client = |timeout| {
-            let options = options.clone().with_timeout_disabled().with_read_timeout(timeout);
-            let client = builder.clone().with_client_options(options).build();
-            client.map_err(|cause| error!(Invalid, "cannot use {}: {cause}", location.url))
+            .with_http_connector(listings::Connector);
+        let clients = |max_retries| -> Result<_> {
+            let backoff = BackoffConfig { max_backoff: RETRY_PAUSE, ..BackoffConfig::default() };
+            let retry = RetryConfig { retry_timeout: RETRY_TIME, max_retries, backoff };
+            let client = |timeout| {
+                let options = options.clone().with_timeout_disabled().with_read_timeout(timeout);
+                let client = builder.clone().with_retry(retry.clone()).with_client_options(options);
+                client
+                    .build()
+                    .map_err(|cause| error!(Invalid, "cannot use {}: {cause}", location.url))
+            };
+            Ok(Clients { reader: client(STALL_TIME)?, writer: client(WRITE_TIME)? })
         };
         Ok(Self {
-            store: client(STALL_TIME)?,
-            writer: client(WRITE_TIME)?,
+            patient: clients(usize::MAX)?,
+            hasty: clients(1)?,
+            outage: Arc::default(),
             prefix: prefix.into(),
             runtime: runtime.clone(),
             secrets: secrets.into_iter().filter(|secret| !secret.is_empty()).collect(),
         })
+    }
+
+    fn clients(&self) -> &Clients {
+        let is_out = self.outage.lock().is_some_and(|since| since.elapsed() < OUTAGE_TIME);
+        if is_out { &self.hasty } else { &self.patient }
     }
 
     fn key(&self, path: &Path) -> io::Result<Key> {
@@ -91,7 +118,15 @@ impl Bucket {
     }
 
     fn run<T>(&self, request: impl Future<Output = Result<T, Error>>) -> io::Result<T> {
-        self.runtime.block_on(request).map_err(|cause| match cause {
+        let start = Instant::now();
+        let answer = self.runtime.block_on(request);
+        match &answer {
+            Err(cause) if is_outage(cause) && start.elapsed() < RETRY_TIME => {}
+            answer => {
+                *self.outage.lock() = answer.as_ref().is_err_and(is_outage).then(Instant::now)
+            }
+        }
+        answer.map_err(|cause| match cause {
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
                 denied("the storage refuses the operator's keys")
             }
@@ -115,7 +150,7 @@ fn is_outage(cause: &Error) -> bool {
     let mut chain = std::iter::successors(Some(first), |cause| cause.source());
     // The library keeps the type that holds a response's status private.
     let text = cause.to_string();
-    chain.any(|cause| cause.is::<HttpError>())
+    chain.any(|cause| cause.is::<HttpError>()) && !text.contains(listings::CUT_SHORT)
         || ["status code: 5", "status code: 429"].iter().any(|status| text.contains(status))
 }
 
@@ -137,7 +172,7 @@ impl Files for Bucket {
         let found = self.run(async {
             match key.as_ref() {
                 "" => Ok(None),
-                _ => match self.store.head(&key).await {
+                _ => match self.clients().reader.head(&key).await {
                     Err(Error::NotFound { .. }) => Ok(None),
                     found => found.map(Some),
                 },
@@ -150,7 +185,7 @@ impl Files for Bucket {
 
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
         let folder = self.key(folder)?;
-        let found = self.run(self.store.list_with_delimiter(Some(&folder)))?;
+        let found = self.run(self.clients().reader.list_with_delimiter(Some(&folder)))?;
         let files = found.objects.iter().map(|object| (&object.location, false));
         let all = found.common_prefixes.iter().map(|key| (key, true)).chain(files);
         Ok(all
@@ -168,14 +203,17 @@ impl Files for Bucket {
             let path = below(&key, &object.location).map(|path| folder.join(path));
             std::future::ready(Ok(path.map(|path| (path, stamp(&object)))))
         };
-        self.run(async { self.store.list(Some(&key)).try_filter_map(file).try_collect().await })
+        self.run(async {
+            self.clients().reader.list(Some(&key)).try_filter_map(file).try_collect().await
+        })
     }
 }
 
 impl Place for Bucket {
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
         let key = self.key(path)?;
-        let put = || self.writer.put_opts(&key, bytes.clone().into(), PutMode::Create.into());
+        let put =
+            || self.clients().writer.put_opts(&key, bytes.clone().into(), PutMode::Create.into());
         let start = Instant::now();
         self.run(async {
             let mut pause = Duration::from_millis(20);
@@ -204,7 +242,7 @@ impl Object {
     fn get(&self, range: Range<u64>) -> io::Result<Bytes> {
         let options = GetOptions::new().with_range(Some(range.clone()));
         let found = self.bucket.run(async {
-            match self.bucket.store.get_opts(&self.meta.location, options).await {
+            match self.bucket.clients().reader.get_opts(&self.meta.location, options).await {
                 Ok(found) if stamp(&found.meta) == self.stamp() => found.bytes().await.map(Some),
                 Ok(_) | Err(Error::NotFound { .. }) => Ok(None),
                 Err(cause) => Err(cause),

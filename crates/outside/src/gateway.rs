@@ -45,6 +45,7 @@ pub(crate) enum Work {
     Survey(Question, Vec<PathBuf>),
     CheckMark(Mark),
     Export(Part),
+    List(Vec<PathBuf>),
 }
 
 impl From<Work> for Chore {
@@ -112,6 +113,7 @@ impl Outside for Gateway {
                 Work::Survey(question, paths) => gateway.read_headers(question, paths).await,
                 Work::CheckMark(mark) => gateway.check_mark(mark).await.map(|()| Bytes::new()),
                 Work::Export(part) => gateway.write_part(part, cells).await,
+                Work::List(sources) => gateway.list(sources).await,
             }
         })
     }

@@ -10,9 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
-use halocline_core::{Digest, Error, Labels, Op, Packing, Region, Result, Schema, ensure};
+use halocline_core::{Digest, Labels, Op, Packing, Region, Result, Schema};
 use halocline_engine::{Engine, Intake, Reading};
-use halocline_formats::{Header, Question, Reader, Series, Survey};
+use halocline_formats::{Header, Question, Reader, Series};
 
 use crate::{Gateway, gateway::Work};
 
@@ -44,14 +44,7 @@ impl Gateway {
         sources: &[String],
         question: Question,
     ) -> Result<Import> {
-        let sources: Vec<PathBuf> = sources.iter().map(Into::into).collect();
-        let survey = self.blocking(move |gateway| {
-            let survey = Survey::new(&gateway.files(), &sources, question)?;
-            let odd = survey.paths.iter().find(|path| path.to_str().is_none());
-            ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
-            Ok::<_, Error>(survey)
-        });
-        let survey = survey.await?;
+        let survey = self.find_files(engine, user, sources, question).await?;
         let chore = |paths: &[PathBuf]| Work::Survey(survey.question.clone(), paths.into()).into();
         let chores: Vec<_> = survey.paths.chunks(CHORE_FILES).map(chore).collect();
         // This node reads the first header again, so two nodes must agree on what is in the folder.

@@ -10,8 +10,10 @@ mod export;
 mod folder;
 mod gateway;
 mod import;
+mod listings;
 mod mark;
 mod places;
+mod survey;
 
 pub use config::Locations;
 pub use export::{Export, Exported};

@@ -41,6 +41,20 @@ pub async fn base(api: &Api, name: &str) -> Result<Version> {
     })
 }
 
+/// What a version remembers of its sources without showing it.
+pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
+    // A job's output shares its source's stored labels, and is another variable.
+    let is_output = matches!(present::origin(&version.description)?, Origin::Derive { .. });
+    Ok(if is_output { Attrs::new() } else { halocline_formats::records(&stored.attrs) })
+}
+
+/// A version's labels with its [`records`], which an export keeps for the restored array.
+pub fn exported_labels(version: &Version, stored: &Labels) -> Result<Labels> {
+    let mut labels = present::labels(version, stored)?;
+    labels.attrs.extend(records(version, stored)?);
+    Ok(labels)
+}
+
 fn record_variable(labels: &mut Labels, variable: Option<&str>) {
     if let Some(variable) = variable.filter(|name| name.len() <= limits::NAME_BYTES) {
         labels.attrs.insert(Labels::SOURCE_VARIABLE.into(), variable.into());
@@ -121,9 +135,7 @@ impl Addition {
         let stored = api.catalog().labels(&base.labels).await?;
         blocking(move || {
             let own = present::labels(&base, &stored)?;
-            // A job's output shares its source's stored labels, and is another variable.
-            let is_output = matches!(present::origin(&base.description)?, Origin::Derive { .. });
-            let records = if is_output { &Attrs::new() } else { &stored.attrs };
+            let records = &records(&base, &stored)?;
             let recorded = records.get(Labels::SOURCE_VARIABLE).and_then(|it| it.as_str());
             let (later, sent_later) =
                 (LaterMeanings::read(records), LaterMeanings::read(&sent_labels.attrs));
@@ -160,7 +172,9 @@ impl Addition {
                     let written = has.region(new, &given.collect());
                     let written = written.map_err(|cause| refuse("write to", cause))?;
                     // It shares the stored labels, unless their hidden records would be wrong.
-                    let mut labels = (is_output || later_now != later).then(|| own.clone());
+                    let is_shared =
+                        later_now == later && *records == halocline_formats::records(&stored.attrs);
+                    let mut labels = (!is_shared).then(|| own.clone());
                     if let Some(labels) = &mut labels {
                         record_variable(labels, recorded);
                     }

@@ -67,6 +67,8 @@ pub enum Ranges {
     KeepIntegers,
     /// They are kept.
     Ignore,
+    /// As `Mask`, and so is "not a time" among dates or durations of int64.
+    MaskTimes,
 }
 
 /// Turns one variable's stored cells into its values.
@@ -82,6 +84,8 @@ pub struct Decoder {
     valid: Option<Valid>,
     scale: Option<f64>,
     offset: Option<f64>,
+    /// Whether a cell can be "not a time".
+    pub may_lack_times: bool,
 }
 
 /// Decoded cells.
@@ -104,16 +108,23 @@ impl Decoder {
                 valid: None,
                 scale: None,
                 offset: None,
+                may_lack_times: false,
             });
         }
         let (stored, mut fills) = (variable.stored(), variable.fills());
-        let valid = variable.valid().filter(|_| ranges != Ranges::Ignore);
+        let valid = match ranges {
+            Ranges::Ignore => None,
+            Ranges::MaskTimes | Ranges::KeepIntegers if variable.may_lack_times() => {
+                Some(Valid::without_missing_times(variable.valid()))
+            }
+            _ => variable.valid(),
+        };
         let (scale, offset) = (factor(variable, "scale_factor")?, factor(variable, "add_offset")?);
 
         let single = |name: &str| types.get(name) == Some(&DType::Float32);
         let has_fill = attrs.contains_key("_FillValue") && !variable.is_fill_presumed
             || attrs.contains_key("missing_value");
-        let masks = !fills.is_empty() || valid.is_some() && ranges == Ranges::Mask;
+        let masks = !fills.is_empty() || valid.is_some() && ranges != Ranges::KeepIntegers;
         let dtype = match (scale, offset) {
             (None, None) if !masks || stored.is_float() => stored,
             (None, None) if stored.size() <= 2 => DType::Float32,
@@ -129,7 +140,16 @@ impl Decoder {
         let meet = |name: &str, x: f64| if types.contains_key(name) { x } else { round(dtype, x) };
         let scale = scale.map(|x| meet("scale_factor", x));
         let offset = offset.map(|x| meet("add_offset", x));
-        Ok(Self { dtype, declared, stored, fills, valid, scale, offset })
+        Ok(Self {
+            dtype,
+            declared,
+            stored,
+            fills,
+            valid,
+            scale,
+            offset,
+            may_lack_times: variable.may_lack_times(),
+        })
     }
 
     /// Whether a valid range can mask some of its cells.

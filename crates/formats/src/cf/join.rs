@@ -2,7 +2,9 @@
 
 use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
 
-use super::{Calendar, TimeUnits, counts, dates::calendar, is_time, text, written::write_date};
+use super::{
+    Calendar, NOT_A_TIME, TimeUnits, counts, dates::calendar, is_time, text, written::write_date,
+};
 use crate::numbers::{cast, common_type};
 
 /// The units that times fall back on, when they are not round numbers of the first file's.
@@ -28,7 +30,7 @@ pub fn counts_time(coord: &Coord) -> bool {
     is_time(&coord.attrs) || time_units(coord).is_ok()
 }
 
-fn time_units(coord: &Coord) -> Result<TimeUnits> {
+pub(super) fn time_units(coord: &Coord) -> Result<TimeUnits> {
     parse(units(coord).0.unwrap_or_default(), coord)
 }
 
@@ -105,7 +107,7 @@ pub fn chain(parts: &[&Coord]) -> Result<Coord, (usize, halocline_core::Error)> 
     if !parts.iter().all(|part| is_alike(part, first)) {
         let times = each.map(|(i, part)| instants(part, first).map_err(|cause| (i, cause)));
         let times = times.collect::<Result<Vec<_>, _>>()?.concat();
-        return express(&times, first).map_err(|cause| (0, cause));
+        return express(&times, first).map(|it| marked(it, parts)).map_err(|cause| (0, cause));
     }
     let mut values = match &first.values {
         CoordValues::Numbers(dtype, _) => (Some(*dtype), Vec::new()),
@@ -122,15 +124,53 @@ pub fn chain(parts: &[&Coord]) -> Result<Coord, (usize, halocline_core::Error)> 
     }
     let values = match values {
         (None, names) => CoordValues::Text(names),
-        (Some(dtype), _) => {
-            let bytes = parts.iter().flat_map(|part| match &part.values {
-                CoordValues::Numbers(own, bytes) => cast(bytes.to_vec(), *own, dtype),
-                CoordValues::Text(_) => Vec::new(),
-            });
-            CoordValues::Numbers(dtype, bytes.collect())
-        }
+        (Some(dtype), _) => widened(parts, dtype)?,
     };
-    Ok(Coord { values, ..first.clone() })
+    Ok(marked(Coord { values, ..first.clone() }, parts))
+}
+
+/// The numbers of all parts in their common type, or in a 64-bit integer if that would round some.
+fn widened(parts: &[&Coord], common: DType) -> Result<CoordValues, (usize, halocline_core::Error)> {
+    let is_time = counts_time(parts[0]);
+    let convert = |part: &Coord, dtype: DType| -> Option<Vec<u8>> {
+        let CoordValues::Numbers(own, bytes) = &part.values else { return None };
+        if *own == dtype || dtype == common && (own.size() < 8 || own.is_float()) {
+            return Some(cast(bytes.to_vec(), *own, dtype));
+        }
+        let cell = |count: Option<Position>| match (dtype, count) {
+            (DType::Float64, None) => Some(f64::NAN.to_le_bytes()),
+            (DType::Int64, None) if is_time => Some(NOT_A_TIME.to_le_bytes()),
+            (DType::Float64, Some((n, 0.0))) => {
+                (n as f64 as i128 == n).then(|| (n as f64).to_le_bytes())
+            }
+            (DType::Int64, Some((n, 0.0))) => Some(i64::try_from(n).ok()?.to_le_bytes()),
+            (DType::UInt64, Some((n, 0.0))) => Some(u64::try_from(n).ok()?.to_le_bytes()),
+            _ => None,
+        };
+        Some(counts(part).ok()?.into_iter().map(cell).collect::<Option<Vec<_>>>()?.into_flattened())
+    };
+    let join = |dtype| {
+        let bytes = parts.iter().map(|part| convert(part, dtype)).collect::<Option<Vec<_>>>()?;
+        Some(CoordValues::Numbers(dtype, bytes.concat().into()))
+    };
+    let refusal = || error!(Invalid, "no one type holds its values and the others' exactly");
+    [common, DType::Int64, DType::UInt64]
+        .into_iter()
+        .find_map(join)
+        .ok_or_else(|| (parts.len() - 1, refusal()))
+}
+
+/// Keeps xarray's mark of a duration's resolution true for all its parts, since xarray rounds to it.
+fn marked(mut joined: Coord, parts: &[&Coord]) -> Coord {
+    let mark = |coord: &Coord| text(&coord.attrs, "dtype").map(str::to_owned);
+    let own = mark(&joined).filter(|mark| mark.starts_with("timedelta64"));
+    if own.is_some() && parts.iter().any(|part| mark(part) != own) {
+        let finest = ["ns", "us", "ms"].map(|unit| format!("timedelta64[{unit}]")).into_iter();
+        let is_needed =
+            |it: &String| parts.iter().any(|part| mark(part).is_none_or(|own| own == *it));
+        joined.attrs.extend(finest.filter(is_needed).take(1).map(|it| ("dtype".into(), it.into())));
+    }
+    joined
 }
 
 /// Instants as a coordinate: in the units of `like` if they are exact there, or else in finer ones.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use halocline_core::{Attrs, DType};
 use serde_json::Value;
 
+use super::{Calendar, NOT_A_TIME, TimeUnits, is_time, text};
+
 /// What the NetCDF library stores in a float that was never written.
 pub const FLOAT_FILL: f64 = 9.969_209_968_386_869e36;
 
@@ -45,6 +47,11 @@ impl Valid {
     const ALL: Self =
         Self { least: f64::NEG_INFINITY, most: f64::INFINITY, default_fill: f64::NAN };
 
+    /// Those numbers of `valid`, or of all, that are not NumPy's "not a time".
+    pub fn without_missing_times(valid: Option<Self>) -> Self {
+        Self { default_fill: NOT_A_TIME as f64, ..valid.unwrap_or(Self::ALL) }
+    }
+
     pub fn excludes(&self, x: f64) -> bool {
         (x < self.least) | (x > self.most) | (x == self.default_fill)
     }
@@ -73,6 +80,15 @@ impl Declared<'_> {
             && least.is_integer
             && least.value >= 0.0
             && (128.0..=255.0).contains(&most.value)
+    }
+
+    /// Whether it holds dates or durations as xarray writes them, with no fill for those it lacks.
+    pub fn may_lack_times(&self) -> bool {
+        let is_duration = |units| {
+            TimeUnits::parse(&format!("{units} since 2000-1-1"), Calendar::Standard).is_ok()
+        };
+        self.stored() == DType::Int64
+            && (is_time(self.attrs) || text(self.attrs, "units").is_some_and(is_duration))
     }
 
     /// Whether it has a `scale_factor` or an `add_offset`.

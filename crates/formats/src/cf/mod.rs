@@ -9,6 +9,7 @@ mod marks;
 mod meaning;
 mod periods;
 mod portable;
+mod spans;
 mod ticks;
 mod time;
 mod timeline;
@@ -23,14 +24,18 @@ pub use join::{Position, chain, counts_time, is_alike, label, positions};
 pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
-pub use portable::portable;
+pub use portable::{portable, shield_missing_times, unshield};
+pub use spans::{first_repeat, spans};
 pub use ticks::Ticks;
 pub use time::{TimeUnits, duration};
-pub use timeline::{Timeline, counts, with_missing_times};
+pub use timeline::{NOT_A_TIME, Timeline, counts, with_missing_times};
 pub use units::same_unit;
 pub use written::Date;
 
 use halocline_core::Attrs;
+
+/// Attributes that name variables which describe another, and are not its coordinates.
+pub const DESCRIBERS: [&str; 4] = ["bounds", "climatology", "grid_mapping", "edges"];
 
 /// An attribute, if it is text.
 pub fn text<'a>(attrs: &'a Attrs, name: &str) -> Option<&'a str> {

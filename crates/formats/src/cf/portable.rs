@@ -5,8 +5,9 @@
 
 use std::sync::LazyLock;
 
-use halocline_core::{Coord, CoordValues, DType, drop_ranges};
+use halocline_core::{Attrs, Coord, CoordValues, DType, drop_ranges};
 use regex::Regex;
+use serde_json::Value;
 
 use super::{
     Position, TimeUnits, Timeline, counts, text,
@@ -56,6 +57,32 @@ pub fn portable(mut coord: Coord) -> Coord {
     };
     coord.attrs.insert("units".into(), units.expect("a safe encoding has a name").into());
     coord
+}
+
+/// The word that xarray decodes times by, and the same in a form that only other readers know.
+const SINCE: [&str; 2] = [" since ", " SINCE "];
+
+/// Keeps xarray from decoding a [`portable`] coordinate with cftime, if a time is missing from it.
+/// It would show the origin there.
+pub fn shield_missing_times(mut coord: Coord) -> Coord {
+    if let Ok(timeline) = Timeline::read(&coord)
+        && timeline.instants.contains(&None)
+        && !Encoding::new(&timeline, timeline.units).is_for_pandas
+    {
+        respell(&mut coord.attrs, SINCE[0], SINCE[1]);
+    }
+    coord
+}
+
+/// Undoes [`shield_missing_times`].
+pub fn unshield(attrs: &mut Attrs) {
+    respell(attrs, SINCE[1], SINCE[0]);
+}
+
+fn respell(attrs: &mut Attrs, from: &str, to: &str) {
+    if let Some(Value::String(units)) = attrs.get_mut("units") {
+        *units = units.replace(from, to);
+    }
 }
 
 /// Some dates, and units to write them in.

@@ -88,6 +88,11 @@ impl Blob for LocalFile {
         self.stamp
     }
 
+    fn flush(&self) {
+        // A file system that refuses this is read-only.
+        self.file.sync_data().ok();
+    }
+
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; len];
         let read = self.file.read_exact_at(&mut bytes, offset);

@@ -16,6 +16,7 @@ use halocline_core::{Error, ErrorKind};
 pub use local::{LocalFile, LocalFiles, if_there};
 pub use panics::is_parsing;
 pub(crate) use pattern::expand;
+pub use pattern::is_pattern;
 pub(crate) use pinned::{Pinned, Pins};
 
 /// The most files in one Zarr array. It also ends a walk round a loop of links.
@@ -60,6 +61,10 @@ pub trait Blob: Send + Sync {
 
     /// Its state when it was opened.
     fn stamp(&self) -> Stamp;
+
+    /// Makes any later change show in its state. A store to a mapped page shows only if the page
+    /// has been written out since the last one.
+    fn flush(&self) {}
 
     /// Bytes within its length. Fails with [`changed`] rather than give bytes of another state.
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes>;

@@ -14,19 +14,23 @@ const OPTIONS: MatchOptions = MatchOptions {
     require_literal_leading_dot: true,
 };
 
+/// Whether a path has a wildcard.
+pub fn is_pattern(path: &Path) -> bool {
+    path.to_str().is_some_and(|text| text.contains(['*', '?', '[']))
+}
+
 /// The paths that a pattern matches, sorted. A path that exists is never taken for a pattern.
 pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
     check_path(pattern).map_err(|cause| fault(&cause))?;
-    let is_wild = |path: &Path| path.to_str().is_some_and(|text| text.contains(['*', '?', '[']));
     let exists = || {
         files.open(pattern).is_ok_and(|file| file.is_some())
             || files.list(pattern).is_ok_and(|entries| !entries.is_empty())
     };
-    if !is_wild(pattern) || exists() {
+    if !is_pattern(pattern) || exists() {
         return Ok(vec![pattern.to_owned()]);
     }
     let shown = pattern.display();
-    let base = pattern.ancestors().find(|path| !is_wild(path)).unwrap_or(Path::new(""));
+    let base = pattern.ancestors().find(|path| !is_pattern(path)).unwrap_or(Path::new(""));
     let parts = pattern.strip_prefix(base).expect("it is an ancestor").iter();
     let parts = parts.map(|part| Pattern::new(&part.to_string_lossy()));
     let parts = parts.collect::<Result<Vec<_>, _>>();

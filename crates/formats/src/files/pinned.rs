@@ -103,6 +103,10 @@ impl Blob for Watched {
         self.file.stamp()
     }
 
+    fn flush(&self) {
+        self.file.flush();
+    }
+
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         // A damaged header may ask for anything, and must not be given the memory for it.
         if offset.saturating_add(len as u64) > self.size() {

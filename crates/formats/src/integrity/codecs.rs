@@ -14,7 +14,7 @@ use zarrs::{
         ArrayBytesRaw, BytesRepresentation, BytesToBytesCodecTraits, Codec, CodecError,
         CodecMetadataOptions, CodecOptions, CodecTraits, RecommendedConcurrency,
         codec::{
-            Adler32Codec, Crc32cCodec, Fletcher32Codec,
+            Adler32Codec, Crc32cCodec,
             api::{
                 CodecRuntimePluginV2, CodecRuntimePluginV3, CodecTraitsV2, CodecTraitsV3,
                 PartialDecoderCapability, PartialEncoderCapability, register_codec_v2,
@@ -31,17 +31,14 @@ pub fn register_with_zarrs() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
         register::<Crc32cCodec>();
-        register::<Fletcher32Codec>();
         register::<Adler32Codec>();
+        register_codec_v2(CodecRuntimePluginV2::new(Adler32Codec::matches_name_v2, |metadata| {
+            <Adler32Codec as CodecTraitsV2>::create(metadata).map(wrap)
+        }));
     });
 }
 
-fn register<
-    T: CodecTraitsV2 + CodecTraitsV3 + ExtensionAliasesV2 + ExtensionAliasesV3 + 'static,
->() {
-    register_codec_v2(CodecRuntimePluginV2::new(T::matches_name_v2, |metadata| {
-        <T as CodecTraitsV2>::create(metadata).map(wrap)
-    }));
+fn register<T: CodecTraitsV3 + ExtensionAliasesV3 + 'static>() {
     register_codec_v3(CodecRuntimePluginV3::new(T::matches_name_v3, |metadata| {
         <T as CodecTraitsV3>::create(metadata).map(wrap)
     }));

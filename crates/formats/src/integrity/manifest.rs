@@ -4,7 +4,7 @@
 //! to another place or another export. The manifest settles both.
 
 use bytes::Bytes;
-use halocline_core::Region;
+use halocline_core::{Attrs, Region};
 use serde::{Deserialize, Serialize};
 
 use super::{Checksum, FileSums};
@@ -27,6 +27,9 @@ pub struct Manifest {
     /// wrote none.
     #[serde(default)]
     pub hashes: Vec<u32>,
+    /// The array's [records](super::records).
+    #[serde(default)]
+    pub records: Attrs,
 }
 
 impl Manifest {

@@ -6,6 +6,7 @@
 
 pub mod codecs;
 mod manifest;
+pub mod records;
 pub mod trailer;
 
 use halocline_core::Digest;

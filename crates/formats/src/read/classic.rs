@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{DType, Region, Result, ensure, limits};
+use halocline_core::{Attrs, DType, Region, Result, ensure, limits};
 use hdf5_reader::{Storage, StorageBuffer};
 use netcdf_reader::{
     Error, NcFile, NcGroup, NcSliceInfo, NcSliceInfoElem, NcVariable,
@@ -12,14 +12,14 @@ use netcdf_reader::{
 
 use super::{
     damaged,
-    dataset::{Dataset, File, Variable},
+    dataset::{Content, Dataset, File, Variable},
     netcdf::{self, Contents},
     stored::{Fetch, Stored, bytes_of},
 };
 use crate::{
     files::{Blob, fault},
     grid,
-    integrity::trailer,
+    integrity::{records, trailer},
     numbers::with_type,
 };
 
@@ -28,7 +28,14 @@ const FIRST_READ_BYTES: u64 = 64 << 10;
 /// An export's header is a little longer than its labels.
 const HEADER_BYTES: u64 = 4 * limits::LABEL_BYTES as u64;
 
-struct Classic(Arc<NcFile>);
+struct Classic {
+    file: Arc<NcFile>,
+    bytes: Arc<dyn Blob>,
+    /// The name that the library knows each variable by.
+    padded: BTreeMap<String, String>,
+    /// Those of an export.
+    records: Option<Attrs>,
+}
 
 /// A file that gives at least `header_bytes` to any read of its start. The library asks for more of
 /// a long header by itself, unless its first read ends within an attribute.
@@ -51,24 +58,27 @@ impl Storage for WholeHeader {
 
 /// Opens a file, and refuses one whose variables are not all where they can be.
 pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
+    let size = file.size();
     let file = trailer::checked(file).map_err(damaged)?;
     let parsed = parse(&file)?;
     let root = parsed.root_group().map_err(damaged)?;
     let end = end_of_cells(root)?;
     netcdf::check_length(file.size(), end)?;
-    check_apart(&*file, &parsed, root)?;
+    let front = front(&*file, &parsed, root)?;
     if root.attributes.is_empty() && root.dimensions.iter().all(|dim| !dim.is_unlimited) {
         trailer::check_not_lost(file.size(), end.next_multiple_of(4)).map_err(damaged)?;
     }
     let variable = |it: &NcVariable| {
-        netcdf::variable(it.name.clone(), &it.dimensions, &it.dtype, &it.attributes)
+        netcdf::variable(netcdf::name(&it.name), &it.dimensions, &it.dtype, &it.attributes)
     };
-    Ok(Dataset {
-        variables: root.variables.iter().map(variable).collect(),
-        groups: [(String::new(), netcdf::attrs(&root.attributes))].into(),
-        damaged: BTreeMap::new(),
-        file: Box::new(Classic(Arc::new(parsed))),
-    })
+    let mut variables: Vec<_> = root.variables.iter().map(variable).collect();
+    netcdf::join_characters(&mut variables, |it| it.content == Content::Text);
+    let padded =
+        root.variables.iter().map(|it| (netcdf::name(&it.name), it.name.clone())).collect();
+    let groups = [(String::new(), netcdf::attrs(&root.attributes))].into();
+    let records = (file.size() < size).then(|| records::decode(&front).unwrap_or_default());
+    let file = Box::new(Classic { file: Arc::new(parsed), bytes: file, padded, records });
+    Ok(Dataset { variables, groups, damaged: BTreeMap::new(), file })
 }
 
 fn parse(file: &Arc<dyn Blob>) -> Result<NcFile> {
@@ -103,8 +113,9 @@ fn end_of_cells(root: &NcGroup) -> Result<u64> {
     })
 }
 
-/// Refuses variables that lie over the header or each other, as when an offset has been zeroed.
-fn check_apart(file: &dyn Blob, parsed: &NcFile, root: &NcGroup) -> Result<()> {
+/// All that comes before the first variable. It refuses variables that lie over the header or each
+/// other, as when an offset has been zeroed.
+fn front(file: &dyn Blob, parsed: &NcFile, root: &NcGroup) -> Result<Bytes> {
     let mut spans = Vec::new();
     for variable in root.variables.iter().filter(|it| !it.shape().contains(&0)) {
         let first = &variable.shape()[usize::from(variable.is_record_var)..];
@@ -112,18 +123,18 @@ fn check_apart(file: &dyn Blob, parsed: &NcFile, root: &NcGroup) -> Result<()> {
         spans.push((variable.data_offset, variable.data_offset.saturating_add(bytes)));
     }
     spans.sort();
-    let Some(&(start, _)) = spans.first() else { return Ok(()) };
+    let Some(&(start, _)) = spans.first() else { return Ok(Bytes::new()) };
     let header = file.read(0, start.min(HEADER_BYTES) as usize).map_err(|cause| fault(&cause))?;
     let is_apart = header.len() > 4
         && parse_header(&header, parsed.format()).is_ok()
         && spans.windows(2).all(|pair| pair[0].1 <= pair[1].0);
     ensure!(is_apart, Corrupt, "it is damaged: its variables lie over its header or each other");
-    Ok(())
+    Ok(header)
 }
 
 impl File for Classic {
     fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
-        let (file, path) = (self.0.clone(), variable.path.clone());
+        let (file, path) = (self.file.clone(), self.padded[&variable.path].clone());
         let fetch: Fetch = Box::new(move |region| read(&file, &path, dtype, region));
         Stored::new(&variable.shape, dtype.size(), None, fetch)
     }
@@ -136,9 +147,23 @@ impl File for Classic {
         false
     }
 
+    fn records(&self, _: &Variable) -> Option<Attrs> {
+        self.records.clone()
+    }
+
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
-        netcdf::check_text_size(&self.0.variable(&variable.path).map_err(damaged)?.shape(), 1)?;
-        self.0.read_variable_as_strings(&variable.path).map_err(damaged)
+        let stored = self.file.variable(&self.padded[&variable.path]).map_err(damaged)?;
+        let shape = stored.shape();
+        netcdf::check_text_size(&shape, 1)?;
+        // The library always takes the last dimension to run along each text.
+        let (records, record) = shape.split_at(usize::from(stored.is_record_var));
+        let stride =
+            compute_record_stride(self.file.variables().map_err(damaged)?).map_err(damaged)?;
+        let read = |index| {
+            self.bytes.read(stored.data_offset + index * stride, grid::bytes(record, 1) as usize)
+        };
+        let records: Result<Vec<_>, _> = (0..grid::bytes(records, 1)).map(read).collect();
+        Ok(netcdf::texts(variable, &records.map_err(damaged)?.concat()))
     }
 }
 

@@ -50,6 +50,34 @@ pub fn zstd(bytes: &[u8]) -> io::Result<Vec<u8>> {
     }
 }
 
+fn zlib(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    drain(flate2::bufread::ZlibDecoder::new(bytes))
+}
+
+fn gzip(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    drain(flate2::bufread::MultiGzDecoder::new(bytes))
+}
+
+fn fletcher32(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    hdf5_reader::filters::fletcher32::verify_and_strip(bytes).map_err(|_| mismatch())
+}
+
+fn crc32c_first(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    bytes.split_first_chunk().and_then(|(due, rest)| checked(rest, due)).ok_or_else(mismatch)
+}
+
+fn crc32c_last(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    bytes.split_last_chunk().and_then(|(rest, due)| checked(rest, due)).ok_or_else(mismatch)
+}
+
+fn checked(bytes: &[u8], due: &[u8; 4]) -> Option<Vec<u8>> {
+    (crc32c::crc32c(bytes).to_le_bytes() == *due).then(|| bytes.to_vec())
+}
+
+fn mismatch() -> io::Error {
+    io::Error::other("the checksum is invalid")
+}
+
 /// A chunk of `size` bytes, as h5py compresses it.
 pub fn lzf(bytes: &[u8], size: usize) -> io::Result<Vec<u8>> {
     let mut cells = vec![0; claimed(size)?];
@@ -77,19 +105,36 @@ fn drain(decoder: impl Read) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Gives `zarrs` LZ4 and numcodecs' filters, which it lacks or rounds differently, and replaces its
-/// Zstandard, which allocates whatever size a damaged chunk claims and so aborts the process. None
-/// can then be written, in this process.
+/// The codecs that are read here, by their names in numcodecs. `zarrs` lacks LZ4, refuses the others
+/// at some of their settings, loses the end of some Blosc frames, sums an odd last byte wrongly, and
+/// allocates whatever size a damaged chunk claims.
+const DECOMPRESSORS: [(&str, Decompress); 8] = [
+    ("blosc", blosc),
+    ("bz2", bzip2),
+    ("crc32c", crc32c_last),
+    ("fletcher32", fletcher32),
+    ("gzip", gzip),
+    ("lz4", lz4),
+    ("zlib", zlib),
+    ("zstd", zstd),
+];
+/// The names in Zarr v3 of the codecs that exports are written with, which must stay the library's.
+const WRITTEN: [&str; 2] = ["blosc", "crc32c"];
+
+/// Gives `zarrs` the [`DECOMPRESSORS`] and numcodecs' filters, which it lacks or rounds differently.
+/// None can then be written, in this process.
 pub fn register_with_zarrs() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
-        for name in ["zstd", "lz4"].into_iter().chain(filters::NAMES) {
+        for name in DECOMPRESSORS.map(|(name, _)| name).into_iter().chain(filters::NAMES) {
             let is_named = move |given: &str| given.trim_start_matches("numcodecs.") == name;
             let create = move |settings: Option<&Configuration>| {
-                let undo = match name {
-                    "zstd" => Undo::Decompress(zstd),
-                    "lz4" => Undo::Decompress(lz4),
-                    _ => match settings.and_then(|settings| Filter::new(name, settings)) {
+                let is_first =
+                    settings.and_then(|it| it.get("location")).is_some_and(|it| it == "start");
+                let undo = match DECOMPRESSORS.iter().find(|(own, _)| *own == name) {
+                    Some(("crc32c", _)) if is_first => Undo::Decompress(crc32c_first),
+                    Some(&(_, decompress)) => Undo::Decompress(decompress),
+                    None => match settings.and_then(|settings| Filter::new(name, settings)) {
                         Some(filter) => Undo::Filter(filter),
                         None => return Err(format!("the settings of its {name} filter").into()),
                     },
@@ -99,7 +144,8 @@ pub fn register_with_zarrs() {
             register_codec_v2(CodecRuntimePluginV2::new(is_named, move |codec| {
                 create(Some(codec.configuration()))
             }));
-            register_codec_v3(CodecRuntimePluginV3::new(is_named, move |codec| {
+            let is_read = move |given: &str| is_named(given) && !WRITTEN.contains(&given);
+            register_codec_v3(CodecRuntimePluginV3::new(is_read, move |codec| {
                 create(codec.configuration())
             }));
         }

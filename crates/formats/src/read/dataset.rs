@@ -25,6 +25,10 @@ pub trait File {
     fn has_default_fills(&self) -> bool;
     /// Whether a variable is stored as float16, which is read as float32.
     fn is_half(&self, variable: &Variable) -> bool;
+    /// The [records](crate::integrity::records) of a variable, if it is the array of an export.
+    fn records(&self, _: &Variable) -> Option<Attrs> {
+        None
+    }
     /// Reads all of a variable of [`Content::Text`].
     fn text(&self, variable: &Variable) -> Result<Vec<String>>;
 }

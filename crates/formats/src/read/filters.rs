@@ -99,6 +99,10 @@ fn move_after_bytes(codecs: &mut Vec<Value>, dtype: &str) -> Result<()> {
     let is_filter = |codec: &Value| NAMES.contains(&&*name(codec));
     codecs.retain(|codec| name(codec) != "bitround");
     for codec in codecs.iter_mut() {
+        // The frames are the same, and this name leads to the decompressor that is registered here.
+        if codec["name"] == "blosc" {
+            codec["name"] = "numcodecs.blosc".into();
+        }
         if let Some(Value::Array(inner)) = codec.pointer_mut("/configuration/codecs") {
             move_after_bytes(inner, dtype)?;
         }

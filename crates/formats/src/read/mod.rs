@@ -40,9 +40,11 @@ use self::{
     zarr::Scope,
 };
 use crate::{
-    cf::{Decoded, Decoder, Ranges},
+    cf::{Decoded, Decoder, NOT_A_TIME, Ranges},
     files::{Blob, Files, Pinned, Pins, Stamp, changed, fault},
     grid,
+    integrity::records,
+    numbers::cells,
 };
 
 /// Raised whenever the same file comes to give other cells, so that no earlier import is reused.
@@ -51,6 +53,8 @@ const DECODING_VERSION: u32 = 3;
 /// All of a variable but its cells.
 pub struct Description {
     pub address: Address,
+    /// The name that the variable had where it first came from, if that is known.
+    pub variable: Option<String>,
     /// Its decoded type, and its stored chunks if it has any.
     pub schema: Schema,
     pub stored_chunks: Option<Vec<u64>>,
@@ -101,8 +105,10 @@ impl Description {
         let watched = Pinned::new(files.clone(), None);
         let read = || {
             let file = watched.open(&root).map_err(|cause| fault(&cause))?;
+            file.iter().for_each(|file| file.flush());
             let dataset = dataset(&watched, &root, file.clone(), Scope::Around(&implied))?;
             let variable = roles::choose(&dataset, &implied, variable)?;
+            let ranges = with_missing_times(&dataset, variable, ranges).map_err(about(variable))?;
             let decoder = dataset.decoder(variable, ranges).map_err(about(variable))?;
             let (schema, stored_chunks) =
                 schema(&dataset, variable, &decoder).map_err(about(variable))?;
@@ -113,12 +119,47 @@ impl Description {
                 Some(file) => vec![(root.clone(), file.stamp())],
                 None => pin_store(&watched, &root, &dataset, variable)?,
             };
+            let name = match dataset.file.records(variable) {
+                Some(records) => records::restore(records, &mut labels),
+                None => Some(variable.name().to_owned()).filter(|name| !name.is_empty()),
+            };
             let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
             let address = Address { root, variable: variable.path.clone(), pins, ranges };
-            Ok(Self { address, schema, stored_chunks, packing, labels, has_range, masked_labels })
+            Ok(Self {
+                address,
+                variable: name,
+                schema,
+                stored_chunks,
+                packing,
+                labels,
+                has_range,
+                masked_labels,
+            })
         };
         watched.vouch(read)
     }
+}
+
+/// Dates and durations of int64 have to become floats only if some are missing, so it looks.
+fn with_missing_times(dataset: &Dataset, variable: &Variable, ranges: Ranges) -> Result<Ranges> {
+    const SLAB_BYTES: u64 = 16 << 20;
+    let decoder = dataset.decoder(variable, ranges)?;
+    match ranges {
+        Ranges::MaskTimes if !decoder.may_lack_times => return Ok(Ranges::Mask),
+        Ranges::Mask if decoder.may_lack_times && dataset.file.records(variable).is_none() => {}
+        _ => return Ok(ranges),
+    }
+    let (stored, shape) = (dataset.file.numbers(variable, decoder.declared)?, &variable.shape);
+    let sides = match stored.unit() {
+        Some(unit) => grid::join(unit, shape, size_of::<i64>(), SLAB_BYTES),
+        None => grid::rows(&grid::clip(shape, shape), size_of::<i64>(), SLAB_BYTES),
+    };
+    for slab in grid::pieces(&Region::of_shape(shape), &sides) {
+        if cells::<i64>(&stored.read_once(&slab)?).any(|cell| cell == NOT_A_TIME) {
+            return Ok(Ranges::MaskTimes);
+        }
+    }
+    Ok(ranges)
 }
 
 /// The state of a variable's files. It fails unless its metadata and its coordinates are still as
@@ -188,11 +229,6 @@ impl Address {
     /// A hash that differs whenever the variable's cells might.
     pub fn fingerprint(&self) -> Digest {
         Digest::of_value(&(DECODING_VERSION, &self.variable, &self.pins, self.ranges))
-    }
-
-    /// The variable's name in its group. An array at a store's root has none.
-    pub fn name(&self) -> Option<&str> {
-        self.variable.rsplit('/').next().filter(|name| !name.is_empty())
     }
 }
 

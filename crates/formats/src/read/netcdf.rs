@@ -1,6 +1,6 @@
 //! What NetCDF-3 and NetCDF-4 files have in common.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{Attrs, DType, Result, ensure, limits};
 use hdf5_reader::{Storage, StorageBuffer};
@@ -58,9 +58,40 @@ pub fn check_text_size(shape: &[u64], size: usize) -> Result<()> {
     Ok(())
 }
 
+/// A name without the zeros that pad it, if it has taken the place of a longer one.
+pub fn name(padded: &str) -> String {
+    padded.split('\0').next().unwrap_or_default().to_owned()
+}
+
+/// Makes texts of the `characters` that run along their variable's last dimension. As in xarray they
+/// do, unless that dimension has any other use. Each character is then a text of its own.
+pub fn join_characters(variables: &mut [Variable], is_characters: impl Fn(&Variable) -> bool) {
+    let mut used = BTreeSet::new();
+    for variable in &*variables {
+        let others = variable.dims.len().saturating_sub(usize::from(is_characters(variable)));
+        let names = variable.dims[..others].iter().map(String::as_str).chain([variable.name()]);
+        used.extend(names.map(|name| (variable.group().to_owned(), name.to_owned())));
+    }
+    for variable in variables.iter_mut().filter(|it| is_characters(it)) {
+        let last = variable.dims.last().map(|dim| (variable.group().to_owned(), dim.clone()));
+        if last.is_some_and(|dim| !used.contains(&dim)) {
+            variable.dims.pop();
+            variable.shape.pop();
+        }
+    }
+}
+
+/// A variable's texts, from its characters.
+pub fn texts(variable: &Variable, characters: &[u8]) -> Vec<String> {
+    let count = grid::bytes(&variable.shape, 1) as usize;
+    let width = characters.len() / count.max(1);
+    let text = |index| String::from_utf8_lossy(&characters[index * width..][..width]);
+    (0..count).map(|index| text(index).trim_end_matches('\0').to_owned()).collect()
+}
+
 /// The attributes of a group.
 pub fn attrs(all: &[NcAttribute]) -> Attrs {
-    all.iter().filter_map(|it| Some((it.name.clone(), attribute(it)?.0))).collect()
+    all.iter().filter_map(|it| Some((name(&it.name), attribute(it)?.0))).collect()
 }
 
 /// A variable, from what the library has made of its parts.
@@ -70,20 +101,15 @@ pub fn variable(
     dtype: &NcType,
     attrs: &[NcAttribute],
 ) -> Variable {
-    // The last dimension of characters runs along each text.
-    let dims = &dims[..dims.len().saturating_sub(usize::from(*dtype == NcType::Char))];
-    let attrs: Vec<_> = attrs.iter().filter_map(|a| Some((&a.name, attribute(a)?))).collect();
+    let attrs: Vec<_> = attrs.iter().filter_map(|a| Some((name(&a.name), attribute(a)?))).collect();
     Variable {
         path,
-        dims: dims.iter().map(|dim| dim.name.clone()).collect(),
+        dims: dims.iter().map(|dim| name(&dim.name)).collect(),
         shape: dims.iter().map(|dim| dim.size).collect(),
         content: content(dtype),
         is_fill_presumed: false,
-        attr_types: attrs
-            .iter()
-            .filter_map(|(name, (_, t))| Some(((*name).clone(), (*t)?)))
-            .collect(),
-        attrs: attrs.into_iter().map(|(name, (value, _))| (name.clone(), value)).collect(),
+        attr_types: attrs.iter().filter_map(|(name, (_, t))| Some((name.clone(), (*t)?))).collect(),
+        attrs: attrs.into_iter().map(|(name, (value, _))| (name, value)).collect(),
     }
 }
 

@@ -67,6 +67,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         }
         cells.insert(path, member.cells.clone());
     }
+    netcdf::join_characters(&mut variables, |it| is_characters(&cells[&it.path]));
     let attrs = |(path, group): (String, Group)| {
         Ok((path, netcdf::attrs(&extract_group_attributes(&group, Lossy).map_err(damaged)?)))
     };
@@ -142,19 +143,17 @@ impl File for Netcdf4 {
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
         let cells = &self.cells[&variable.path];
         super::chunk_index::check(&self.hdf5, cells)?;
-        // Characters have one more dimension than their texts do.
-        let width = cells.shape().get(variable.shape.len()).copied();
-        let shape = [&variable.shape, width.as_slice()].concat();
+        // Characters may have one more dimension than their texts do.
+        let shape = [&variable.shape, &cells.shape()[variable.shape.len()..]].concat();
         netcdf::check_text_size(&shape, cells.raw_element_size().map_err(damaged)?)?;
         let cells = cells.clone().with_padded_shape(&shape).map_err(damaged)?;
-        match width {
-            None => cells.read_strings().map_err(damaged),
-            Some(0) => Ok(vec![String::new(); variable.shape.iter().product::<u64>() as usize]),
-            Some(width) => {
-                let text = |bytes| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
-                let bytes = cells.read_raw_bytes().map_err(damaged)?;
-                Ok(bytes.chunks_exact(width as usize).map(text).collect())
-            }
+        match is_characters(&cells) {
+            true => Ok(netcdf::texts(variable, &cells.read_raw_bytes().map_err(damaged)?)),
+            false => cells.read_strings().map_err(damaged),
         }
     }
+}
+
+fn is_characters(cells: &hdf5_reader::Dataset) -> bool {
+    hdf5_to_nc_type(cells.dtype()).is_ok_and(|dtype| dtype == NcType::Char)
 }

@@ -5,10 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::{Attrs, Result, ensure, error};
 
 use super::dataset::{Content, Dataset, Variable, child, is_within};
-use crate::cf;
-
-/// Attributes that name variables which describe another, and are not its coordinates.
-const DESCRIBERS: [&str; 4] = ["bounds", "climatology", "grid_mapping", "edges"];
+use crate::cf::{self, DESCRIBERS};
 
 /// The variable under `folder` that is `wanted`, or else the only data variable there.
 pub fn choose<'a>(

@@ -45,17 +45,24 @@ pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
         return Ok((path.to_owned(), String::new()));
     }
     if !files.list(path)?.is_empty() {
-        let path = files.resolve(path)?;
-        // An array's coordinates are beside it, or in any group above.
-        let mut root = &*path;
-        if has(root, ["zarr.json", ".zarray"])? || is_file(&root.join(".zgroup"))? {
-            while let Some(parent) = root.parent()
+        if !has(path, ["zarr.json", ".zarray"])? && !is_file(&path.join(".zgroup"))? {
+            return Ok((files.resolve(path)?, String::new()));
+        }
+        // An array's coordinates are beside it, or in any group above: first along the path as it
+        // is given, which may end in a link to another disk, and then along the real one.
+        let climb = |path: &Path| {
+            let mut top = path;
+            while let Some(parent) = top.file_name().and(top.parent())
                 && has(parent, ["zarr.json", ".zgroup"])?
             {
-                root = parent;
+                top = parent;
             }
-        }
-        return Ok((root.to_owned(), within(root, &path)));
+            Ok::<_, io::Error>((top.to_owned(), within(top, path)))
+        };
+        let (top, inner) = climb(path)?;
+        let top = if top.as_os_str().is_empty() { Path::new(".") } else { &top };
+        let (root, outer) = climb(&files.resolve(top)?)?;
+        return Ok((root, child(&outer, &inner)));
     }
     for outer in path.ancestors().skip(1) {
         if is_file(outer)? {

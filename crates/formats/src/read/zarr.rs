@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Region, Result, ensure, error, limits};
+use halocline_core::{Attrs, DType, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 
@@ -129,6 +129,10 @@ impl File for Zarr {
 
     fn is_half(&self, variable: &Variable) -> bool {
         is_half(&self.metadata[&variable.path])
+    }
+
+    fn records(&self, variable: &Variable) -> Option<Attrs> {
+        Some(self.manifests.get(&variable.path)?.records.clone())
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {

@@ -92,6 +92,12 @@ fn compare(due: &Coord, own: &Coord, agree: impl Fn(f64, f64) -> bool) -> bool {
     if matches!((&due_places, &own_places), (Ok(due), Ok(own)) if due == own) {
         return true;
     }
+    // A time is the same time however a float has rounded it.
+    if cf::counts_time(due)
+        && let (Ok(due), Ok(own)) = (cf::spans(due, due), cf::spans(own, due))
+    {
+        return due.len() == own.len() && due.iter().zip(own).all(|(due, own)| due.meets(own));
+    }
     // Numbers with gaps cannot be converted, so they are compared only on the same scale.
     let is_plain =
         due_type.is_float() && own_type.is_float() || due_places.is_err() || own_places.is_err();
@@ -109,7 +115,16 @@ fn compare(due: &Coord, own: &Coord, agree: impl Fn(f64, f64) -> bool) -> bool {
 /// Refuses a change in a scalar that gives the cells' level or place. Any other may come to lie
 /// along the dimension on which cells are joined.
 pub fn check_may_vary(due: &Coord, own: &Coord) -> Result<()> {
-    if (is_place(due) || is_place(own)) && !fits(due, own) { Err(moved(due, own)) } else { Ok(()) }
+    let stays = fits(due, own) || all_equal(own, due) || all_equal(due, own);
+    if (is_place(due) || is_place(own)) && !stays { Err(moved(due, own)) } else { Ok(()) }
+}
+
+/// Whether all of a coordinate's values are one.
+pub fn is_constant(coord: &Coord) -> bool {
+    all_equal(
+        coord,
+        &Coord { dims: Vec::new(), values: gather(&coord.values, &[0]), ..coord.clone() },
+    )
 }
 
 fn is_place(coord: &Coord) -> bool {

@@ -14,7 +14,7 @@ use crate::cf;
 pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels> {
     let first = &headers[0];
     let mut coords = Vec::new();
-    for coord in std::mem::take(&mut labels.coords) {
+    for mut coord in std::mem::take(&mut labels.coords) {
         if !first.own.iter().any(|own| own.name == coord.name) {
             coords.push(coord);
             continue;
@@ -24,6 +24,14 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
             if let Some(own) = header.own.iter().find(|own| own.name == coord.name) {
                 twins.push(agree::transposed(own, &header.schema, &coord.dims)?);
             }
+        }
+        // A scalar in one file may lie along the dimension in another.
+        if twins.len() == headers.len() && twins.iter().any(|twin| twin.dims == [dim]) {
+            for (twin, header) in twins.iter_mut().zip(headers).filter(|it| it.0.dims.is_empty()) {
+                let steps = header.schema.region.len(header.schema.axis(dim)?) as usize;
+                *twin = interleave(twin.clone(), &header.schema, &[steps], dim)?;
+            }
+            coord = twins[0].clone();
         }
         let parts: Vec<_> = twins.iter().filter(|twin| twin.dims == coord.dims).collect();
         if parts.len() < headers.len() {

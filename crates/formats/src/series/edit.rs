@@ -45,12 +45,19 @@ impl Labelled<'_> {
                 .of_coord(own)
                 .check_coord(&own.name, &self.later.of_coord(due))
                 .map_err(unfit)?;
+            let is_along = |coord: &Coord| dim.is_some_and(|dim| coord.dims == [dim]);
+            if is_along(due) && own.dims.is_empty() && agree::is_constant(due) {
+                agree::check_may_vary(due, own).map_err(unfit)?;
+            }
             if !due.dims.is_empty() || agree::all_equal(own, due) {
                 continue;
             }
             match dim {
-                Some(dim) if own.dims == [dim] => {}
-                Some(_) if own.dims.is_empty() => agree::check_may_vary(due, own).map_err(unfit)?,
+                // The dimension's own coordinate is meant to change.
+                Some(dim) if own.name == dim => {}
+                Some(_) if own.dims.is_empty() || is_along(own) => {
+                    agree::check_may_vary(due, own).map_err(unfit)?;
+                }
                 _ => return Err(unfit(agree::moved(due, own))),
             }
         }
@@ -273,16 +280,19 @@ impl Labelled<'_> {
 
 /// Where the values of `some` stand, side by side, among `all`.
 fn find(all: &Coord, some: &Coord) -> Result<Range<u64>> {
-    fn run<T: PartialEq>(all: &[T], some: &[T]) -> Option<Range<u64>> {
-        let mut starts = (0..all.len()).filter(|&start| all[start] == some[0]);
+    fn run<T>(all: &[T], some: &[T], same: impl Fn(&T, &T) -> bool) -> Option<Range<u64>> {
+        let mut starts = (0..all.len()).filter(|&start| same(&all[start], &some[0]));
         let start = starts.next().filter(|_| starts.next().is_none())?;
-        all[start..].starts_with(some).then_some(start as u64..(start + some.len()) as u64)
+        let mut pairs = all.get(start..start + some.len())?.iter().zip(some);
+        pairs.all(|(due, own)| same(due, own)).then_some(start as u64..(start + some.len()) as u64)
     }
     let found = match (&all.values, &some.values) {
-        (CoordValues::Text(all), CoordValues::Text(some)) => run(all, some),
+        (CoordValues::Text(all), CoordValues::Text(some)) => run(all, some, String::eq),
         _ => {
             let blame = |cause| error!(Invalid, "cannot search coordinate {:?}: {cause}", all.name);
-            run(&cf::positions(all, all).map_err(blame)?, &cf::positions(some, all).map_err(blame)?)
+            let (all, some) =
+                (cf::spans(all, all).map_err(blame)?, cf::spans(some, all).map_err(blame)?);
+            run(&all, &some, |due, own| due.meets(*own))
         }
     };
     found.ok_or_else(|| {

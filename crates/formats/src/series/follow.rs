@@ -7,15 +7,21 @@ use halocline_core::{Coord, CoordValues, Error, Result, error};
 use super::order::show;
 use crate::cf::{self, Position};
 
-/// Refuses to add cells along `dim` unless their labels carry on from the array's. `old` and `new`
-/// are the coordinates of each, and `joined` those of both, of which the array has `steps`.
+/// Refuses to add cells along `dim` unless their labels carry on from the array's. The coordinates
+/// are the array's, those of the new cells, and those of both, of which the array has `steps`.
 pub fn check([old, new, joined]: [&[Coord]; 3], dim: &str, steps: usize) -> Result<()> {
+    // Joining widens a type, so only each side's own coordinate shows how it was rounded.
+    let sides = |joined: &Coord| {
+        let [old, new] = [old, new].map(|side| side.iter().find(|it| it.name == joined.name));
+        old.zip(new)
+    };
+    let check_unseen = |joined| sides(joined).map_or(Ok(()), |(old, new)| check_unseen(old, new));
     let indexes = cf::indexes(joined, dim);
     if let [own] = indexes[..]
         && own.name == dim
         && !own.dims.is_empty()
     {
-        return check_index(own, steps);
+        return check_unseen(own).and_then(|()| check_index(own, steps));
     }
     let along = |coord: &&Coord| coord.dims.iter().any(|own| own == dim) && cf::holds_times(coord);
     // With no time along the dimension alone, there may be one along several, or a scalar.
@@ -24,70 +30,87 @@ pub fn check([old, new, joined]: [&[Coord]; 3], dim: &str, steps: usize) -> Resu
         times if times.is_empty() && cf::is_time_name(dim) => cf::times(joined),
         times => times,
     };
-    let repeat = |time: &&Coord| {
-        let [old, new] = [old, new].map(|side| side.iter().find(|it| it.name == time.name));
-        let is_repeat = matches!(cf::lacked(new?, old?), Ok(None));
-        let first = if let CoordValues::Text(names) = &new?.values {
-            format!("{:?}", names.first()?)
-        } else {
-            show(new?, 0).ok()?
-        };
-        is_repeat.then(|| repeated(&first))
+    check_any(times.iter().map(|time| match sides(time) {
+        Some((old, new)) if matches!(cf::lacked(new, old), Ok(None)) => Err(repeated(new, 0)),
+        _ => Ok(()),
+    }))?;
+    // Observations may share their times or come in no order, and are then held to nothing more.
+    check_any(indexes.iter().map(|time| match is_ordered(time, steps) {
+        true => check_unseen(time).and_then(|()| check_after(time, steps, dim)),
+        false => Ok(()),
+    }))
+}
+
+/// One of several times will do, since the start of a run stays while its valid time moves on.
+fn check_any(verdicts: impl Iterator<Item = Result<()>>) -> Result<()> {
+    verdicts.reduce(Result::or).unwrap_or(Ok(()))
+}
+
+fn repeated(coord: &Coord, step: usize) -> Error {
+    let label = match &coord.values {
+        CoordValues::Text(names) => format!("{:?}", names[step]),
+        CoordValues::Numbers(..) => show(coord, step).unwrap_or_else(|_| "these times".into()),
     };
-    if let Some(refusal) = times.iter().map(repeat).collect::<Option<Vec<_>>>().and_then(first) {
-        return Err(refusal);
-    }
-    // One of several will do, since the start of a run stays the same while its valid time moves on.
-    let refusals = indexes.iter().map(|time| check_auxiliary(time, steps).err());
-    refusals.collect::<Option<Vec<_>>>().and_then(first).map_or(Ok(()), |refusal| {
-        Err(error!(
-            Invalid,
-            "{refusal}; if {dim:?} does not run in time, give it a coordinate of its own"
-        ))
-    })
-}
-
-fn first(refusals: Vec<Error>) -> Option<Error> {
-    refusals.into_iter().next()
-}
-
-fn repeated(label: &str) -> Error {
     error!(
         Invalid,
         "it already has {label}, so nothing was added; to replace that, use region auto"
     )
 }
 
-/// Refuses an index whose values from `old` on do not carry on in its direction.
+/// Refuses a new label that is one of the old ones, or may have been before either was rounded.
+fn check_unseen(old: &Coord, new: &Coord) -> Result<()> {
+    let step = match (&old.values, &new.values) {
+        (CoordValues::Text(old), CoordValues::Text(new)) => {
+            let old = BTreeSet::from_iter(old);
+            new.iter().position(|name| old.contains(name))
+        }
+        _ => cf::first_repeat(cf::spans(old, old)?, &cf::spans(new, old)?),
+    };
+    step.map_or(Ok(()), |step| Err(repeated(new, step)))
+}
+
+/// Refuses an index whose values from `old` on repeat each other, or do not carry on in its
+/// direction if it has one.
 fn check_index(index: &Coord, old: usize) -> Result<()> {
     if let CoordValues::Text(names) = &index.values {
-        let mut seen = BTreeSet::from_iter(&names[..old]);
-        let twice = names[old..].iter().find(|name| !seen.insert(name));
-        return twice.map_or(Ok(()), |name| Err(error!(Invalid, "it already has {name:?}")));
+        let mut seen = BTreeSet::new();
+        let twice = names[old..].iter().find(|&name| !seen.insert(name));
+        return twice
+            .map_or(Ok(()), |name| Err(error!(Invalid, "the new cells have {name:?} twice")));
     }
     let places = cf::positions(index, index)?;
     let descends = descends(index, &places, old);
-    let follows = |step: &usize| comes_after(places[*step], places[step - 1], descends);
-    let Some(step) = (old..places.len()).find(|step| !follows(step)) else { return Ok(()) };
-    Err(misplaced(index, &places[..old], (step, places[step]), step - 1)?)
+    let is_ordered = is_ordered(index, old);
+    let follows = |&step: &usize| match is_ordered {
+        true => comes_after(places[step], places[step - 1], descends),
+        false => !places[old..step].contains(&places[step]),
+    };
+    let early = (old..places.len()).find(|step| !follows(step));
+    early.map_or(Ok(()), |step| Err(misplaced(index, step, step - 1)?))
 }
 
-/// Holds a time that is not its dimension's own coordinate to the order that it has had so far.
-/// Observations may share their times, or come in no order.
-fn check_auxiliary(time: &Coord, old: usize) -> Result<()> {
-    if let CoordValues::Text(names) = &time.values {
-        let is_index = BTreeSet::from_iter(&names[..old]).len() == old;
-        return if is_index { check_index(time, old) } else { Ok(()) };
-    }
+/// Refuses a time from `old` on that does not come after all those before.
+fn check_after(time: &Coord, old: usize, dim: &str) -> Result<()> {
     let Ok(places) = cf::positions(time, time) else { return Ok(()) };
     let descends = descends(time, &places, old);
-    let is_ordered = places[..old].windows(2).all(|it| comes_after(it[1], it[0], descends));
-    let early =
-        (old..places.len()).find(|&step| !comes_after(places[step], places[old - 1], descends));
-    match early.filter(|_| is_ordered) {
-        Some(step) => Err(misplaced(time, &places[..old], (step, places[step]), old - 1)?),
-        None => Ok(()),
+    let follows = |&step: &usize| comes_after(places[step], places[old - 1], descends);
+    let Some(step) = (old..places.len()).find(|step| !follows(step)) else { return Ok(()) };
+    let cause = misplaced(time, step, old - 1)?;
+    Err(error!(
+        Invalid,
+        "{cause}; if {dim:?} does not run in time, give it a coordinate of its own"
+    ))
+}
+
+/// Whether the first `old` labels run in one direction, or are names that all differ.
+fn is_ordered(coord: &Coord, old: usize) -> bool {
+    if let CoordValues::Text(names) = &coord.values {
+        return BTreeSet::from_iter(&names[..old]).len() == old;
     }
+    cf::positions(coord, coord).is_ok_and(|places| {
+        let descends = descends(coord, &places, old);
+        places[..old].windows(2).all(|pair| comes_after(pair[1], pair[0], descends))
+    })
 }
 
 fn descends(index: &Coord, places: &[Position], old: usize) -> bool {
@@ -98,16 +121,6 @@ fn comes_after(place: Position, earlier: Position, descends: bool) -> bool {
     place != earlier && (earlier > place) == descends
 }
 
-/// The refusal of a step, at its place, that does not come after the `earlier` one.
-fn misplaced(
-    index: &Coord,
-    old: &[Position],
-    (step, place): (usize, Position),
-    earlier: usize,
-) -> Result<Error> {
-    let label = show(index, step)?;
-    Ok(match old.contains(&place) {
-        true => repeated(&label),
-        false => error!(Invalid, "{label} does not come after {}", show(index, earlier)?),
-    })
+fn misplaced(index: &Coord, step: usize, earlier: usize) -> Result<Error> {
+    Ok(error!(Invalid, "{} does not come after {}", show(index, step)?, show(index, earlier)?))
 }

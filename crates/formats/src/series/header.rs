@@ -58,6 +58,8 @@ pub(super) struct GridCoord {
 pub struct Header {
     pub(super) path: PathBuf,
     pub(super) address: Address,
+    /// The name that the variable had where it first came from, if that is known.
+    pub(super) variable: Option<String>,
     pub(super) schema: Schema,
     pub(super) stored_chunks: Option<Vec<u64>>,
     pub(super) packing: Option<Packing>,
@@ -95,16 +97,17 @@ impl Header {
 
 impl Survey {
     /// Finds the files that some paths or patterns name.
-    pub fn new(
-        files: &Arc<dyn Files>,
-        sources: &[PathBuf],
-        mut question: Question,
-    ) -> Result<Self> {
+    pub fn list(files: &dyn Files, sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let (mut paths, most) = (Vec::new(), limits::IMPORT_FILES);
         for source in sources {
-            paths.extend(expand(&**files, source)?);
+            paths.extend(expand(files, source)?);
             ensure!(paths.len() <= most, Invalid, "one import reads at most {most} files");
         }
+        Ok(paths)
+    }
+
+    /// The survey of the files that [`Self::list`] has found.
+    pub fn of(files: &Arc<dyn Files>, paths: Vec<PathBuf>, mut question: Question) -> Result<Self> {
         ensure!(!paths.is_empty(), Invalid, "name a file to import");
         question.files = paths.len() as u64;
         if let (None, [first, _, ..]) = (&question.dim, &paths[..]) {
@@ -171,6 +174,7 @@ impl Question {
         let ranges = match self.onto {
             _ if self.no_valid_range => Ranges::Ignore,
             Some(dtype) if !dtype.is_float() => Ranges::KeepIntegers,
+            Some(DType::Float64) => Ranges::MaskTimes,
             _ => Ranges::Mask,
         };
         let joined = self.dim.as_deref().map(|dim| Joined { dim, files: self.files.max(1) });
@@ -179,7 +183,7 @@ impl Question {
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
-        let meaning = Meaning::of(address.name(), &labels.attrs);
+        let meaning = Meaning::of(file.variable.as_deref(), &labels.attrs);
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
@@ -209,6 +213,7 @@ impl Question {
         Ok(Header {
             path: path.into(),
             address,
+            variable: file.variable,
             schema,
             stored_chunks,
             packing,

@@ -63,7 +63,19 @@ pub fn arrange(headers: Vec<Header>, dim: Option<&str>, assume_same: bool) -> Re
             ));
         }
     }
-    Ok(files.into_iter().map(|(_, header)| header).collect())
+    let headers: Vec<_> = files.into_iter().map(|(_, header)| header).collect();
+    headers.windows(2).try_for_each(|pair| check_apart(&pair[0], &pair[1], dim))?;
+    Ok(headers)
+}
+
+/// Refuses neighbouring files that share a label which only their rounding tells apart.
+fn check_apart(earlier: &Header, later: &Header, dim: &str) -> Result<()> {
+    let (old, new) = (index(earlier, dim)?, index(later, dim)?);
+    let Some(step) = cf::first_repeat(cf::spans(old, old)?, &cf::spans(new, old)?) else {
+        return Ok(());
+    };
+    let (other, path, label) = (earlier.path.display(), later.path.display(), show(new, step)?);
+    Err(error!(Invalid, "{other} and {path} both have {label}; leave one of them out"))
 }
 
 /// The coordinate that orders a file's cells along the dimension.
@@ -140,11 +152,15 @@ pub fn coord_meanings(header: &Header) -> impl Iterator<Item = (&String, Meaning
 
 /// Refuses files whose scalar coordinates put them at different levels or places.
 fn check_places(headers: &[Header], dim: &str) -> Result<()> {
-    let mut firsts = BTreeMap::new();
+    let mut scalars = BTreeMap::new();
     for header in headers {
         for own in header.own.iter().filter(|own| own.dims.is_empty() && own.name != dim) {
-            let (due, file) = *firsts.entry(&own.name).or_insert((own, header));
-            if !agree::same_values(due, own) {
+            scalars.entry(&own.name).or_insert((own, header));
+        }
+    }
+    for header in headers {
+        for own in &header.own {
+            if let Some(&(due, file)) = scalars.get(&own.name) {
                 agree::check_may_vary(due, own).map_err(misfit(header, file))?;
             }
         }
@@ -175,7 +191,7 @@ pub fn series(headers: Vec<Header>, dim: Option<&str>) -> Result<Series> {
     let grain = grid::join(&least, &shape, size, GRAIN_BYTES);
     let stored_chunks = if is_alone { stored_chunks.clone() } else { Some(grain.clone()) };
 
-    let variable = first.address.name().map(str::to_owned);
+    let variable = first.variable.clone();
     let has_range = headers.iter().any(|header| header.has_range);
     let masked_labels =
         first.masked_labels + headers[1..].iter().map(|it| it.masked_own).sum::<u64>();

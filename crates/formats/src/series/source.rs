@@ -35,7 +35,7 @@ impl Source {
         Self::open_many(&[path.to_owned()], question, |_| {})
     }
 
-    /// Opens a variable of several paths or patterns, joined as by [`Survey::new`]. Each time that
+    /// Opens a variable of several paths or patterns, joined as by a [`Survey`]. Each time that
     /// a header has been read, `seen` is told how many there are in all.
     pub fn open_many(
         sources: &[PathBuf],
@@ -43,7 +43,7 @@ impl Source {
         seen: impl Fn(usize) + Sync,
     ) -> Result<Self> {
         let files: Arc<dyn Files> = Arc::new(LocalFiles);
-        let survey = Survey::new(&files, sources, question)?;
+        let survey = Survey::of(&files, Survey::list(&*files, sources)?, question)?;
         let headers = survey.paths.par_iter().map(|path| survey.question.ask(&files, path));
         let headers = headers.inspect(|_| seen(survey.paths.len())).collect::<Result<_>>()?;
         let (series, labels) = survey.finish(&files, headers)?;

@@ -32,6 +32,7 @@ pub struct Node {
     /// The cells under one key.
     pub chunks: Vec<u64>,
     pub metadata: Value,
+    records: Attrs,
 }
 
 impl Node {
@@ -70,6 +71,7 @@ impl Node {
             grid: self.indices().shape(),
             files,
             hashes,
+            records: self.records.clone(),
         };
         (format!("{}/{}", self.name, Manifest::KEY), manifest.encode())
     }
@@ -101,7 +103,7 @@ impl Group {
         codecs: Value,
     ) -> Result<Self> {
         check_name(name)?;
-        let (schema, labels) = filed(name, schema, labels);
+        let (schema, labels, records) = filed(name, schema, labels);
         let mut coords = Vec::new();
         for coord in labels.coords {
             let region = Region::of_shape(&coord.project(&schema, &schema.region)?.shape());
@@ -120,13 +122,19 @@ impl Group {
             });
             let codecs = json!([codec]);
             let metadata = metadata(coord.dims, dtype, &region, &chunks, codecs, coord.attrs);
-            coords.push((Node { name, region, chunks, metadata }, coord.values));
+            coords.push((
+                Node { name, region, chunks, metadata, records: Attrs::new() },
+                coord.values,
+            ));
         }
 
         let region = Region::of_shape(&schema.region.shape());
         let (dims, attrs) = (schema.dims, labels.attrs);
         let metadata = metadata(dims, Some(schema.dtype), &region, &chunks, codecs, attrs);
-        Ok(Self { array: Node { name: name.to_owned(), region, chunks, metadata }, coords })
+        Ok(Self {
+            array: Node { name: name.to_owned(), region, chunks, metadata, records },
+            coords,
+        })
     }
 
     /// Every file of an export but those of the array's cells, whose checksums are `files`. The

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Coord, Labels, Schema, check_name};
+use halocline_core::{Attrs, Coord, Labels, Schema, check_name};
 
-use crate::cf::{portable, strip_encoding};
+use crate::cf::{portable, shield_missing_times, strip_encoding};
+use crate::integrity::records;
 
 /// The array as a file describes it: with names that fit, no attribute that a reader would decode
 /// the values by again, times that every reader takes alike, and a `coordinates` attribute.
-pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels) {
+/// The last is its [`records`].
+pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels, Attrs) {
     let renames = renames(array, schema, labels);
     let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
     let coords = labels.coords.iter().map(|coord| Coord {
@@ -17,14 +19,17 @@ pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels) 
         values: coord.values.clone(),
         attrs: strip_encoding(&coord.attrs),
     });
-    let mut filed =
-        Labels { attrs: strip_encoding(&labels.attrs), coords: coords.map(portable).collect() };
+    let mut filed = Labels {
+        attrs: strip_encoding(&labels.attrs),
+        coords: coords.map(portable).map(shield_missing_times).collect(),
+    };
+    let records = records::for_export(&labels.attrs, &mut filed);
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
     let unindexed: Vec<&str> = unindexed.map(|coord| &*coord.name).collect();
     if !unindexed.is_empty() {
         filed.attrs.insert("coordinates".into(), unindexed.join(" ").into());
     }
-    (Schema { dims: schema.dims.iter().map(rename).collect(), ..schema.clone() }, filed)
+    (Schema { dims: schema.dims.iter().map(rename).collect(), ..schema.clone() }, filed, records)
 }
 
 /// New names for the dimensions and coordinates that cannot keep their own: those named as the

@@ -54,7 +54,7 @@ impl Blob for Brittle<Arc<dyn Blob>> {
 
 fn import(path: &Path, left: &Arc<AtomicI64>) -> Result<Vec<u8>> {
     let files: Arc<dyn Files> = Arc::new(Brittle(LocalFiles, left.clone()));
-    let survey = Survey::new(&files, &[path.to_owned()], Question::default())?;
+    let survey = Survey::of(&files, vec![path.to_owned()], Question::default())?;
     let header = survey.question.ask(&files, path)?;
     let reader = Reader::new(files.clone(), survey.finish(&files, vec![header])?.0);
     Ok(reader.pass().read(1, &reader.series.schema.region)?.bytes)

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use halocline_formats::NetcdfExport;
 use serde_json::json;
 
@@ -16,6 +16,12 @@ use crate::{
     model::ArrayInfo,
     output::{Output, Unit, size},
 };
+
+/// The endings of formats that are not written, which a Zarr folder must not be given by mistake.
+const OTHER_ENDINGS: [&str; 22] = [
+    "csv", "grb", "grb2", "grib", "grib2", "gz", "h5", "hdf", "hdf5", "json", "mat", "npy", "npz",
+    "parquet", "png", "tar", "tif", "tiff", "tsv", "txt", "xlsx", "zip",
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,10 +49,14 @@ enum Format {
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         let Self { array, path, format, overwrite, selection: Selection(steps) } = self;
+        let ending = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
         let format = match format {
             Some(Format::Zarr) => ExportFormat::Zarr,
             Some(Format::Netcdf) => ExportFormat::Netcdf,
             None if NetcdfExport::suits(&path) => ExportFormat::Netcdf,
+            None if OTHER_ENDINGS.contains(&&*ending) => {
+                bail!("an export is Zarr or NetCDF, not .{ending}; end the path with .zarr or .nc")
+            }
             None => ExportFormat::Zarr,
         };
         let array = array.open(client).await?;

@@ -54,7 +54,9 @@ impl Saved {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         let path = self.plan.display();
         let json = std::fs::read(&self.plan).with_context(|| format!("cannot read {path}"))?;
-        let plan = check_unique_keys(&json).and_then(|()| serde_json::from_slice(&json));
+        // Editors on Windows put a byte-order mark first.
+        let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json);
+        let plan = check_unique_keys(json).and_then(|()| serde_json::from_slice(json));
         let plan = plan.with_context(|| format!("{path} is not a plan"))?;
         self.target.run(plan, client, out).await
     }

@@ -4,6 +4,7 @@
 //! the last variable may have any size.
 
 use halocline_core::{Attrs, DType, Result, ensure};
+use icu_normalizer::ComposingNormalizerBorrowed;
 use serde_json::Value;
 
 const DIMENSIONS: u32 = 10;
@@ -83,8 +84,9 @@ pub struct Variable {
     pub bytes: u64,
 }
 
-/// The header of a file in which these variables follow it in order, each padded to four bytes.
-pub fn encode(dims: &[(String, u64)], variables: &[Variable]) -> Result<Vec<u8>> {
+/// The header of a file in which these variables follow it and a `gap` in order, each padded to four
+/// bytes.
+pub fn encode(dims: &[(String, u64)], variables: &[Variable], gap: usize) -> Result<Vec<u8>> {
     let attributes = || variables.iter().flat_map(|variable| &variable.attributes);
     let mut kinds = variables.iter().map(|it| it.kind).chain(attributes().map(|it| it.kind));
     let is_wide =
@@ -94,7 +96,12 @@ pub fn encode(dims: &[(String, u64)], variables: &[Variable]) -> Result<Vec<u8>>
         header.file(dims, variables, start).map(|()| header.bytes)
     };
     // Offsets have a fixed width, so the first pass finds the length.
-    pass(pass(0)?.len() as u64)
+    pass((pass(0)?.len() + gap) as u64)
+}
+
+/// A name with its accents joined to their letters. The NetCDF library finds no other.
+pub fn composed(name: &str) -> String {
+    ComposingNormalizerBorrowed::new_nfc().normalize(name).into_owned()
 }
 
 struct Header {
@@ -149,6 +156,7 @@ impl Header {
     }
 
     fn name(&mut self, name: &str) -> Result<()> {
+        let name = composed(name);
         let fits = (1..=NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
         ensure!(fits, Invalid, "NetCDF cannot hold the name {name:?}; export to Zarr");
         self.count(name.len() as u64);

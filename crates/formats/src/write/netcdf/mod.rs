@@ -13,13 +13,17 @@ use std::{
 };
 
 use halocline_core::{Attrs, CoordValues, DType, Labels, Region, Result, Schema, ensure};
+use serde_json::Value;
 
 use self::header::{Attribute, Type, Variable};
 use super::{
     draft::{Draft, Kind, is_empty_file, starts_with},
     names::filed,
 };
-use crate::{grid, integrity::trailer};
+use crate::{
+    grid,
+    integrity::{records, trailer},
+};
 
 const PART_BYTES: u64 = 16 << 20;
 
@@ -102,7 +106,8 @@ impl NetcdfExport {
 
 /// All that comes before the array's cells.
 fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
-    let (schema, labels) = filed(name, schema, labels);
+    let (schema, mut labels, records) = filed(name, schema, labels);
+    let gap = records::encode(&records);
     let mut dims: Vec<_> = schema.dims.iter().cloned().zip(schema.region.shape()).collect();
     let (mut variables, mut values) = (Vec::new(), Vec::new());
     for coord in &labels.coords {
@@ -135,6 +140,9 @@ fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
         values.extend(bytes);
         values.resize(values.len().next_multiple_of(4), 0);
     }
+    if let Some(Value::String(names)) = labels.attrs.get_mut("coordinates") {
+        *names = header::composed(names);
+    }
     let mut attributes = attributes(schema.dtype, &labels.attrs);
     // Programs other than xarray need to be told that NaN is missing.
     let fill = "_FillValue";
@@ -150,7 +158,7 @@ fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
     let (axes, kind) = ((0..schema.dims.len()).collect(), Type::of(schema.dtype));
     let bytes = schema.bytes();
     variables.push(Variable { name: name.into(), dims: axes, kind, attributes, bytes });
-    Ok([header::encode(&dims, &variables)?, values].concat())
+    Ok([header::encode(&dims, &variables, gap.len())?, gap, values].concat())
 }
 
 /// NetCDF has no bool, so it is a byte with the mark that xarray looks for.

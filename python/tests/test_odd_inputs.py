@@ -1,10 +1,11 @@
-"""Known issues in imports, appends and `put`. Each test fails until its issue is mended."""
+"""Sound but unusual files and labels, in imports and appends."""
 
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import netCDF4
+import numcodecs
 import numpy as np
 import pandas as pd
 import pytest
@@ -15,10 +16,6 @@ from zarr.codecs import BloscCodec
 import halocline
 from conftest import Cluster, started
 from support import N, fresh
-
-
-def known(reason: str, strict: bool = True) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=strict)
 
 
 def along(dim: str, labels: Any, **coords: Any) -> xr.DataArray:
@@ -51,7 +48,6 @@ def sharing(tmp_path: Path) -> Iterator[Cluster]:
         yield running
 
 
-@known("a NetCDF-3 name keeps the NULs with which a renaming padded it")
 def test_a_renamed_attribute_is_decoded(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
@@ -64,23 +60,24 @@ def test_a_renamed_attribute_is_decoded(
     np.testing.assert_array_equal(imported(cluster, client, path).read(), [100, N])
 
 
-@known("a missing duration among the cells is imported as the least int64")
 def test_missing_durations_are_not_values(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
     lengths = np.array([5, "NaT"], "m8[D]").astype("m8[ns]")
     xr.DataArray(lengths, dims="x", name="length").to_netcdf(tmp_path / "a.nc")
-    cluster.run("import", tmp_path / "a.nc", name := fresh(), check=False)
-    assert name not in client or int(client[name].count()) == 1
+    np.testing.assert_array_equal(imported(cluster, client, tmp_path / "a.nc").read(), [5, N])
+    xr.DataArray(lengths[:1], dims="x", name="length").to_netcdf(tmp_path / "b.nc")
+    assert imported(cluster, client, tmp_path / "b.nc").dtype == np.int64
+    cluster.run("import", tmp_path / "a.nc", name := fresh())
+    cluster.run("import", tmp_path / "b.nc", name, "--append-dim=x")
 
 
-@known("an append compares a new label only with the last")
 def test_an_unsorted_array_takes_no_time_twice(client: halocline.Client) -> None:
     client.put(name := fresh(), along("time", days(1, 10, 2)))
     assert not is_appended(client, name, along("time", days(10)))
+    assert is_appended(client, name, along("time", days(5)))
 
 
-@known("an append tells a float32 label from the number that it was rounded from")
 def test_a_rounded_time_is_not_appended_twice(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
@@ -89,25 +86,25 @@ def test_a_rounded_time_is_not_appended_twice(
     rain.to_netcdf(tmp_path / "a.nc", encoding=encoding)
     name = imported(cluster, client, tmp_path / "a.nc").name
     assert not is_appended(client, name, rain.tail(time=1))
+    assert client.put(name, 2 * rain.tail(time=1), region="auto").read().tolist() == [1, 2]
+    rain.tail(time=1).to_netcdf(tmp_path / "b.nc")
+    assert "both have" in cluster.run("import", tmp_path / "*.nc", fresh(), check=False).stderr
 
 
-@known("an append of floats turns a missing int64 time into a number")
 def test_an_append_keeps_earlier_dates(client: halocline.Client) -> None:
     units = {"units": "days since 2020-01-01"}
     first = along("time", days(1, 2), seen=("time", [0, np.iinfo("int64").min], units))
     before = client.put(name := fresh(), first)["seen"].values
-    is_appended(client, name, along("time", days(3), seen=("time", [2.5], units)))
+    assert is_appended(client, name, along("time", days(3), seen=("time", [2.5], units)))
     assert str(client[name]["seen"].values[:2]) == str(before)
 
 
-@known("a level is compared only where both files have it as a scalar")
 def test_a_series_refuses_another_level_along_time(cluster: Cluster, tmp_path: Path) -> None:
     along("time", days(1), depth=5.0).to_netcdf(tmp_path / "top.nc")
     along("time", days(2), depth=("time", [100.0])).to_netcdf(tmp_path / "deep.nc")
     assert cluster.run("import", tmp_path / "*.nc", fresh(), check=False).returncode == 1
 
 
-@known("an array's folder that is a link loses its coordinates")
 def test_a_linked_array_keeps_its_coordinates(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
@@ -116,7 +113,6 @@ def test_a_linked_array_keeps_its_coordinates(
     assert "time" in imported(cluster, client, store / "rain").coords
 
 
-@known("a Blosc frame that is no whole number of items loses its end")
 def test_blosc_items_may_be_larger_than_cells(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
@@ -126,8 +122,6 @@ def test_blosc_items_may_be_larger_than_cells(
     np.testing.assert_array_equal(imported(cluster, client, store).read(), cells)
 
 
-# It passes if the kernel happens to write the page back between the two changes.
-@known("a change through a mapping moves none of a file's times", strict=False)
 def test_a_mapped_file_is_read_again(sharing: Cluster, tmp_path: Path) -> None:
     path = tmp_path / "shared" / "a.nc"
     along("x", [2, 3]).to_netcdf(path, format="NETCDF3_64BIT")
@@ -137,3 +131,67 @@ def test_a_mapped_file_is_read_again(sharing: Cluster, tmp_path: Path) -> None:
             cells[:] = value
             stored = client.import_files(fresh(), f"file://{path}").result()
             np.testing.assert_array_equal(stored.read(), [value, value])
+
+
+def test_an_append_rounds_no_large_label(client: halocline.Client) -> None:
+    ids = [2**60 + 1, 2**60 + 2, 2**60 + 3]
+    client.put(name := fresh(), along("id", np.array(ids[:2], "u8")))
+    assert is_appended(client, name, along("id", np.array(ids[2:], "i8")))
+    assert client[name]["id"].values.tolist() == ids
+
+
+def test_an_append_of_finer_durations_is_exported_whole(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path
+) -> None:
+    steps = np.array([0, 1000, 1500], "m8[ms]")
+    along("step", steps[:2].astype("m8[s]")).to_netcdf(tmp_path / "a.nc")
+    along("step", steps[2:]).to_netcdf(tmp_path / "b.nc")
+    cluster.run("import", tmp_path / "*.nc", name := fresh(), "--concat-dim=step")
+    client[name].to_netcdf(tmp_path / "out.cdf")
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.cdf").step, steps)
+
+
+def test_an_append_refuses_another_level_along_time(client: halocline.Client) -> None:
+    for first, second in [(5.0, ("time", [100.0])), (("time", [5.0]), 100.0)]:
+        client.put(name := fresh(), along("time", days(1), depth=first))
+        assert not is_appended(client, name, along("time", days(2), depth=second))
+        assert is_appended(client, name, along("time", days(2), depth=("time", [5.0])))
+
+
+@pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_characters_along_a_real_dimension_are_one_each(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, form: Any
+) -> None:
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w", format=form) as file:
+        file.createDimension("station", 3)
+        file.createVariable("qc", "S1", ("station",))[:] = np.array([*"ABC"], "S1")
+        file.createVariable("rain", "f4", ("station",)).coordinates = "qc"
+    assert imported(cluster, client, path)["qc"].values.tolist() == [*"ABC"]
+
+
+@pytest.mark.filterwarnings("ignore:Numcodecs codecs")
+@pytest.mark.parametrize(
+    "names", ["zlib", "bz2", "blosc", "gzip", "crc32c", "gzip fletcher32", "crc32c blosc"]
+)
+@pytest.mark.parametrize("version", [2, 3])
+def test_the_codecs_of_numcodecs_are_read_at_their_defaults(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, names: str, version: int
+) -> None:
+    cells, store = np.random.default_rng(1).random((40, 31)), tmp_path / "a.zarr"
+    options: dict[str, Any] = {"data": cells, "chunks": (1, 20)}
+    if version == 2:
+        *filters, last = (numcodecs.get_codec({"id": name}) for name in names.split())
+        zarr.create_array(store, zarr_format=2, filters=filters, compressors=last, **options)
+    else:
+        codecs: Any = [{"name": f"numcodecs.{it}", "configuration": {}} for it in names.split()]
+        zarr.create_array(store, compressors=codecs, **options)
+    np.testing.assert_array_equal(imported(cluster, client, store).read(), cells)
+
+
+def test_a_plan_may_start_with_a_byte_order_mark(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path
+) -> None:
+    client.put(fresh(), along("x", [1, 2])).cumsum("x").save(plan := tmp_path / "plan.json")
+    plan.write_bytes(b"\xef\xbb\xbf" + plan.read_bytes())
+    cluster.run("run", plan, name := fresh())
+    assert client[name].read().tolist() == [1, 2]

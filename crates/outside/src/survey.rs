@@ -1,0 +1,62 @@
+//! Finding the files of an import.
+//!
+//! A node that lacks a nested mount sees an empty folder, and would leave its files out without a
+//! word. So three nodes expand each pattern, and a file counts if any of them finds it.
+
+use std::{collections::HashSet, path::PathBuf};
+
+use bytes::Bytes;
+use futures::{StreamExt, join};
+use halocline_core::{Result, ensure};
+use halocline_engine::Engine;
+use halocline_formats::{Question, Survey, files::is_pattern};
+
+use crate::{Gateway, gateway::Work};
+
+/// The other nodes that look. With this one, they outnumber the two that may be at fault.
+const OTHERS: usize = 2;
+
+impl Gateway {
+    /// The files that some URLs or patterns name.
+    pub(crate) async fn find_files(
+        &self,
+        engine: &Engine,
+        user: &str,
+        sources: &[String],
+        question: Question,
+    ) -> Result<Survey> {
+        let sources: Vec<PathBuf> = sources.iter().map(Into::into).collect();
+        let others = if sources.iter().any(|source| is_pattern(source)) { OTHERS } else { 0 };
+        let chores: Vec<_> = (0..others).map(|_| Work::List(sources.clone()).into()).collect();
+        let others = engine.ingest().share_out_to_others(user, chores.into_iter());
+        let (own, others) = join!(self.list(sources), others.collect::<Vec<_>>());
+        let lists: Vec<_> = [own].into_iter().chain(others).collect();
+        self.blocking(move |gateway| Survey::of(&gateway.files(), merge(lists)?, question)).await
+    }
+
+    /// The paths that this node finds, compressed.
+    pub(crate) async fn list(&self, sources: Vec<PathBuf>) -> Result<Bytes> {
+        let listing = self.blocking(move |gateway| {
+            let paths = Survey::list(&*gateway.files(), &sources)?;
+            let odd = paths.iter().find(|path| path.to_str().is_none());
+            ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
+            Ok(zstd::encode_all(&postcard::to_stdvec(&paths)?[..], 0)?.into())
+        });
+        listing.await
+    }
+}
+
+/// Every path of any list. If no node has one, it gives the first node's reason.
+fn merge(lists: Vec<Result<Bytes>>) -> Result<Vec<PathBuf>> {
+    if let Some(Err(cause)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
+        return Err(cause.clone());
+    }
+    let mut all = Vec::new();
+    for list in lists.into_iter().flatten() {
+        let mut paths: Vec<PathBuf> = postcard::from_bytes(&zstd::decode_all(&list[..])?)?;
+        let known: HashSet<_> = all.iter().collect();
+        paths.retain(|path| !known.contains(path));
+        all.extend(paths);
+    }
+    Ok(all)
+}
