@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[command(next_help_heading = "Node settings")]
 pub struct Settings {
     /// Memory for cells on each node, such as 2GiB [default: 512MiB, or 256MiB a thread]
-    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(long, value_name = "SIZE", value_parser = memory)]
     pub memory: Option<u64>,
     /// Threads that compute on each node [default: one a core; `up` shares the cores out]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
@@ -32,13 +32,13 @@ pub struct Settings {
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub founders: Option<u32>,
     /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = period)]
     pub retention: Option<Duration>,
     /// How long a node may be silent before its bricks are copied elsewhere [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = pause)]
     pub dead_after: Option<Duration>,
     /// How often each node reads and checks all that it keeps [default: 7days]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[arg(long, value_name = "TIME", value_parser = pause)]
     pub scrub_interval: Option<Duration>,
     /// Requests a second that one user may put to one node. A change counts as ten [default: 10000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -92,7 +92,7 @@ impl Settings {
         }
         let time = |value: Option<Duration>| value.map(humantime::format_duration);
         let flags = [
-            flag("memory", self.memory),
+            flag("memory", self.memory.map(|bytes| format!("{bytes}B"))),
             flag("threads", self.threads),
             flag("brick-bytes", self.brick_bytes),
             flag("no-compress", self.no_compress),
@@ -108,6 +108,12 @@ impl Settings {
         ];
         flags.into_iter().flatten().collect()
     }
+}
+
+/// A small number with no unit was not meant as bytes.
+fn memory(text: &str) -> Result<u64, &'static str> {
+    let is_slip = |bytes: &u64| *bytes < 1 << 20 && text.trim().parse::<f64>().is_ok();
+    Some(size(text)?).filter(|it| !is_slip(it)).ok_or("give a size with its unit, such as 2GiB")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {
@@ -129,6 +135,16 @@ fn brick_size(text: &str) -> Result<u64, String> {
     let most = limits::BRICK_BYTES;
     let bytes = Some(size(text)?).filter(|&bytes| bytes <= most);
     bytes.ok_or_else(|| format!("a brick has at most {}", ByteSize(most)))
+}
+
+/// A time with its unit. A bare number could be meant as days, and taken as seconds would end
+/// versions early.
+fn period(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).or(Err("give a time with its unit, such as 30s, 5m, 24h or 3d"))
+}
+
+fn pause(text: &str) -> Result<Duration, &'static str> {
+    Some(period(text)?).filter(|pause| !pause.is_zero()).ok_or("give a time above 0, such as 5m")
 }
 
 /// A bare number is seconds.
@@ -160,9 +176,18 @@ mod tests {
     }
 
     #[test]
+    fn a_number_that_lacks_its_unit_is_refused() {
+        let slips = "--retention=3 --dead-after=5 --scrub-interval=7 --scrub-interval=0 \
+                     --memory=8 --memory=512";
+        for slip in slips.split_whitespace() {
+            assert!(Flags::try_parse_from(["node", slip]).is_err(), "{slip}");
+        }
+    }
+
+    #[test]
     fn settings_survive_being_passed_on() {
         let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
-                     --founders 1 --retention 0 --dead-after 1.5 --scrub-interval 2h";
+                     --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h";
         let settings = parse(typed.split_whitespace());
         assert_eq!(settings.memory, Some(1 << 30));
         assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));
