@@ -169,10 +169,13 @@ def test_every_label_shown_selects_its_own_cell(
     array.to_netcdf(folder / "all.nc")
     again = client.put(fresh(), array.to_xarray())
     for copy in xr.load_dataset(folder / "all.nc"), xr.open_zarr(array.zarr_url()), again:
-        read = since_1970(copy.time.values)
-        # xarray has no missing value among cftime's dates.
-        compared = range(len(shown)) if array.time.dtype.kind == "M" or copy is again else present
-        assert [read[k] for k in compared] == [shown[k] for k in compared]
+        times = copy.time.values
+        if times.dtype.kind == "f":
+            # xarray has no missing value among cftime's dates, so it is left the numbers.
+            assert None in shown
+            dates = cftime.num2date(np.nan_to_num(times), copy.time.units, copy.time.calendar)
+            times = np.where(np.isnan(times), None, dates)
+        assert since_1970(times) == shown
 
 
 def test_an_origin_with_a_months_name_gives_dates(

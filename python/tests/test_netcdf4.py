@@ -114,6 +114,13 @@ def test_a_dataset_without_dimensions_spoils_no_other(site: Importer) -> None:
     assert "lacks NetCDF's dimensions" in site.refusal(path, "--variable=plain")
 
 
+def test_a_file_may_have_very_many_global_attributes(site: Importer) -> None:
+    write_ones(path := site.path(".nc"))
+    with netCDF4.Dataset(path, "a") as file:
+        file.setncatts({f"source_{number}": "x" * 450 for number in range(1500)})
+    assert_same(site.load(path).read(), np.ones((2, 3)))
+
+
 @pytest.mark.parametrize("most", [None, (None, 2)], ids=["fixed", "extensible"])
 @pytest.mark.parametrize("steps", [40, 3000, 140_000])
 def test_every_block_of_an_index_of_chunks_is_checked(

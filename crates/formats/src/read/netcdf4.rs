@@ -5,8 +5,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Result, ensure, error};
-use hdf5_reader::{Hdf5File, error::Error, group::Group, superblock::Superblock};
+use halocline_core::{Attrs, DType, Result, ensure, error};
+use hdf5_reader::{
+    Hdf5File,
+    btree_v2::{BTreeV2Header, BTreeV2Record, collect_btree_v2_records_storage},
+    checksum::jenkins_lookup3,
+    error::Error,
+    group::Group,
+    messages::HdfMessage,
+    superblock::Superblock,
+};
 use netcdf_reader::{
     NcDimension,
     NcMetadataMode::Lossy,
@@ -68,9 +76,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         cells.insert(path, member.cells.clone());
     }
     netcdf::join_characters(&mut variables, |it| is_characters(&cells[&it.path]));
-    let attrs = |(path, group): (String, Group)| {
-        Ok((path, netcdf::attrs(&extract_group_attributes(&group, Lossy).map_err(damaged)?)))
-    };
+    let attrs = |(path, group)| Ok((path, group_attrs(&hdf5, &group)?));
     Ok(Dataset {
         variables,
         groups: groups.into_iter().map(attrs).collect::<Result<_>>()?,
@@ -108,6 +114,32 @@ fn walk(hdf5: &Hdf5File) -> Result<(Groups, Vec<Member>)> {
         );
     }
     Ok((groups, members))
+}
+
+/// A group's attributes. The library cannot read over 512 KiB of them, and only `coordinates` is
+/// needed, so a group that lacks that one does without the rest.
+fn group_attrs(hdf5: &Hdf5File, group: &Group) -> Result<Attrs> {
+    match extract_group_attributes(group, Lossy) {
+        Ok(all) => Ok(netcdf::attrs(&all)),
+        Err(_) if lacks_attribute(hdf5, group, "coordinates") == Some(true) => Ok(Attrs::new()),
+        Err(cause) => Err(damaged(cause)),
+    }
+}
+
+/// Whether the index of a group's attributes lacks a name, if it has a sound index.
+fn lacks_attribute(hdf5: &Hdf5File, group: &Group, name: &str) -> Option<bool> {
+    let header = hdf5.get_or_parse_header(group.address()).ok()?;
+    let address = header.messages.iter().find_map(|message| match message {
+        HdfMessage::AttributeInfo(info) => Some(info.btree_name_index_address),
+        _ => None,
+    })?;
+    let (file, offset, length) = (hdf5.storage(), group.offset_size(), group.length_size());
+    let index = BTreeV2Header::parse_at_storage(file, address, offset, length).ok()?;
+    let records = collect_btree_v2_records_storage(file, &index, offset, length, None, &[], None);
+    let due = jenkins_lookup3(name.as_bytes());
+    let is_other =
+        |it: &_| matches!(it, BTreeV2Record::AttributeNameHash { hash, .. } if *hash != due);
+    Some(records.ok()?.iter().all(is_other))
 }
 
 fn variable(path: &str, dims: &[NcDimension], cells: &hdf5_reader::Dataset) -> Result<Variable> {
