@@ -8,10 +8,13 @@ use openraft::{
     Raft, SnapshotPolicy,
     async_runtime::WatchReceiver,
     raft::{SnapshotResponse, VoteRequest},
+    storage::RaftLogStorage,
     vote::leader_id_adv::LeaderId,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
+    select,
+    sync::watch,
     task::JoinHandle,
     time::{sleep, timeout},
 };
@@ -24,6 +27,7 @@ use super::{
     network::Connector,
 };
 use crate::{
+    Trouble,
     codec::encode,
     link::Link,
     raft::{Membership, Position, Runtime, Types, Vote, generation_of},
@@ -70,6 +74,8 @@ pub(crate) struct Voter {
     /// than the log's own, the voter is *fenced*: it keeps its log for a recovery to read, and
     /// takes no part in consensus.
     pub(super) opened_in: u64,
+    /// Why this node cannot serve, if it cannot.
+    pub trouble: watch::Sender<Option<Trouble>>,
     /// The snapshot that is being received.
     incoming: Mutex<Incoming>,
 }
@@ -112,6 +118,12 @@ impl Voter {
         {
             log.restart_at(snapshot).await?;
         }
+        let purged = log.clone().get_log_state().await?.last_purged_log_id;
+        ensure!(
+            purged <= snapshot,
+            Corrupt,
+            "this node's snapshot of the catalog is missing or too old"
+        );
         let logged_in = log.last().or(snapshot).map(|last| generation_of(last.leader_id.term));
         let generation = voted_in(&log).or(logged_in).unwrap_or(link.generation());
         link.hear_generation(generation);
@@ -123,8 +135,20 @@ impl Voter {
         let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
         let files = Files { writer, machine: machine.clone() };
         let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
+        let trouble = watch::Sender::default();
         Ok((
-            Self { raft, link, log, gate, caller, machine, generation, opened_in, incoming },
+            Self {
+                raft,
+                link,
+                log,
+                gate,
+                caller,
+                machine,
+                generation,
+                opened_in,
+                trouble,
+                incoming,
+            },
             files,
         ))
     }
@@ -169,12 +193,18 @@ impl Voter {
     }
 
     /// Holds back this node's campaigns for a [`timeouts::settling_time`] after each change of
-    /// leader.
+    /// leader, and for as long as nobody can call it.
     pub(super) async fn spare_new_leaders(&self) -> Infallible {
-        let mut leaders = self.link.leaders();
+        let (mut leaders, mut trouble) = (self.link.leaders(), self.trouble.subscribe());
         loop {
+            let is_callable = *trouble.borrow_and_update() != Some(Trouble::Uncallable);
+            self.raft.runtime_config().elect(is_callable);
             let had_one = leaders.borrow_and_update().is_some();
-            leaders.changed().await.expect("the link holds the sender");
+            select! {
+                biased;
+                changed = leaders.changed() => changed.expect("the link holds the sender"),
+                _ = trouble.changed() => continue,
+            }
             if !had_one {
                 continue;
             }
@@ -183,7 +213,6 @@ impl Voter {
                 .await
                 .is_ok()
             {}
-            self.raft.runtime_config().elect(true);
         }
     }
 
@@ -286,6 +315,15 @@ impl Voter {
                 self.raft.trigger().snapshot().await.ok();
             }
         }
+    }
+
+    /// Writes the log and the snapshot afresh from memory, so that their rot cannot add up unseen.
+    /// False if that must be tried again.
+    pub async fn rewrite_files(&self) -> bool {
+        let bytes = self.machine.snapshot_bytes().await;
+        self.can_snapshot(bytes + SNAPSHOT_AFTER_BYTES).await
+            && self.log.rewrite().await.is_ok()
+            && (bytes == 0 || self.raft.trigger().snapshot().await.is_ok())
     }
 
     /// Raft stops if a snapshot cannot be saved, so none is tried without ample room.

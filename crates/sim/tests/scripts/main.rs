@@ -3,6 +3,7 @@
 mod crashes;
 mod crowds;
 mod disks;
+mod half_dead;
 mod imports;
 mod layouts;
 mod links;
@@ -16,6 +17,7 @@ mod retries;
 mod rot;
 mod space;
 mod stalls;
+mod unexcused;
 
 use std::time::Duration;
 
