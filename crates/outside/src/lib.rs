@@ -5,6 +5,7 @@
 //! a file there, so neither a user nor a straggling node can harm what is in place.
 
 mod bucket;
+mod check;
 mod config;
 mod export;
 mod folder;
@@ -15,6 +16,7 @@ mod mark;
 mod places;
 mod survey;
 
+pub use check::Checker;
 pub use config::Locations;
 pub use export::{Export, Exported};
 pub use gateway::Gateway;

@@ -64,6 +64,8 @@ pub struct Description {
     pub has_range: bool,
     /// For each coordinate, the number of its cells that a valid range masked.
     pub masked_labels: Vec<u64>,
+    /// A hash of the state of every file that was read for it, its coordinates' included.
+    pub state: Digest,
 }
 
 /// The series that a file is one of.
@@ -125,6 +127,7 @@ impl Description {
             };
             let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
             let address = Address { root, variable: variable.path.clone(), pins, ranges };
+            let state = watched.state();
             Ok(Self {
                 address,
                 variable: name,
@@ -134,6 +137,7 @@ impl Description {
                 labels,
                 has_range,
                 masked_labels,
+                state,
             })
         };
         watched.vouch(read)

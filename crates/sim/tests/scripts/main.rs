@@ -10,12 +10,14 @@ mod links;
 mod messages;
 mod miscalculation;
 mod moves;
+mod open;
 mod panics;
 mod patience;
 mod repairs;
 mod retries;
 mod rot;
 mod space;
+mod stages;
 mod stalls;
 mod unexcused;
 
