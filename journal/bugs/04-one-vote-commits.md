@@ -15,8 +15,8 @@ witness, a silence that only the third coordinator saw, and a witness's late hea
 
 At first only a silent replica could be excused. Flawed seed 175 then failed a job: a node with one link left, to the coordinator, answered it and failed every task.
 
-**Tests.** `a_wrong_replica_commits_nothing_beside_two_whose_writes_fail` in the simulator, and `a_failed_task_excuses_no_vote_unless_its_source_is_lost` and
+**Tests.** `a_wrong_replica_commits_nothing_beside_two_full_disks` and the test after it in the simulator, and `a_failed_task_excuses_no_vote_unless_its_source_is_lost` and
 `no_coordinator_takes_its_own_word_that_two_replicas_are_down` in the tally's tests.
 
 **Cost.** A job fails as `full` if two replicas of a shard have no room, or one has none while another is lost. It used to commit through substitutes.
-The same holds for disks on which every write fails, until the leader counts their nodes as lost.
+Beside disks on which writes fail, it waits up to about a minute, until one succeeds or the leader counts their nodes as lost. At first it gave up after 8 s, which flawed seed 1123 showed.

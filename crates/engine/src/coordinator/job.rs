@@ -30,6 +30,9 @@ use crate::{
 const MOST_COORDINATORS: u64 = 16;
 /// How often one coordinator may go back to a job's first stage.
 const MOST_STARTS_OVER: usize = 16;
+/// How often a stuck stage is run again for a replica that owes a vote and keeps failing. A disk
+/// that fails only now and then passes its test, so its node never comes to count as lost.
+const MOST_WAITS_FOR_VOTES: u32 = 8;
 
 /// What the node that took a request has in hand, and a successor would not.
 pub struct InitialState {
@@ -60,6 +63,7 @@ pub struct JobDriver {
     costs: Costs,
     /// The stage that was stuck, each time that the job went back to its first.
     stuck_stages: Vec<u32>,
+    waits_for_votes: u32,
 }
 
 impl JobDriver {
@@ -75,6 +79,7 @@ impl JobDriver {
             observers,
             costs: Costs::new(Account::new(share)),
             stuck_stages: Vec::new(),
+            waits_for_votes: 0,
         }
     }
 
@@ -220,6 +225,10 @@ impl JobDriver {
             let may_be_out_of_reach = self.participants.may_be_out_of_reach(&self.local);
             if may_be_out_of_reach && self.job.fence < MOST_COORDINATORS {
                 return ControlFlow::Break(self.resign().await);
+            }
+            if self.participants.is_vote_owed() && self.waits_for_votes < MOST_WAITS_FOR_VOTES {
+                self.waits_for_votes += 1;
+                return ControlFlow::Continue(index);
             }
             if index > 0 && self.prepare_to_start_over(index).await {
                 return ControlFlow::Continue(0);

@@ -67,6 +67,11 @@ impl Participants {
         self.absent.contains(&node)
     }
 
+    /// Whether the last stage had one vote for some shard, and a replica kept failing to give another.
+    pub fn is_vote_owed(&self) -> bool {
+        !self.failing.is_empty()
+    }
+
     pub fn cut_off(&self) -> &BTreeSet<NodeId> {
         &self.cut_off
     }

@@ -177,7 +177,7 @@ fn the_total_of_a_crops_last_brick_is_checked() {
 }
 
 #[test]
-fn a_wrong_replica_commits_nothing_beside_two_whose_writes_fail() {
+fn a_wrong_replica_commits_nothing_beside_two_full_disks() {
     let mut setup = Setup::new(0);
     setup.settings.brick_bytes = Some(1 << 20);
     let cluster = Cluster::new(setup);
@@ -185,15 +185,41 @@ fn a_wrong_replica_commits_nothing_beside_two_whose_writes_fail() {
         let holds = |machine: &&Machine| !bricks(machine, source.cells).is_empty();
         let replicas: Vec<_> = cluster.machines.iter().filter(holds).collect();
         miscalculate(replicas[0], vec!["cells"], 1.0, Rng::with_seed(0));
-        let fail = |write| {
-            let faults = DiskFaults { write, ..DiskFaults::default() };
-            replicas[1..].iter().for_each(|machine| machine.drive().set_faults(faults));
-        };
-        fail(1.0);
+        let drives = Vec::from_iter(replicas[1..].iter().map(|machine| machine.drive()));
+        for drive in &drives {
+            let capacity = Some(drive.files().iter().map(|(_, size)| size).sum());
+            drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+        }
         let job = client.derive(&source, &cumsum(), "b").await.unwrap();
         cluster.sleep(3 * SECOND).await;
-        fail(0.0);
+        drives.iter().for_each(|drive| drive.set_faults(DiskFaults::default()));
         committed(client, job).await;
+    });
+}
+
+#[test]
+fn a_job_waits_for_the_vote_of_a_replica_whose_syncs_fail_for_a_while() {
+    let mut setup = Setup { dead_after: 600 * SECOND, ..Setup::new(0) };
+    setup.settings.brick_bytes = Some(1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        cluster.sleep(10 * SECOND).await;
+        let holds = |&node: &usize| !bricks(&cluster.machines[node], source.cells).is_empty();
+        let replicas: Vec<_> = (0..7).filter(holds).collect();
+        cluster.machines[replicas[0]].crash();
+        // Only its bricks fail, so it passes the test of its disk and never counts as lost.
+        let faltering = &cluster.machines[replicas[1]];
+        let own = faltering.clone();
+        faltering.on_reached(move |step| {
+            let sync = f64::from(u8::from(step == "brick.before_sync"));
+            own.drive().set_faults(DiskFaults { sync, ..DiskFaults::default() });
+        });
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.sleep(25 * SECOND).await;
+        faltering.on_reached(|_| {});
+        faltering.drive().set_faults(DiskFaults::default());
+        committed(client, job).await;
+        cluster.boot(replicas[0]);
     });
 }
 
