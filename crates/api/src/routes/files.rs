@@ -19,7 +19,7 @@ use crate::{
     extract::{LARGE_JSON, Payload, Query},
     failure::Reply,
     model::{Export, Job, NewExport, NewImport, Origin},
-    node_url, present,
+    node_url,
 };
 
 /// The sources that a job's record names. The rest are only counted.
@@ -105,7 +105,7 @@ pub async fn export(
     let labels = async move {
         let stored = node.catalog().labels(&labelled.labels).await?;
         dates::confirm(&node, &labelled, &stored).await?;
-        blocking(move || present::labels(&labelled, &stored)).await
+        blocking(move || edit::exported_labels(&labelled, &stored)).await
     };
     let export = halocline_outside::Export { user: user.name, version, url: url.into() };
     let done = api.gateway.export(&api.engine, export, labels, wait.duration()).await?;
