@@ -56,7 +56,7 @@ async fn random_case(lab: &Lab, seed: u64, cells: u64) {
         }
     }
     let (array, steps) = cases.delicate_sum(cells);
-    lab.compute(&lab.put(&input, array).await, &steps, &output).await;
+    lab.compute(&lab.put(&format!("delicate{seed}"), array).await, &steps, &output).await;
 }
 
 #[tokio::test]

@@ -114,7 +114,8 @@ async fn rounds_grow_with_the_logarithm_of_the_chunks_along_time() {
 
 #[tokio::test]
 async fn a_small_job_costs_the_same_among_two_million_chunks() {
-    let lab = Lab::start("--nodes 1 --copies 1 --brick-bytes 64KiB").await;
+    // The allocator keeps memory for each thread, so the peak would otherwise depend on the machine.
+    let lab = Lab::start("--nodes 1 --copies 1 --brick-bytes 64KiB --threads 4").await;
     let steps = json!([{"op": "isel", "ranges": {"time": {"start": 5, "stop": 55}}}, cumsum()[0]]);
     let small = generate(&lab, [2_000, 2, 5], [1; 3]).await;
     let small = least_costs(&lab, &small, &steps).await;
@@ -125,7 +126,7 @@ async fn a_small_job_costs_the_same_among_two_million_chunks() {
         assert_eq!(small[cost], large[cost], "{cost}");
     }
     assert!(large["bytes_read"] <= 2 * small["bytes_read"], "{small:?} grew to {large:?}");
-    check_peak_memory(&lab, 256);
+    check_peak_memory(&lab, 192);
 }
 
 #[tokio::test]
