@@ -38,11 +38,6 @@ def open_upload(cluster: Cluster) -> int:
     return job
 
 
-@pytest.mark.xfail(
-    reason="the wait follows the old node's id, and takes its retirement for a drain",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
 def test_a_machine_that_returns_with_a_new_disk_is_not_called_drained(own_cluster: Cluster) -> None:
     own_cluster.run("up", "--nodes", 6, "--brick-bytes", "64KiB")
     own_cluster.run("generate", "sst", "--shape", "time=512,lat=128,lon=128", "--chunks", "time=4")

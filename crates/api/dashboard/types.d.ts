@@ -26,6 +26,7 @@ interface Status {
   arrays: number;
   jobs_running: number;
   nodes: Member[];
+  dead_nodes: { id: string; url: string; trouble: string | null; has_last_copy: boolean }[];
 }
 
 interface Member {

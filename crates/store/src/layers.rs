@@ -150,7 +150,7 @@ impl Store {
         }
         // The layers' names are synced first, so that a power cut cannot leave a brick without them.
         brick.account().add(Counter::Fsyncs, 1);
-        Ok(self.platform.disk.sync_dir(&folder(to))?)
+        self.sync_folder(&folder(to))
     }
 
     /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
@@ -158,12 +158,13 @@ impl Store {
         let disk = &self.platform.disk;
         match disk.link(from, name) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            linked => return Ok(linked?),
+            linked => return Ok(linked.map(|()| self.note_name(shard, name))?),
         }
         if disk.stat(from)?.id != disk.stat(name)?.id {
             let draft = self.draft_path(shard);
             disk.link(from, &draft)?;
             disk.rename(&draft, name)?;
+            self.note_name(shard, name);
         }
         Ok(())
     }

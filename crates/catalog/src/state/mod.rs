@@ -25,6 +25,7 @@ mod labels;
 mod moves;
 mod names;
 mod nodes;
+mod open_uploads;
 mod owners;
 mod plan;
 mod racks;

@@ -58,6 +58,7 @@ impl Arrays {
                 .map(|(&index, shard)| (index, shard.sealed.manifest))
                 .collect(),
             placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
+            heirs: BTreeMap::new(),
         };
         let index = cells.index as usize;
         let layout = job.layout_of(index).clone();
@@ -84,7 +85,7 @@ impl Arrays {
         let mut base = None;
         // Each shard's work goes to its replicas in the first of these that has the shard.
         let mut placements: Vec<&Placement> = Vec::new();
-        let located_base;
+        let (located_base, onward);
         match (&stage.op, &submission.input) {
             (Op::Formula(formula), _) => {
                 reads = formula.reads();
@@ -100,7 +101,8 @@ impl Arrays {
                     manifests: located_base.manifests.clone(),
                 });
                 if version.layout == layout {
-                    placements.push(&located_base.placement);
+                    onward = located_base.onward(|node| catalog.hears(node));
+                    placements.push(&onward);
                 }
                 reads.insert(Program::NEW_CELLS);
                 placements.push(self.placement(Program::NEW_CELLS));

@@ -205,6 +205,8 @@ impl History {
             Step::Review(set),
             Step::Refill { set, to: eight },
             Step::Grown(eight),
+            Step::Unpin(halocline_core::JobId(1)),
+            Step::Excuse { job: halocline_core::JobId(1), node: one },
             Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });

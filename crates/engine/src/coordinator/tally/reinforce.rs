@@ -116,7 +116,9 @@ impl Tally {
             let draw =
                 Digest::of_value(&(shard.replicas.all().first().map(|first| first.id), peer.id));
             let crowds = racks.crowds(peer.id, self.hopes(index));
-            Some(((has_failed, !shard.replicas.all().contains(peer), crowds, load, draw), peer))
+            let is_outside =
+                [shard.replicas.all(), shard.replicas.members()].map(|it| !it.contains(peer));
+            Some(((has_failed, is_outside, crowds, load, draw), peer))
         });
         ranked.min().map(|(_, peer)| (peer.clone(), task.clone()))
     }
