@@ -171,7 +171,8 @@ impl<'a> Client<'a> {
         Some(self.send(job, &new).await)
     }
 
-    async fn send(&self, job: Job, array: &Array) -> Job {
+    /// Sends the parts of an open upload, and finishes it.
+    pub async fn send(&self, job: Job, array: &Array) -> Job {
         let id = job.id;
         let send = async |Part { brick, region, replicas }| {
             let cells = Bytes::from(arrays::cells(array, &arrays::schema(array).region, &region));
