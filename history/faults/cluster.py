@@ -9,12 +9,15 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from history.log import Json
 from history.recorder.wire import Wire
 
 _SETTINGS = ["--dead-after", "6s", "--threads", "1"]
 SCRUB_SECONDS = 20
+HALF_DEAD_KINDS = ("fail-disk", "read-only-disk", "stall-disk", "empty-disk", "close-port")
+"""Faults in which a node's process runs on, and sends heartbeats. They need six nodes."""
 _ROUND_UP = """
 #include <fenv.h>
 __attribute__((constructor)) static void round_up(void) { fesetround(FE_UPWARD); }
@@ -39,9 +42,40 @@ class Cluster:
         self.folder = folder
         self.files = folder.with_name(f"{folder.name}-files")
         """Where the nodes may import from and export to."""
+        self._orders = folder.with_name(f"{folder.name}-orders")
+        self._libraries: list[Path] = []
 
-    def command(self, *args: str) -> None:
-        _run(self._binary, *args, "--dir", self.folder)
+    def command(self, *args: str, preload: Sequence[Path] = ()) -> None:
+        libraries = ":".join(map(str, [*self._libraries, *preload]))
+        variables = [f"LD_PRELOAD={libraries}", f"HALF_DEAD={self._orders}"]
+        _run("env", *variables, self._binary, *args, "--dir", self.folder)
+
+    def allow_half_deaths(self) -> None:
+        """Lets `half_kill` hurt the nodes that start from now on."""
+        self._orders.mkdir()
+        source, library = Path(__file__).with_name("half_dead.c"), self._orders / "half_dead.so"
+        _run("cc", "-shared", "-fPIC", "-o", library, source, "-ldl")
+        self._libraries = [library]
+
+    def half_kill(self, node: int, kind: str) -> None:
+        """Gives a node one of `HALF_DEAD_KINDS`, until `replace` is called."""
+        entry = self._manifest()["nodes"][node]
+        if kind == "empty-disk":
+            self.pause([node])
+            _run("find", self.data(node), "-mindepth", "1", "-delete")
+            self.resume([node])
+            return
+        letter = {"fail-disk": "e", "read-only-disk": "r", "stall-disk": "s", "close-port": "p"}
+        target = urlsplit(entry["url"]).port if kind == "close-port" else f"{self.data(node)}/"
+        (self._orders / str(entry["pid"])).write_text(f"{letter[kind]} {target}")
+
+    def replace(self, node: int) -> None:
+        """Ends a node that is half dead, or has ended itself, and empties its folder."""
+        pid = self._manifest()["nodes"][node]["pid"]
+        if str(self.folder) in _ps(pid, "args"):
+            self.kill([node])
+        (self._orders / str(pid)).unlink(missing_ok=True)
+        _run("rm", "-r", self.data(node))
 
     def wire(self) -> Wire:
         manifest = self._manifest()
@@ -71,7 +105,7 @@ class Cluster:
         source.write_text(_ROUND_UP)
         _run("cc", "-shared", "-fPIC", "-o", library, source, "-lm")
         self.kill([node])
-        _run("env", f"LD_PRELOAD={library}", self._binary, "up", "--dir", self.folder)
+        self.command("up", preload=[library])
 
     def recycle(self, node: int, seconds: float) -> None:
         """Waits for a removed node to exit, and empties its folder so that it may join again."""
@@ -123,6 +157,8 @@ def running(
     settings = _SETTINGS if bricks == "auto" else [*_SETTINGS, "--brick-bytes", bricks]
     if "rot" in kinds:
         settings = [*settings, "--scrub-interval", f"{SCRUB_SECONDS}s"]
+    if set(kinds) & set(HALF_DEAD_KINDS):
+        cluster.allow_half_deaths()
     try:
         cluster.command("up", "--nodes", str(nodes), "--locations", str(locations), *settings)
         yield cluster

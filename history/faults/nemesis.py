@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
-from history.faults.cluster import SCRUB_SECONDS, Cluster, FaultError, wait_until
+from history.faults.cluster import HALF_DEAD_KINDS, SCRUB_SECONDS, Cluster, FaultError, wait_until
 from history.log import Call, Json, is_whole
 from history.recorder.run import Load
 from history.recorder.session import Session, Shared
@@ -19,12 +19,13 @@ SLOW_KINDS = ("erase-in-repair", "restart", "black-out")
 """A second disk lost in the repair of one; a rolling upgrade; and one beyond the fault model."""
 SILENT_KINDS = ("rot", "miscalculate")
 """Faults in which a node goes on answering, with damaged files or with wrong arithmetic."""
-EVERY_KIND = (*KINDS, *MOVES, *SLOW_KINDS, *SILENT_KINDS)
+EVERY_KIND = (*KINDS, *MOVES, *SLOW_KINDS, *SILENT_KINDS, *HALF_DEAD_KINDS)
 """The tests run each of these."""
 
 _TARGETS = ("leader", "coordinator", "any")
 _OUTAGES = (0.0, 1.0, 4.0, 9.0)  # The longest outlasts --dead-after.
 _BLACK_OUT_SECONDS = 45  # Long enough for jobs to give up.
+_NOTICE_SECONDS = 40  # How long `status` may count a node that is half dead.
 _NAMING_SECONDS = 30  # How long a node miscalculates if no job catches it.
 
 
@@ -54,6 +55,8 @@ class Nemesis:
                 args |= self._rot(session, nodes)
             elif kind == "miscalculate":
                 args |= self._miscalculate(session, nodes)
+            elif kind in HALF_DEAD_KINDS:
+                args |= self._half_kill(session, kind, nodes[0])
             else:
                 self._strike(session, kind, nodes)
             shared.log.add(Call("fault", args, start, shared.now(), status=200))
@@ -150,6 +153,25 @@ class Nemesis:
         self._await_status(session, self._repaired)
         wait_until(is_clear, self._load.patience, f"node {nodes[0]} to be cleared")
         return found
+
+    def _half_kill(self, session: Session, kind: str, node: int) -> Json:
+        """Takes `status` at its word: once it says that two more nodes may be lost, two are."""
+        cluster, limit = self._cluster, session.shared.now() + _NOTICE_SECONDS
+
+        def is_counted(status: Json) -> bool:
+            return any(it["alive"] and it["url"] == self._urls[node] for it in status["nodes"])
+
+        cluster.half_kill(node, kind)
+        if is_counted(
+            self._await_status(session, lambda s: not is_counted(s) or session.shared.now() > limit)
+        ):
+            raise FaultError(f"node {node} still counts, {_NOTICE_SECONDS} s after {kind}")
+        self._await_status(session, lambda status: is_whole(status) and not is_counted(status))
+        others = self._rng.sample([it for it in range(len(self._urls)) if it != node], 2)
+        cluster.erase(others)
+        cluster.replace(node)
+        cluster.command("up")
+        return {"nodes": [node, *others]}
 
     def _move(self, session: Session, kind: str, node: int) -> Json:
         """Changes the membership, and says what failed meanwhile."""

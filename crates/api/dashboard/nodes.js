@@ -89,9 +89,16 @@ function row(node) {
   ];
 }
 
+/** @param {Status["dead_nodes"][number]} node */
+function deadNote({ url, trouble, has_last_copy }) {
+  const why = trouble ? `: ${trouble}` : "";
+  const warning = has_last_copy ? " It may have the last copy of some data." : "";
+  return note(`${host(url)} is dead${why}.${warning}`);
+}
+
 /** @param {Visit} visit */
 export function nodesPage({ params, signal }) {
-  const [grid, list] = [div(""), div("")];
+  const [grid, list, dead] = [div(""), div(""), div("")];
   /** @type {Member[]} */
   let nodes = [];
   const draw = () => {
@@ -112,7 +119,8 @@ export function nodesPage({ params, signal }) {
   const notice = watchStatus(signal, (status) => {
     nodes = status?.nodes ?? [];
     refresh(grid, nodeGrid(status?.nodes));
+    refresh(dead, (status?.dead_nodes ?? []).slice(0, MOST_ROWS).map(deadNote));
     draw();
   });
-  return [notice, card("Nodes", find, grid, list)];
+  return [notice, card("Nodes", find, grid, dead, list)];
 }

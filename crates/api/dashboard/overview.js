@@ -83,9 +83,10 @@ function tile(name, tone, value, ...detail) {
 }
 
 /** @param {Status} status */
-function health({ healthy, ready, nodes, groups_unavailable, jobs_running }) {
+function health({ healthy, ready, nodes, dead_nodes, groups_unavailable, jobs_running }) {
   const alive = nodes.filter((node) => node.alive).length;
-  const detail = `${number(alive)} of ${counted(nodes.length, "node")} up, ${counted(jobs_running, "job")} running`;
+  const all = nodes.length + dead_nodes.length;
+  const detail = `${number(alive)} of ${counted(all, "node")} up, ${counted(jobs_running, "job")} running`;
   if (groups_unavailable > 0) return tile("Cluster", "bad", "Data unavailable", detail);
   if (!ready) return tile("Cluster", "bad", "Not ready", detail);
   if (!healthy || alive < nodes.length) return tile("Cluster", "warn", "Degraded", detail);

@@ -36,16 +36,23 @@ impl Known {
         later.or(self.by_cache_key.first()).copied()
     }
 
-    pub fn holder(&self, entry: Entry) -> Option<ShardId> {
-        let found = self.by_cache_key.range((entry, FIRST_SHARD)..).next();
-        found.filter(|(other, _)| *other == entry).map(|&(_, shard)| shard)
+    pub fn holder(&self, entry: Entry) -> Option<(Entry, ShardId)> {
+        let same = self.by_cache_key.range((entry, FIRST_SHARD)..).next();
+        // All uploaded bricks have one cache key, and so are too many to look through.
+        let is_computed = entry.key.cache_key != Digest::default();
+        let mut alike = self.under(entry.key.cache_key).take_while(|_| is_computed);
+        let same = same.copied().filter(|(other, _)| *other == entry);
+        same.or_else(|| alike.find(|(other, _)| other.hash == entry.hash))
     }
 
     pub fn with_cache_key(&self, cache_key: Digest) -> Option<(Entry, ShardId)> {
+        self.under(cache_key).max_by_key(|(_, shard)| *shard)
+    }
+
+    fn under(&self, cache_key: Digest) -> impl Iterator<Item = (Entry, ShardId)> {
         let first = Entry { key: Key { cache_key, ..Key::default() }, ..Entry::default() };
-        let found = self.by_cache_key.range((first, FIRST_SHARD)..);
-        let found = found.take_while(|(entry, _)| entry.key.cache_key == cache_key);
-        found.max_by_key(|(_, shard)| *shard).copied()
+        let found = self.by_cache_key.range((first, FIRST_SHARD)..).copied();
+        found.take_while(move |(entry, _)| entry.key.cache_key == cache_key)
     }
 
     /// The bricks with this lineage key, oldest first.

@@ -27,6 +27,7 @@ mod index;
 mod known;
 mod layers;
 mod manifest;
+mod names;
 mod record;
 mod shards;
 mod survey;

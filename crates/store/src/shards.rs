@@ -2,17 +2,17 @@
 
 use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
 
-use futures::future::try_join;
+use futures::future::join;
 use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
 use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
 use parking_lot::Mutex;
 
 use crate::{
     Brick, Entry, Manifest, buffer::Pool, condition::Conditions, is_shortage, known::Known,
-    record::v1,
+    names::Unsynced, record::v1,
 };
 
-const ROOT: &str = "shards";
+pub(crate) const ROOT: &str = "shards";
 pub(crate) const DRAFT_PREFIX: &str = "draft.";
 /// Starts the name of a manifest's file. Format 1 fixes it.
 pub(crate) const MANIFEST_PREFIX: &str = "page-";
@@ -30,6 +30,7 @@ pub struct Shared {
     pub(crate) buffers: Pool,
     pub(crate) conditions: Arc<Conditions>,
     pub(crate) bricks: Mutex<Known>,
+    pub(crate) unsynced: Mutex<Unsynced>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -55,6 +56,7 @@ impl Store {
             buffers: Pool::default(),
             conditions: Arc::default(),
             bricks: Mutex::default(),
+            unsynced: Mutex::default(),
             on_damage: Box::new(on_damage),
         }));
         store.create_root()?;
@@ -109,8 +111,9 @@ impl Store {
         self.bricks.lock().contains(shard, entry)
     }
 
-    /// The oldest shard that has this brick, with no known damage. It does not block.
-    pub fn holder(&self, entry: Entry) -> Option<ShardId> {
+    /// A shard that has this brick with no known damage, and the entry that it has it under, which
+    /// may be of another lineage. It does not block.
+    pub fn holder(&self, entry: Entry) -> Option<(Entry, ShardId)> {
         self.bricks.lock().holder(entry)
     }
 
@@ -221,11 +224,32 @@ impl Store {
 
     /// Writes the manifest of a shard that has all its bricks, and makes every name in it durable.
     pub async fn seal(&self, shard: ShardId, manifest: &Manifest, account: &Account) -> Result<()> {
-        let is_whole = manifest.0.values().all(|&entry| self.has(shard, entry));
-        ensure!(is_whole, Unavailable, "a replica's copy is missing or damaged");
-        if manifest.is_implied() {
-            return self.sync_names(shard, account).await;
+        self.check_has(shard, manifest.0.values())?;
+        match manifest.is_implied() {
+            true => self.sync_names(shard, account).await?,
+            false => self.sync_with_manifest(shard, manifest, account).await?,
         }
+        // Another's sync may have failed meanwhile, and taken some of the names away.
+        self.check_has(shard, manifest.0.values())
+    }
+
+    /// Fails unless the shard has all these bricks, with no known damage. It does not block.
+    pub fn check_has<'a>(
+        &self,
+        shard: ShardId,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Result<()> {
+        let is_whole = entries.into_iter().all(|&entry| self.has(shard, entry));
+        ensure!(is_whole, Unavailable, "a replica's copy is missing or damaged");
+        Ok(())
+    }
+
+    async fn sync_with_manifest(
+        &self,
+        shard: ShardId,
+        manifest: &Manifest,
+        account: &Account,
+    ) -> Result<()> {
         let (bytes, hash) = (manifest.encode(), manifest.hash());
         let len = bytes.len() as u64;
         // The manifest is checked by its hash, so it needs no draft, and the three syncs can share a wait.
@@ -233,6 +257,7 @@ impl Store {
             let is_whole = store.read_manifest(shard, hash, UNCACHED).is_ok();
             let file = store.platform.disk.open(&manifest_path(shard, hash), Access::Write)?;
             if !is_whole {
+                store.note_name(shard, &manifest_path(shard, hash));
                 file.write_at(&bytes, 0)?;
                 file.resize(len)?;
             }
@@ -247,7 +272,8 @@ impl Store {
                 store.raise_alarm(shard);
             })?)
         });
-        try_join(contents, self.sync_names(shard, account)).await?;
+        let (contents, names) = join(contents, self.sync_names(shard, account)).await;
+        contents.and(names)?;
         account.add(Counter::FilesCreated, 1);
         account.add(Counter::Fsyncs, 1);
         account.add(Counter::BytesWritten, len);
@@ -256,9 +282,10 @@ impl Store {
 
     /// Makes a shard's folder, and every name in it, durable.
     pub async fn sync_names(&self, shard: ShardId, account: &Account) -> Result<()> {
-        let sync_dir =
-            |path: String| self.blocking(move |store| Ok(store.platform.disk.sync_dir(&path)?));
-        try_join(sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await?;
+        let sync_dir = |path: String| self.blocking(move |store| store.sync_folder(&path));
+        // Both end before a failure is reported, so that a retry finds their names gone.
+        let (own, root) = join(sync_dir(folder(shard)), sync_dir(ROOT.to_owned())).await;
+        own.and(root)?;
         account.add(Counter::Fsyncs, 2);
         Ok(())
     }
@@ -286,6 +313,7 @@ impl Store {
         }
         let disk = disk.clone();
         workers.disk(share, move || disk.remove_dir(&folder(shard))).await?;
+        self.forget_names(shard);
         Ok(true)
     }
 
@@ -295,7 +323,14 @@ impl Store {
     }
 
     pub(crate) fn create_shard(&self, shard: ShardId) -> Result<()> {
-        Ok(self.platform.disk.create_dir(&folder(shard))?)
+        let (disk, folder) = (&self.platform.disk, folder(shard));
+        if disk.stat(&folder).is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound) {
+            // Noted on both sides, so that no sync by another caller can slip in between.
+            self.note_name(shard, &folder);
+            disk.create_dir(&folder)?;
+            self.note_name(shard, &folder);
+        }
+        Ok(())
     }
 
     /// A new name for a file that is not yet in its place. A restart deletes any that is left.
@@ -311,6 +346,7 @@ impl Store {
     pub(crate) fn adopt(&self, draft: &str, shard: ShardId, entry: Entry) -> Result<()> {
         self.platform.disk.rename(draft, &path(shard, entry))?;
         self.remember(shard, entry);
+        self.note_name(shard, &path(shard, entry));
         Ok(())
     }
 }

@@ -50,6 +50,10 @@ pub(crate) enum Step {
     /// Gives the place of a member that cannot fill it back to a former member. Both keep what they
     /// have until the set is repaired.
     Reinstate { set: ReplicaSetId, epoch: u64, from: NodeId, to: NodeId },
+    /// Stops former members from keeping their copies for an open upload to read.
+    Unpin(JobId),
+    /// Takes a draining node out of an open upload's replicas.
+    Excuse { job: JobId, node: NodeId },
 }
 
 impl Step {
@@ -94,6 +98,8 @@ impl State {
                     self.set_replica_state(set, to, ReplicaState::Filling);
                 }
             }
+            Step::Unpin(job) => self.unpin(job),
+            Step::Excuse { job, node } => self.excuse(job, node),
             Step::Review(set) => self.review(set),
             Step::Grown(node) => drop(self.growing.remove(&node)),
         }
@@ -181,6 +187,16 @@ impl State {
     fn merger(&self, set: &ReplicaSetRecord) -> Option<ReplicaSetId> {
         let target = set.target.filter(|_| set.is_still(self.copies))?;
         self.sets[&target].admits(&set.members().collect()).then_some(target)
+    }
+
+    /// For a temporary set that is whole: a member that its target lacks, and a settled member of
+    /// the target that should have that place.
+    pub(super) fn heir(&self, set: &ReplicaSetRecord) -> Option<(NodeId, NodeId)> {
+        let target = &self.sets[&set.target.filter(|_| set.is_settled(self.copies))?];
+        let stays = |node: &NodeId| target.leaving != Some(*node) && !self.draining.contains(node);
+        let mut heirs = target.with(ReplicaState::Settled).filter(stays);
+        let heir = heirs.find(|&node| !set.has_member(node))?;
+        Some((set.members().find(|&node| !target.has_member(node))?, heir))
     }
 
     pub(super) fn is_at_rest(&self, set: &ReplicaSetRecord) -> bool {

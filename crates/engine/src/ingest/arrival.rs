@@ -89,17 +89,16 @@ impl Ingest {
     }
 }
 
-/// Adds an arrival's tiles in the order in which a scan along time reads them.
+/// Adds an arrival's tiles by number, as the replicas that copy it do, so that all files are alike.
 pub struct Arrived {
     pub arrival: Arc<Arrival>,
-    pub time_axis: usize,
     pub done: u64,
 }
 
 impl Producer for Arrived {
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
         let Arrival { contents, encoded_tiles } = &*self.arrival;
-        let position = contents.tiling.positions().point_along(self.time_axis, self.done);
+        let position = contents.tiling.positions().point(self.done);
         let EncodedCells { hash, encoded } = &encoded_tiles[contents.number(&position)];
         packer.add_encoded(&position, encoded, *hash);
         self.done += 1;

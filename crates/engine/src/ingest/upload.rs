@@ -144,8 +144,7 @@ impl Ingest {
         let take = Take { user: account.share.user, shard, entry, from: self.local.me().clone() };
         let keep = async |replica: &Peer| {
             if replica == self.local.me() && !self.local.store.has(shard, entry) {
-                let (arrival, time_axis) = (arrival.clone(), layout.time_axis);
-                let tiles = Box::new(Arrived { arrival, time_axis, done: 0 });
+                let tiles = Box::new(Arrived { arrival: arrival.clone(), done: 0 });
                 self.local.write_brick(shard, key, cells.clone(), tiles, &account, None).await?;
             }
             self.local.peers.call(replica, &take, None).await
@@ -165,9 +164,11 @@ impl Ingest {
 
     pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
         let account = errand(user);
+        self.local.catalog.report_part();
         self.replicator.fetch_brick(shard, entry, &[from], &account).await?;
         // The client will not send it again, so it must outlast a power cut.
-        self.local.store.sync_names(shard, &account).await
+        self.local.store.sync_names(shard, &account).await?;
+        self.local.store.check_has(shard, [&entry])
     }
 
     /// Runs an upload to its end, given its parts' hashes in order.

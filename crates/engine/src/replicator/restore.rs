@@ -50,7 +50,8 @@ impl Restorer<'_> {
 
     async fn link(&self, entry: Entry) -> Option<()> {
         let &Self { replicator, shard, .. } = self;
-        let brick = self.open_sound(replicator.local.store.holder(entry)?, entry).await?;
+        let (held, holder) = replicator.local.store.holder(entry)?;
+        let brick = self.open_sound(holder, held).await?;
         replicator
             .local
             .store

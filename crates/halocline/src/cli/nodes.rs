@@ -105,12 +105,21 @@ async fn can_stop(client: &Client, nodes: &[String], wait: bool, out: Output) ->
 }
 
 async fn wait_until_drained(client: &Client, id: &str, out: Output) -> Result<Status> {
-    let left = |status: &Status| match status.nodes.iter().find(|node| node.id == id) {
+    let mut url = None;
+    let mut left = |status: &Status| match status.nodes.iter().find(|node| node.id == id) {
         Some(node) => match node.phase {
-            Phase::Draining | Phase::Leaving => Ok(Some(node.stored_bytes)),
+            Phase::Draining | Phase::Leaving => {
+                url = Some(node.url.clone());
+                Ok(Some(node.stored_bytes))
+            }
             Phase::Drained => Ok(None),
             Phase::Joining | Phase::Serving => Err(error!(Conflict, "the drain was undone").into()),
         },
+        None if status.nodes.iter().any(|node| Some(&node.url) == url.as_ref()) => Err(error!(
+            Conflict,
+            "a new node has taken that address and its data; drain it too, if the machine is to go"
+        )
+        .into()),
         // It has been retired, and repair is making the copies that it had.
         None => Ok((status.repair_bytes > 0).then_some(status.repair_bytes)),
     };

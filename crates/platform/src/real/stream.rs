@@ -125,3 +125,26 @@ impl File for Stream {
         self.cached.resize(size)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::real::windows::Windows;
+
+    /// Two files stand for what the page cache has of one, and what the disk has.
+    #[test]
+    fn a_stream_never_reads_from_the_page_cache() {
+        let dir = tempfile::tempdir().unwrap();
+        let [cached, direct] =
+            [("cached", "sound, and longer"), ("direct", "wrong")].map(|(name, bytes)| {
+                fs::write(dir.path().join(name), bytes).unwrap();
+                fs::File::open(dir.path().join(name)).unwrap()
+            });
+        let workers = Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
+        let (stream, mut found) = (Stream::new(cached, direct, workers, Priority::Large), [0; 5]);
+        stream.read_at(&mut found, 0).unwrap();
+        assert_eq!(&found, b"wrong");
+        stream.prefetch(5..10);
+        assert_eq!(stream.read_at(&mut found, 5).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+}

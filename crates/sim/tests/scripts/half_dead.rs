@@ -1,6 +1,7 @@
 //! Nodes whose process runs on while their disk or their port does not.
 
 mod catalog_files;
+mod moves;
 mod repairs;
 
 use std::time::Duration;

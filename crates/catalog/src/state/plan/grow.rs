@@ -37,7 +37,7 @@ impl Planner<'_> {
                         waiting.push_back(to);
                     }
                 }
-                None if self.queues[&to].sets == 0 => {
+                None if self.queues[&to].sets.is_empty() => {
                     let step = self.split_for(to).unwrap_or(Step::Grown(to));
                     self.steps.push(step);
                 }
@@ -51,6 +51,7 @@ impl Planner<'_> {
     /// replica sets.
     fn split_for(&mut self, to: NodeId) -> Option<Step> {
         let (state, room) = (self.state, self.queues[&to].room);
+        let sizes = self.queues[&to].sizes;
         let places = self.donors(0, to).into_iter().flat_map(|from| {
             state.places_of(from).into_iter().map(move |id| (from, id, &state.sets[&id]))
         });
@@ -61,8 +62,8 @@ impl Planner<'_> {
             .into_iter()
             .filter(|(from, _, set)| {
                 let gap = loads.bytes(*from) - loads.bytes(to);
-                let is_useful = set.bytes / 2 < room.min(gap as u64) && !set.has_member(to);
-                is_useful && state.can_split(set)
+                let is_useful = set.bytes / 2 < gap as u64 && !set.has_member(to);
+                is_useful && state.can_split(set) && sizes.of(set) / 2 < room
             })
             .max_by_key(|(.., set)| set.bytes)?;
         (loads.fullness(to)(0, 0.0) < FAR_SHORT)

@@ -8,13 +8,18 @@
 
 mod grow;
 mod loads;
+mod sizes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use halocline_core::NodeId;
 use halocline_platform::Space;
 use loads::Loads;
 pub(super) use loads::share;
+use sizes::Sizes;
 
 use super::{State, Step, sets::ReplicaSetRecord};
 use crate::{Racks, ReplicaSetId, ReplicaState};
@@ -29,31 +34,35 @@ const QUEUE_BYTES: u64 = 256 << 20;
 const MARGIN_BYTES: u64 = 2 << 30;
 
 /// What a live node has to copy, and the room that it has.
-struct Queue {
-    sets: usize,
+struct Queue<'a> {
+    sizes: &'a Sizes<'a>,
+    sets: Vec<&'a ReplicaSetRecord>,
+    /// The sum of their records' sizes, which is never less than the room that they take.
     bytes: u64,
     /// How much more it can take.
     room: u64,
 }
 
-impl Queue {
+impl<'a> Queue<'a> {
     fn is_full(&self) -> bool {
-        self.sets >= if self.bytes < QUEUE_BYTES { QUEUE_SETS.end } else { QUEUE_SETS.start }
+        self.sets.len() >= if self.bytes < QUEUE_BYTES { QUEUE_SETS.end } else { QUEUE_SETS.start }
     }
 
     fn fits(&self, set: &ReplicaSetRecord) -> bool {
-        self.bytes + set.bytes < self.room
+        let needed = || self.sets.iter().chain([&set]).map(|it| self.sizes.of(it)).sum::<u64>();
+        self.bytes + set.bytes < self.room || needed() < self.room
     }
 
-    fn push(&mut self, set: &ReplicaSetRecord) {
-        (self.sets, self.bytes) = (self.sets + 1, self.bytes + set.bytes);
+    fn push(&mut self, set: &'a ReplicaSetRecord) {
+        self.sets.push(set);
+        self.bytes += set.bytes;
     }
 }
 
 struct Planner<'a> {
     state: &'a State,
     racks: &'a Racks,
-    queues: BTreeMap<NodeId, Queue>,
+    queues: BTreeMap<NodeId, Queue<'a>>,
     /// Worked out when first needed, since that reads every replica set.
     loads: Option<Loads>,
     /// The members that each replica set gains in this round.
@@ -76,8 +85,15 @@ impl State {
         if is_still && self.crowded(racks).next().is_none() {
             return Vec::new();
         }
-        let (mut queues, gains) = (self.queues(live.collect()), BTreeMap::new());
-        queues.iter_mut().filter(|(node, _)| cannot_fill(**node)).for_each(|(_, it)| it.room = 0);
+        let disks: Vec<_> = live.collect();
+        let used = disks.iter().map(|(id, disk)| (*id, disk.total.saturating_sub(disk.free)));
+        let sizes = &Sizes::new(self, used.collect());
+        let queue = |(id, Space { free, total }): (NodeId, Space)| {
+            let margin = (total / 16).min(MARGIN_BYTES);
+            let room = if cannot_fill(id) { 0 } else { free.saturating_sub(margin) };
+            (id, Queue { sizes, sets: Vec::new(), bytes: 0, room })
+        };
+        let (queues, gains) = (disks.into_iter().map(queue).collect(), BTreeMap::new());
         let mut planner =
             Planner { state: self, racks, queues, loads: None, gains, steps: Vec::new() };
         planner.review();
@@ -88,20 +104,6 @@ impl State {
         planner.separate();
         planner.grow(clock_ms);
         planner.steps
-    }
-
-    fn queues(&self, disks: Vec<(NodeId, Space)>) -> BTreeMap<NodeId, Queue> {
-        // A set's size counts a brick once for each version that shares it, so free space is scaled
-        // up by the same factor.
-        let counted: f64 = disks.iter().map(|(id, _)| self.nodes[id].bytes as f64).sum();
-        let used: f64 =
-            disks.iter().map(|(_, disk)| disk.total.saturating_sub(disk.free) as f64).sum();
-        let sharing = (counted / used.max(1.0)).max(1.0);
-        let queue = |(id, Space { free, total })| {
-            let room = free.saturating_sub((total / 16).min(MARGIN_BYTES));
-            (id, Queue { sets: 0, bytes: 0, room: (room as f64 * sharing) as u64 })
-        };
-        disks.into_iter().map(queue).collect()
     }
 }
 
@@ -150,7 +152,9 @@ impl<'a> Planner<'a> {
             let target: Vec<_> =
                 set.target.iter().flat_map(|&target| self.members(target)).collect();
             let to = self.cheapest(id, None, |node, queue, crowds| {
-                let is_poor = (state.draining.contains(&node), !queue.fits(set));
+                // If it fits nowhere, the node with the most room has the best chance.
+                let shortage = (!queue.fits(set)).then_some(Reverse(queue.room));
+                let is_poor = (state.draining.contains(&node), shortage);
                 // A former member that has come back probably has the shards already.
                 let is_strange = (!set.replicas.contains_key(&node), !target.contains(&node));
                 Some((is_poor, crowds, is_strange, queue.bytes, senders.contains(&node)))
@@ -306,7 +310,7 @@ impl<'a> Planner<'a> {
     }
 
     fn assign(&mut self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) {
-        let set = &self.state.sets[&id];
+        let set = self.state.sets[&id].as_ref();
         self.queues.entry(to).and_modify(|queue| queue.push(set));
         self.gains.entry(id).or_default().push(to);
         // The loads already count a temporary set as if it were on its target's nodes.

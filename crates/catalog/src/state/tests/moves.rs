@@ -7,11 +7,11 @@ use halocline_platform::Space;
 
 use super::{Applied, State, kind};
 use crate::{
-    DesiredState, Phase,
+    DesiredState, Outcome, Phase,
     ReplicaState::*,
     Version,
     state::change,
-    tests::fixtures::{committed, derivation, user},
+    tests::fixtures::{commit, committed, creation, derivation, user},
 };
 
 impl State {
@@ -131,6 +131,25 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
     state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.replica_states(4), [Arriving]);
+}
+
+#[test]
+fn an_array_of_many_appends_needs_room_for_what_it_does_not_share() {
+    for (shared_bytes, arriving) in [(390, vec![Arriving]), (0, vec![])] {
+        let mut state = State::with_nodes(6);
+        for number in 0..50 {
+            let job = state.start(creation(&format!("append {number}"), "a")).unwrap();
+            let mut outcome = commit([state.receipts(&[1, 2, 3])]);
+            let Outcome::Commit { shards, .. } = &mut outcome else { unreachable!() };
+            shards.values_mut().for_each(|shard| shard.shared_bytes = shared_bytes);
+            state.conclude(&job, outcome).unwrap();
+        }
+        state.order(3, DesiredState::Drain, &[]).unwrap();
+        // Other data takes most of each disk.
+        let space = |id| (NodeId(id), Space { free: 10_000, total: 100_000 });
+        state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
+        assert_eq!(state.replica_states(4), arriving);
+    }
 }
 
 #[test]

@@ -1,0 +1,65 @@
+//! Keeping an upload that stays open from holding up drains and moves.
+//!
+//! Its client may have gone for good, and it ends only after a day. Until the client finishes it, it
+//! has no coordinator, and has read nothing.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{JobId, NodeId, Peer};
+
+use super::{State, Step};
+use crate::{Input, timeouts};
+
+impl State {
+    /// The steps that free nodes from open uploads. `is_idle` says whether a node has lately been
+    /// sent no part.
+    pub fn bypass_uploads(&self, is_idle: impl Fn(NodeId) -> bool, clock_ms: u64) -> Vec<Step> {
+        let readers = self.unsettled.iter().flat_map(|id| &self.sets[id].readers);
+        let readers: BTreeSet<_> = readers.copied().filter(|&job| self.is_open(job)).collect();
+        let mut steps: Vec<_> = readers.into_iter().map(Step::Unpin).collect();
+        for &node in self.draining.iter().filter(|&&node| is_idle(node)) {
+            let since_ms = clock_ms.saturating_sub(timeouts::ms(timeouts::IDLE_UPLOAD));
+            let old = self.running.iter().filter(|(_, running)| running.since_ms <= since_ms);
+            let spared = old.filter(|&(&job, _)| self.can_spare(job, node));
+            steps.extend(spared.map(|(&job, _)| Step::Excuse { job, node }));
+        }
+        steps
+    }
+
+    fn is_open(&self, job: JobId) -> bool {
+        let is_waiting = |it: &crate::Job| it.submission.is_upload() && it.coordinator.is_none();
+        self.running.contains_key(&job) && is_waiting(&self.jobs[&job])
+    }
+
+    /// Whether a node has a place in an open upload, and each of its parts has two other replicas.
+    fn can_spare(&self, job: JobId, node: NodeId) -> bool {
+        let placement = self.is_open(job).then(|| self.jobs[&job].submission.input.placement());
+        let Some(placement) = placement.flatten() else { return false };
+        let is_other = |peer: &&Peer| peer.id != node && self.incarnation(peer.id).is_some();
+        let is_covered = |shard| {
+            let replicas = placement.replica_set(shard, self.copies);
+            let members = replicas.members();
+            members.iter().all(|it| it.id != node) || members.iter().filter(is_other).count() >= 2
+        };
+        placement.nodes().iter().any(|peer| peer.id == node) && placement.shards().all(is_covered)
+    }
+
+    /// An upload finds out where its base is only once it is finished.
+    pub(super) fn unpin(&mut self, job: JobId) {
+        let is_pinned = |id: &_| self.is_open(job) && self.sets[id].readers.contains(&job);
+        for id in Vec::from_iter(self.unsettled.iter().copied().filter(is_pinned)) {
+            self.replica_set_mut(id).readers.remove(&job);
+        }
+    }
+
+    /// If the upload is ever finished, substitutes copy the node's parts from their other replicas.
+    pub(super) fn excuse(&mut self, job: JobId, node: NodeId) {
+        if self.can_spare(job, node)
+            && let Input::Fresh(placement) | Input::Edit { placement, .. } =
+                &mut self.job_mut(job).submission.input
+        {
+            let others = |shard| placement.replicas(shard).into_iter().filter(|it| it.id != node);
+            *placement = placement.shards().map(|shard| (shard, others(shard))).collect();
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Drains and moves that clients get in the way of.
+
+use std::collections::BTreeSet;
+
+use halocline_catalog::{DesiredState, Phase, Status, Version};
+use halocline_core::Op;
+use halocline_platform::sim::Machine;
+use halocline_sim::{Client, Cluster, Setup, settled};
+use serde_json::json;
+
+use super::{plain_node, status, status_within};
+use crate::{SECOND, committed, cumsum, noise, play, rot::bricks};
+
+fn is_drained(status: &Status) -> bool {
+    status.nodes.iter().any(|node| node.phase == Phase::Drained)
+}
+
+async fn append(client: &Client<'_>, base: &Version) -> Version {
+    let (region, end) = (&base.schema.region, base.schema.region.0[0].end);
+    committed(client, client.edit(base, region.with(0, end..end + 1)).await.unwrap()).await.0
+}
+
+#[test]
+fn a_drain_ends_while_a_client_keeps_appending() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, mut version| {
+        assert!(client.set_desired_state(plain_node(client).await, DesiredState::Drain).await);
+        let deadline = cluster.now() + 30 * SECOND;
+        while !is_drained(&status(&cluster, 0).await) {
+            assert!(cluster.now() < deadline, "still draining at version {}", version.number);
+            version = append(client, &version).await;
+        }
+    });
+}
+
+#[test]
+fn a_drain_ends_beside_an_idle_upload_which_can_still_be_finished() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        let (victim, array) = (plain_node(client).await, noise(3));
+        let job = client.create("c", Op::Upload, array.clone()).await;
+        assert!(client.set_desired_state(victim, DesiredState::Drain).await);
+        let is_held = |status: &Status| status.nodes.iter().any(|it| it.waits_for_jobs == [job.id]);
+        status_within(&cluster, 0, 5 * SECOND, is_held).await;
+        status_within(&cluster, 0, 40 * SECOND, is_drained).await;
+        committed(client, client.send(job, &array).await).await;
+    });
+}
+
+#[test]
+fn a_move_keeps_bricks_shared_that_were_reused_under_other_names() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let derive = async |source: &Version, steps, name| {
+            committed(client, client.derive(source, &steps, name).await.unwrap()).await.0
+        };
+        let mut outputs = Vec::new();
+        for name in ["b", "c"] {
+            let copy = derive(&source, json!([{"op": "isel", "ranges": {}}]), name).await;
+            outputs.push(derive(&copy, cumsum(), name).await);
+        }
+        let files_on = |machine: &Machine| {
+            let paths = outputs.iter().flat_map(|version| bricks(machine, version.cells));
+            BTreeSet::from_iter(paths.map(|it| machine.drive().mount().stat(&it).unwrap().id)).len()
+        };
+        let victim = plain_node(client).await;
+        cluster.sleep(10 * SECOND).await;
+        let before: usize = cluster.machines.iter().map(files_on).sum();
+        assert!(client.set_desired_state(victim, DesiredState::Drain).await);
+        settled(client).await;
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(cluster.machines.iter().map(files_on).sum::<usize>(), before);
+    });
+}

@@ -1,0 +1,118 @@
+//! Making the names of files and of shards' folders durable.
+//!
+//! After a sync of a folder has failed, another may succeed without writing what the first did not.
+//! So the names that it should have covered are removed, and whoever tries again makes them afresh.
+
+use std::{collections::BTreeMap, io};
+
+use halocline_core::{Result, ShardId};
+
+use crate::{
+    Store,
+    record::v1,
+    shards::{ROOT, folder},
+};
+
+/// The names that no sync has covered yet, by the folder that holds them. Each has its shard, and a
+/// number that tells it from an earlier making of the same name.
+#[derive(Default)]
+pub(crate) struct Unsynced {
+    folders: BTreeMap<String, BTreeMap<String, (ShardId, u64)>>,
+    made: u64,
+}
+
+impl Store {
+    /// Notes that a shard's folder, or a file in it, has just got this path.
+    pub(crate) fn note_name(&self, shard: ShardId, path: &str) {
+        let (parent, _) = path.rsplit_once('/').expect("every name is inside the root");
+        let Unsynced { folders, made } = &mut *self.unsynced.lock();
+        *made += 1;
+        folders.entry(parent.into()).or_default().insert(path.into(), (shard, *made));
+    }
+
+    /// Forgets the names of a shard that is being deleted.
+    pub(crate) fn forget_names(&self, shard: ShardId) {
+        let folders = &mut self.unsynced.lock().folders;
+        folders.remove(&folder(shard));
+        folders.entry(ROOT.into()).or_default().remove(&folder(shard));
+    }
+
+    /// Syncs the root, or a shard's folder. If that fails, its new names go.
+    pub(crate) fn sync_folder(&self, path: &str) -> Result<()> {
+        let covered = self.unsynced.lock().made;
+        let synced = self.platform.disk.sync_dir(path);
+        let mut unsynced = self.unsynced.lock();
+        let mut names = unsynced.folders.remove(path).unwrap_or_default();
+        if synced.is_ok() {
+            names.retain(|_, (_, number)| *number > covered);
+            unsynced.folders.extend((!names.is_empty()).then(|| (path.into(), names)));
+            return Ok(());
+        }
+        drop(unsynced);
+        for (name, (shard, _)) in names {
+            if let Err(cause) = self.withdraw(shard, &name) {
+                tracing::warn!("cannot remove a name that may not be durable: {cause}");
+            }
+            self.raise_alarm(shard);
+        }
+        Ok(synced?)
+    }
+
+    fn withdraw(&self, shard: ShardId, path: &str) -> io::Result<()> {
+        let disk = &self.platform.disk;
+        let forget = |name: &str| {
+            v1::parse_file_name(name).map(|entry| self.bricks.lock().remove(shard, entry))
+        };
+        if let Some(name) = path.strip_prefix(&format!("{}/", folder(shard))) {
+            forget(name);
+            return disk.remove_file(path);
+        }
+        self.forget_names(shard);
+        disk.list(path)?.iter().for_each(|name| _ = forget(name));
+        disk.remove_dir(path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::{BrickId, JobId, StageId};
+    use halocline_platform::{
+        Access, Account, Share,
+        sim::{DiskFaults, Machine, Net},
+    };
+
+    use super::*;
+    use crate::{Entry, Key, Manifest};
+
+    fn add(store: &Store, shard: ShardId, brick: u32) -> Entry {
+        let entry = Entry { key: Key::in_lineage(1, BrickId(brick.into())), ..Entry::default() };
+        store.create_shard(shard).unwrap();
+        let draft = store.draft_path(shard);
+        store.platform.disk.open(&draft, Access::Write).unwrap();
+        store.adopt(&draft, shard, entry).unwrap();
+        entry
+    }
+
+    #[tokio::test]
+    async fn a_name_whose_sync_has_failed_must_be_made_again() {
+        let (machine, account) =
+            (Machine::new(&Net::new(1), "a:1"), Account::new(Share::outside_jobs(0)));
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        let [old, new] = [1, 2].map(|job| StageId { job: JobId(job), index: 0 }.shard(0));
+        let synced = add(&store, old, 0);
+        store.sync_names(old, &account).await.unwrap();
+
+        for shard in [old, new] {
+            let manifest = Manifest::of_only(add(&store, shard, 1));
+            machine.drive().set_faults(DiskFaults { sync: 1.0, ..DiskFaults::default() });
+            store.seal(shard, &manifest, &account).await.unwrap_err();
+            machine.drive().set_faults(DiskFaults::default());
+            store.seal(shard, &manifest, &account).await.unwrap_err();
+            assert_eq!(store.shards().unwrap(), [old].into());
+
+            add(&store, shard, 1);
+            store.seal(shard, &manifest, &account).await.unwrap();
+            assert!(store.has(old, synced));
+        }
+    }
+}

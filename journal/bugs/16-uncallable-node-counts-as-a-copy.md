@@ -1,0 +1,14 @@
+# A node that nobody could call counted as a copy, and was given data
+
+**Found by** the storage, history and operator testers, with a firewall and with a wrong `--advertise`.
+
+**Cause.** Heartbeats and copies both travel on connections that the node itself opens.
+
+**Fix.** Each node asks a voter to call it back. If that fails it asks them all, and counts as silent if most of those that answer cannot.
+It is tested before its first heartbeat counts. The first try asked every two heartbeats, which doubled the calls of an idle crowd.
+
+**Tests.** `half_dead::a_node_that_cannot_be_called_is_replaced`, `a_new_node_that_cannot_be_called_gets_no_data`, and the history check's
+`close-port`.
+
+**Cost.** About 27 more calls a second in any large cluster. The test uses an open connection if there is one, so a firewall that stops only
+new connections shows once those have closed.

@@ -1,0 +1,12 @@
+# A folder's failed sync could be reported as a success when it was tried again
+
+**Found by** reading the code. It was never seen on a real disk.
+
+**Cause.** A retry synced the same folder again, and a file system may by then have dropped what it could not write.
+
+**Fix.** The store remembers the names that no sync has covered. If a sync fails it removes those, so a retry must make them afresh.
+
+**Tests.** `a_name_whose_sync_has_failed_must_be_made_again`, in `store`.
+
+**Cost.** A failed sync wastes the bricks that it should have covered. A process that dies between the failure and the removal leaves the
+names.
