@@ -5,8 +5,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{DType, Result, ensure, error};
-use hdf5_reader::{Hdf5File, error::Error, group::Group, superblock::Superblock};
+use halocline_core::{Attrs, DType, Result, ensure, error};
+use hdf5_reader::{
+    Hdf5File,
+    btree_v2::{BTreeV2Header, BTreeV2Record, collect_btree_v2_records_storage},
+    checksum::jenkins_lookup3,
+    error::Error,
+    group::Group,
+    messages::HdfMessage,
+    superblock::Superblock,
+};
 use netcdf_reader::{
     NcDimension,
     NcMetadataMode::Lossy,
@@ -67,9 +75,8 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         }
         cells.insert(path, member.cells.clone());
     }
-    let attrs = |(path, group): (String, Group)| {
-        Ok((path, netcdf::attrs(&extract_group_attributes(&group, Lossy).map_err(damaged)?)))
-    };
+    netcdf::join_characters(&mut variables, |it| is_characters(&cells[&it.path]));
+    let attrs = |(path, group)| Ok((path, group_attrs(&hdf5, &group)?));
     Ok(Dataset {
         variables,
         groups: groups.into_iter().map(attrs).collect::<Result<_>>()?,
@@ -109,6 +116,32 @@ fn walk(hdf5: &Hdf5File) -> Result<(Groups, Vec<Member>)> {
     Ok((groups, members))
 }
 
+/// A group's attributes. The library cannot read over 512 KiB of them, and only `coordinates` is
+/// needed, so a group that lacks that one does without the rest.
+fn group_attrs(hdf5: &Hdf5File, group: &Group) -> Result<Attrs> {
+    match extract_group_attributes(group, Lossy) {
+        Ok(all) => Ok(netcdf::attrs(&all)),
+        Err(_) if lacks_attribute(hdf5, group, "coordinates") == Some(true) => Ok(Attrs::new()),
+        Err(cause) => Err(damaged(cause)),
+    }
+}
+
+/// Whether the index of a group's attributes lacks a name, if it has a sound index.
+fn lacks_attribute(hdf5: &Hdf5File, group: &Group, name: &str) -> Option<bool> {
+    let header = hdf5.get_or_parse_header(group.address()).ok()?;
+    let address = header.messages.iter().find_map(|message| match message {
+        HdfMessage::AttributeInfo(info) => Some(info.btree_name_index_address),
+        _ => None,
+    })?;
+    let (file, offset, length) = (hdf5.storage(), group.offset_size(), group.length_size());
+    let index = BTreeV2Header::parse_at_storage(file, address, offset, length).ok()?;
+    let records = collect_btree_v2_records_storage(file, &index, offset, length, None, &[], None);
+    let due = jenkins_lookup3(name.as_bytes());
+    let is_other =
+        |it: &_| matches!(it, BTreeV2Record::AttributeNameHash { hash, .. } if *hash != due);
+    Some(records.ok()?.iter().all(is_other))
+}
+
 fn variable(path: &str, dims: &[NcDimension], cells: &hdf5_reader::Dataset) -> Result<Variable> {
     // The library drops the attributes that it cannot decode, such as a Latin-1 degree sign.
     let attrs = extract_variable_attributes(cells, Lossy).map_err(damaged)?;
@@ -142,19 +175,17 @@ impl File for Netcdf4 {
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
         let cells = &self.cells[&variable.path];
         super::chunk_index::check(&self.hdf5, cells)?;
-        // Characters have one more dimension than their texts do.
-        let width = cells.shape().get(variable.shape.len()).copied();
-        let shape = [&variable.shape, width.as_slice()].concat();
+        // Characters may have one more dimension than their texts do.
+        let shape = [&variable.shape, &cells.shape()[variable.shape.len()..]].concat();
         netcdf::check_text_size(&shape, cells.raw_element_size().map_err(damaged)?)?;
         let cells = cells.clone().with_padded_shape(&shape).map_err(damaged)?;
-        match width {
-            None => cells.read_strings().map_err(damaged),
-            Some(0) => Ok(vec![String::new(); variable.shape.iter().product::<u64>() as usize]),
-            Some(width) => {
-                let text = |bytes| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
-                let bytes = cells.read_raw_bytes().map_err(damaged)?;
-                Ok(bytes.chunks_exact(width as usize).map(text).collect())
-            }
+        match is_characters(&cells) {
+            true => Ok(netcdf::texts(variable, &cells.read_raw_bytes().map_err(damaged)?)),
+            false => cells.read_strings().map_err(damaged),
         }
     }
+}
+
+fn is_characters(cells: &hdf5_reader::Dataset) -> bool {
+    hdf5_to_nc_type(cells.dtype()).is_ok_and(|dtype| dtype == NcType::Char)
 }
