@@ -4,7 +4,7 @@
 
 **Cause.** Heartbeats and copies both travel on connections that the node itself opens.
 
-**Fix.** Each node asks a voter to call it back. If that fails it asks them all, and counts as silent if most of those that answer cannot.
+**Fix.** Each node asks a voter to call it back. If that fails it asks them all, and counts as silent if three cannot, or all that answer.
 It is tested before its first heartbeat counts. The first try asked every two heartbeats, which doubled the calls of an idle crowd.
 
 **Tests.** `half_dead::a_node_that_cannot_be_called_is_replaced`, `a_new_node_that_cannot_be_called_gets_no_data`, and the history check's

@@ -1,7 +1,7 @@
 //! Testing that other nodes can call this one, by asking the voters to call back.
 //!
 //! A firewall or a wrong advertised address stops calls in one direction only. One voter's word is
-//! enough to pass. It takes most of those that answer to fail, since the fault may be a voter's.
+//! enough to pass. It takes three to fail, or all that answer, since two voters may be at fault.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,6 +14,8 @@ use crate::{
     timeouts,
     wire::{Greeting, Request},
 };
+
+const MOST_FAULTY_VOTERS: usize = 2;
 
 /// The voters and learners, and when each of them last called this node.
 #[derive(Default)]
@@ -71,13 +73,13 @@ impl LocalNode {
         let mut answers: FuturesUnordered<_> =
             voters.iter().map(|voter| self.is_called_by(voter)).collect();
         let (mut passed, mut failed) = (0, 0);
-        while 2 * passed < voters.len()
+        while (passed == 0 || voters.len() - passed > MOST_FAULTY_VOTERS)
             && let Some(answer) = answers.next().await
         {
             passed += usize::from(answer == Some(true));
             failed += usize::from(answer == Some(false));
         }
-        (passed + failed > 0).then_some(passed >= failed)
+        (passed + failed > 0).then_some(passed > 0 && failed <= MOST_FAULTY_VOTERS)
     }
 
     /// Whether a voter can call this node, unless it does not answer. Any call of its own proves

@@ -61,8 +61,8 @@ struct State {
     faults: NetFaults,
     ports: BTreeMap<String, Port>,
     blocked: BTreeSet<(String, String)>,
-    /// The addresses that take no calls from others.
-    walled: BTreeSet<String>,
+    /// The addresses that take no calls, each with the one caller that this is limited to.
+    walled: BTreeSet<(String, Option<String>)>,
     messages: u64,
     trace: DefaultHasher,
 }
@@ -110,7 +110,12 @@ impl Net {
 
     /// Loses all calls to an address, as a firewall does. The replies to its own calls still arrive.
     pub fn wall(&self, addr: &str) {
-        self.0.lock().walled.insert(addr.to_owned());
+        self.0.lock().walled.insert((addr.to_owned(), None));
+    }
+
+    /// As [`wall`](Self::wall), for the calls of one node alone.
+    pub fn wall_against(&self, addr: &str, caller: &str) {
+        self.0.lock().walled.insert((addr.to_owned(), Some(caller.to_owned())));
     }
 
     /// Ends every partition, and takes down every wall.
@@ -210,7 +215,10 @@ struct Call {
 impl Call {
     async fn make(self) -> Result<Bytes> {
         let Self { net, from, to, .. } = &self;
-        let is_walled = from != to && net.0.lock().walled.contains(&**to);
+        let stops = |(addr, caller): &(String, Option<String>)| {
+            **addr == **to && caller.as_deref().is_none_or(|caller| *caller == **from)
+        };
+        let is_walled = from != to && net.0.lock().walled.iter().any(stops);
         let delay = net.send(from, to, &self.request).filter(|_| !is_walled);
         let port = net.0.lock().ports.get(&**to).cloned();
         match (delay, port) {

@@ -6,7 +6,7 @@ mod repairs;
 
 use std::time::Duration;
 
-use halocline_catalog::{DesiredState, Status, Trouble, Version};
+use halocline_catalog::{DesiredState, NodeStatus, Status, Trouble, Version};
 use halocline_core::{ErrorKind, ensure};
 use halocline_engine::Verification;
 use halocline_platform::sim::DiskFaults;
@@ -147,6 +147,31 @@ fn a_leader_that_cannot_be_called_retires_nobody() {
         assert_eq!(status(&cluster, voters[1]).await.nodes.len(), 6);
         assert_eq!(incarnations(&cluster, others()).await, before);
         cluster.net.heal();
+    });
+}
+
+#[test]
+fn two_voters_that_cannot_call_out_keep_no_other_from_leading() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        settled(client).await;
+        let (voters, addr) = (voters(&cluster).await, |node: usize| cluster.machines[node].addr());
+        for node in (0..7).filter(|&node| node != voters[0]) {
+            voters[1..3].iter().for_each(|&it| cluster.net.wall_against(addr(node), addr(it)));
+        }
+        cluster.sleep(15 * SECOND).await;
+        cluster.machines[voters[0]].crash();
+        cluster.sleep(10 * SECOND).await;
+        let is_sound = |node: &NodeStatus| voters[3..].iter().any(|&it| addr(it) == node.peer.addr);
+        let sound_ones_count = |status: &Status| {
+            status.nodes.iter().filter(|node| is_sound(node) && node.alive).count() == 2
+        };
+        for _ in 0..20 {
+            status_within(&cluster, voters[3], SECOND, sound_ones_count).await;
+            cluster.sleep(SECOND).await;
+        }
+        cluster.net.heal();
+        cluster.boot(voters[0]);
     });
 }
 

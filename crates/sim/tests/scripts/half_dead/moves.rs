@@ -73,3 +73,38 @@ fn a_move_keeps_bricks_shared_that_were_reused_under_other_names() {
         assert_eq!(cluster.machines.iter().map(files_on).sum::<usize>(), before);
     });
 }
+
+/// A known issue: the upload's parts would be left with one replica.
+#[test]
+#[should_panic(expected = "after 60s")]
+fn two_drains_end_beside_an_idle_upload() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        let job = client.create("c", Op::Upload, noise(3)).await;
+        for replica in &job.submission.input.placement().unwrap().replicas(0)[..2] {
+            let node = cluster.node_at(&replica.addr);
+            assert!(client.set_desired_state(node, DesiredState::Drain).await);
+        }
+        let are_drained = |status: &Status| {
+            status.nodes.iter().filter(|it| it.phase == Phase::Drained).count() == 2
+        };
+        status_within(&cluster, 0, 60 * SECOND, are_drained).await;
+        client.cancel(&job).await;
+    });
+}
+
+/// A known issue: each output is made where its source is, which is the set that has yet to move.
+#[test]
+#[should_panic(expected = "still draining")]
+fn a_drain_ends_while_each_job_reads_the_output_of_the_last() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, mut version| {
+        assert!(client.set_desired_state(plain_node(client).await, DesiredState::Drain).await);
+        let (deadline, steps) =
+            (cluster.now() + 15 * SECOND, json!([{"op": "isel", "ranges": {}}]));
+        while !is_drained(&status(&cluster, 0).await) {
+            assert!(cluster.now() < deadline, "still draining at version {}", version.number);
+            version = crate::derive(client, &version, &steps).await.0;
+        }
+    });
+}
