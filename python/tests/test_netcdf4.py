@@ -84,6 +84,20 @@ def test_what_a_file_without_filling_never_wrote_is_missing(site: Importer, kind
     assert np.isnan(site.load(path, "--variable=never").read()).all()
 
 
+@pytest.mark.parametrize("most", [None, (None, 4), (None, None)])
+def test_every_index_of_chunks_shows_which_were_never_written(site: Importer, most: Any) -> None:
+    due = np.full((3, 4), np.nan)
+    with h5py.File(path := site.path(".nc"), "w", libver="v110") as file:
+        settings = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+        settings.set_chunk((1, 2))
+        settings.set_fill_time(h5py.h5d.FILL_TIME_NEVER)
+        limits = tuple(side or h5py.h5s.UNLIMITED for side in most or due.shape)
+        space = h5py.h5s.create_simple(due.shape, limits)
+        h5py.h5d.create(file.id, b"sst", h5py.h5t.IEEE_F64LE, space, settings)
+        file["sst"][0] = due[0] = file["sst"][2, 2:] = due[2, 2:] = 280
+    np.testing.assert_array_equal(site.load(path).read(), due)
+
+
 @pytest.mark.parametrize("labels", [["Time", "Latitude"], ["", ""]])
 def test_a_dimension_is_named_after_its_scale_and_not_its_label(
     site: Importer, labels: list[str]

@@ -20,6 +20,8 @@ from storage import BUCKET
 from support import fresh, sea
 from test_http import Http
 
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
 MANIFEST = "halocline-manifest.json"
 DATA = sea(4, 3, 5).assign_coords(area=(("lat", "lon"), np.ones((3, 5))))
 
@@ -80,6 +82,12 @@ def test_a_coordinate_of_another_export_is_refused(site: Importer) -> None:
         store = export(site, tonight)
         shutil.copytree(export(site, DATA) / folder, store / folder, dirs_exist_ok=True)
         assert "from another export" in site.refusal(store)
+
+
+def test_an_export_inside_another_store_gains_none_of_its_coordinates(site: Importer) -> None:
+    DATA.assign_coords(depth=5.0).to_dataset(name="sst").to_zarr(outer := site.path())
+    site.client.put(fresh(), DATA.values, ["time", "lat", "lon"]).to_zarr(outer / "backup")
+    assert not site.load(outer / "backup").coords
 
 
 def test_a_shard_with_the_same_index_and_other_cells_is_refused(site: Importer) -> None:

@@ -77,6 +77,36 @@ def test_observations_in_no_order_are_appended_but_not_twice(site: Importer) -> 
         site.client.put(name, seen(1, 2, 5), append_dim="obs")
 
 
+@pytest.mark.parametrize(
+    ("dim", "labels"),
+    [
+        ("time", {"year": [2020, 2020, 2021, 2021], "month": [1, 2, 1, 2]}),
+        ("time", {"start": hours(0, 2)[[0, 0, 1, 1]], "lead": pd.to_timedelta([0, 6, 0, 6], "h")}),
+        ("record", {"time": hours(0, 2)[[0, 1, 1, 1]], "valid_time": hours(0, 4)}),
+        ("member", {"init": hours(0, 1)[[0, 0, 0, 0]], "id": [4, 3, 2, 1]}),
+        ("station", {"name": [*"abcd"], "time": np.tile(hours(0, 2), (4, 1))}),
+    ],
+)
+def test_steps_that_only_other_labels_tell_apart_are_each_appended_once(
+    site: Importer, dim: str, labels: dict[str, Any]
+) -> None:
+    coords = {name: ((dim, "x")[: np.ndim(it)], it) for name, it in labels.items()}
+    data = xr.DataArray(np.ones((4, 2)), coords, (dim, "x"))
+    site.client.put(name := fresh(), data[:1])
+    for step in range(1, 4):
+        site.client.put(name, data[step : step + 1], append_dim=dim)
+        with pytest.raises(halocline.Invalid, match="already has"):
+            site.client.put(name, data[step : step + 1], append_dim=dim)
+
+
+def test_dates_that_only_describe_stations_may_change(site: Importer) -> None:
+    name = fresh()
+    for count in (2, 3):
+        coords = {"time": hours(0, count), "last_seen": ("x", hours(count, 1))}
+        site.client.put(name, xr.DataArray(np.ones((count, 1)), coords, ("time", "x")))
+    assert site.client[name].shape == (3, 1)
+
+
 def forecast(steps: list[int]) -> xr.DataArray:
     coords = {"time": hours(0, 1), "step": pd.to_timedelta(steps, "h")}
     run = xr.DataArray(np.ones((1, len(steps))), coords)

@@ -113,11 +113,11 @@ impl Gateway {
 }
 
 /// Headers and plans are sent to other nodes, and their paths are much alike.
-fn compress(value: &impl Serialize) -> Result<Vec<u8>> {
+pub(crate) fn compress(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(zstd::encode_all(&postcard::to_stdvec(value)?[..], 0)?)
 }
 
-fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(crate) fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     Ok(postcard::from_bytes(&zstd::decode_all(bytes)?)?)
 }
 

@@ -11,7 +11,11 @@ use halocline_core::{Result, ensure};
 use halocline_engine::Engine;
 use halocline_formats::{Question, Survey, files::is_pattern};
 
-use crate::{Gateway, gateway::Work};
+use crate::{
+    Gateway,
+    gateway::Work,
+    import::{compress, decompress},
+};
 
 /// The other nodes that look. With this one, they outnumber the two that may be at fault.
 const OTHERS: usize = 2;
@@ -40,7 +44,7 @@ impl Gateway {
             let paths = Survey::list(&*gateway.files(), &sources)?;
             let odd = paths.iter().find(|path| path.to_str().is_none());
             ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
-            Ok(zstd::encode_all(&postcard::to_stdvec(&paths)?[..], 0)?.into())
+            Ok(compress(&paths)?.into())
         });
         listing.await
     }
@@ -53,7 +57,7 @@ fn merge(lists: Vec<Result<Bytes>>) -> Result<Vec<PathBuf>> {
     }
     let mut all = Vec::new();
     for list in lists.into_iter().flatten() {
-        let mut paths: Vec<PathBuf> = postcard::from_bytes(&zstd::decode_all(&list[..])?)?;
+        let mut paths: Vec<PathBuf> = decompress(&list)?;
         let known: HashSet<_> = all.iter().collect();
         paths.retain(|path| !known.contains(path));
         all.extend(paths);

@@ -19,9 +19,13 @@ pub fn is_time_name(name: &str) -> bool {
 
 /// The signs that a coordinate gives the cells' own time, the surest first.
 fn signs(coord: &Coord) -> [bool; 3] {
+    [is_declared_time(coord), is_time(&coord.attrs), is_time_name(&coord.name)]
+}
+
+/// Whether a coordinate's attributes say that it is the cells' own time.
+pub fn is_declared_time(coord: &Coord) -> bool {
     let attr = |name| text(&coord.attrs, name);
-    let is_declared = attr("standard_name") == Some("time") || attr("axis") == Some("T");
-    [is_declared, is_time(&coord.attrs), is_time_name(&coord.name)]
+    attr("standard_name") == Some("time") || attr("axis") == Some("T")
 }
 
 fn is_index(coord: &Coord) -> bool {
@@ -42,7 +46,13 @@ pub fn times(coords: &[Coord]) -> Vec<&Coord> {
     let has_dates = times.iter().any(|it| signs(it).contains(&true));
     let (scalars, others): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| it.dims.is_empty());
     let is_open = |dim: &String| times.iter().all(|index| index.name != *dim);
-    let others: Vec<_> = others.into_iter().filter(|it| it.dims.iter().any(is_open)).collect();
+    // Beside a dimension of dates, others such as those on which stations opened only describe.
+    let describes = |it: &Coord| {
+        let is_named = is_declared_time(it) || it.name.to_lowercase().contains("time");
+        has_dates && !is_named && it.dims.iter().all(is_open)
+    };
+    let others = others.into_iter().filter(|it| it.dims.iter().any(is_open) && !describes(it));
+    let others: Vec<_> = others.collect();
     // Beside other times, a scalar may be only the start of the run that they come from.
     let counts = |scalar: &&Coord| {
         let [is_declared, _, is_named] = signs(scalar);

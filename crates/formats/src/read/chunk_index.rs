@@ -55,7 +55,10 @@ pub fn stored(hdf5: &Hdf5File, cells: &Dataset) -> Result<Option<StoredChunks>> 
         }
         _ => return Ok(None),
     };
-    let (sides, rank) = (dims.iter().map(|&side| side.into()).collect(), shape.len());
+    // The layout ends with the size of a cell.
+    let rank = shape.len();
+    let dims: Vec<_> = dims.into_iter().take(rank).collect();
+    let sides = dims.iter().map(|&side| side.into()).collect();
     let entries = match indexing {
         None => {
             let axes = Some(rank as u32);

@@ -68,15 +68,18 @@ pub fn choose<'a>(
 /// The coordinates that lie along a variable's dimensions, from its group and those above it.
 pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Variable>> {
     let paths = coordinate_paths(dataset);
+    // An export is whole by itself, even if it lies inside another store.
+    let is_export = dataset.file.records(of).is_some();
+    let is_seen =
+        |group: &str| if is_export { group == of.group() } else { is_within(of.group(), group) };
     let is_needed = |path: &str| {
         let (group, name) = path.rsplit_once('/').unwrap_or(("", path));
-        is_within(of.group(), group)
-            && (paths.contains(path) || of.dims.iter().any(|it| it == name))
+        is_seen(group) && (paths.contains(path) || of.dims.iter().any(|it| it == name))
     };
     if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| is_needed(path)) {
         return Err(cause.clone());
     }
-    let visible = |v: &&Variable| paths.contains(&v.path) && is_within(of.group(), v.group());
+    let visible = |v: &&Variable| paths.contains(&v.path) && is_seen(v.group());
     let mut candidates: Vec<_> = dataset.variables.iter().filter(visible).collect();
     candidates.sort_by_key(|v| std::cmp::Reverse(v.group().len()));
     let mut coords: Vec<&Variable> = Vec::new();

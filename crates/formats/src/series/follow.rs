@@ -23,22 +23,55 @@ pub fn check([old, new, joined]: [&[Coord]; 3], dim: &str, steps: usize) -> Resu
     {
         return check_unseen(own).and_then(|()| check_index(own, steps));
     }
-    let along = |coord: &&Coord| coord.dims.iter().any(|own| own == dim) && cf::holds_times(coord);
-    // With no time along the dimension alone, there may be one along several, or a scalar.
-    let times = match joined.iter().filter(along).collect::<Vec<_>>() {
-        _ if !indexes.is_empty() => indexes.clone(),
-        times if times.is_empty() && cf::is_time_name(dim) => cf::times(joined),
-        times => times,
+    let along: Vec<_> = joined.iter().filter(|coord| coord.dims == [dim]).collect();
+    let is_clock = |time: &&Coord| {
+        let has_run = cf::is_declared_time(time) && steps > 1 && is_ordered(time, steps);
+        along.len() == 1 || has_run || cf::is_time_name(dim) && cf::is_time(&time.attrs)
     };
-    check_any(times.iter().map(|time| match sides(time) {
+    if !indexes.is_empty() && indexes.iter().all(is_clock) {
+        // A forecast's lead times tell its steps apart too.
+        let leads = along.iter().filter(|it| cf::counts_time(it) && !cf::holds_times(it));
+        let clocks: Vec<_> = indexes.iter().chain(leads).copied().collect();
+        if let Some(step) = repeated_step(&clocks, steps) {
+            return Err(repeated(clocks[0], step));
+        }
+        // Observations may share their times or come in no order, and are then held to nothing more.
+        return check_any(clocks.iter().map(|time| match is_ordered(time, steps) {
+            true => check_unseen(time).and_then(|()| check_after(time, steps, dim)),
+            false => Ok(()),
+        }));
+    }
+    // Members may share a start, and months a year, so a step is a repeat only in all its labels.
+    let step = repeated_step(&along, steps);
+    if let Some(&time) = indexes.first() {
+        return step.map_or(Ok(()), |step| Err(repeated(time, step)));
+    }
+    // With no time along the dimension alone, there may be one along several, or a scalar.
+    let times = joined.iter().filter(|it| cf::holds_times(it));
+    let times = times.filter(|it| match &it.dims[..] {
+        _ if step.is_none() && !along.is_empty() => false,
+        [] => cf::is_time_name(dim) && along.is_empty(),
+        dims => dims.iter().any(|own| own == dim),
+    });
+    check_any(times.map(|time| match sides(time) {
         Some((old, new)) if matches!(cf::lacked(new, old), Ok(None)) => Err(repeated(new, 0)),
         _ => Ok(()),
-    }))?;
-    // Observations may share their times or come in no order, and are then held to nothing more.
-    check_any(indexes.iter().map(|time| match is_ordered(time, steps) {
-        true => check_unseen(time).and_then(|()| check_after(time, steps, dim)),
-        false => Ok(()),
     }))
+}
+
+/// A step from `old` on that has all the labels of an earlier one. If those repeat each other
+/// already, it is a repeat only if every new step is.
+fn repeated_step(coords: &[&Coord], old: usize) -> Option<usize> {
+    let labels: Vec<Vec<&[u8]>> = (coords.iter())
+        .map(|coord| match &coord.values {
+            CoordValues::Text(names) => names.iter().map(String::as_bytes).collect(),
+            CoordValues::Numbers(dtype, bytes) => bytes.chunks_exact(dtype.size()).collect(),
+        })
+        .collect();
+    let row = |step: usize| Vec::from_iter(labels.iter().map(|all| all[step]));
+    let (new, seen) = (old..labels.first()?.len(), BTreeSet::from_iter((0..old).map(row)));
+    let repeats: Vec<_> = new.clone().filter(|&step| seen.contains(&row(step))).collect();
+    repeats.first().copied().filter(|_| seen.len() == old || repeats.len() == new.len())
 }
 
 /// One of several times will do, since the start of a run stays while its valid time moves on.

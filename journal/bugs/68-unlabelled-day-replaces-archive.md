@@ -1,0 +1,18 @@
+# A day without labels replaced a dated archive
+
+**Found by** the tester of leads. A (lat, lon) map replaced 30 days of (time, zlev, lat, lon). The core's tester then showed a `put` without times that
+committed over an archive which arrived while it ran.
+
+**Cause.** Bare cells were refused only if they had exactly the shape of fewer times. The commit was held to the check only if the new cells had times.
+`generate` and jobs were never checked.
+
+**Fix.** Bare cells replace a dated archive only if they have its shape, or more times. Times without a coordinate are judged by their number. Every write
+without `overwrite` is held to its check at the commit. `generate`, and a job that does not read its output's name, may not drop times of cells that came from
+outside.
+
+**Wrong guesses.** Requiring `overwrite` for every name that exists would break each nightly rerun, and users would then always give it. A job's own output can
+be made again, so it is still replaced freely.
+
+**Tests.** `test_overwrites.py` and `test_times.py`.
+
+**Cost.** Some writes need `overwrite` that did not. A job is checked only when it is submitted.
