@@ -180,7 +180,7 @@ def test_a_path_of_another_format_is_given_no_store(site: Importer) -> None:
 
 
 def test_a_shard_is_not_fetched_again_for_each_chunk(site: Importer, bucket: Careless) -> None:
-    data, url, reads = sea(16, 40, 60), f"s3://{BUCKET}/{fresh()}", list[str]()
+    data, url, reads = sea(16, 39, 59), f"s3://{BUCKET}/{fresh()}", list[str]()
     site.client.put(fresh(), data, chunks=(1, 4, 6)).export(url)
     bucket.before_read = reads.append
     xr.testing.assert_equal(site.load(url).to_xarray(), data)

@@ -1,4 +1,4 @@
-"""Known issues in importing files that are sound."""
+"""Sound files and appends that a guard against damage or repeats must let through."""
 
 from pathlib import Path
 from typing import Any
@@ -15,7 +15,6 @@ from support import fresh
 DAY = np.datetime64("2020-01-01", "ns")
 
 
-@pytest.mark.xfail(reason="a v2 B-tree is read with one dimension too many", strict=True)
 def test_a_file_with_filling_off_and_two_unlimited_dimensions_is_read(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
@@ -27,7 +26,6 @@ def test_a_file_with_filling_off_and_two_unlimited_dimensions_is_read(
     np.testing.assert_array_equal(client[name], cells)
 
 
-@pytest.mark.xfail(reason="only the surest time is asked whether a part is new", strict=True)
 @pytest.mark.parametrize(
     ("dim", "same", "differing"),
     [
@@ -48,7 +46,6 @@ def test_a_part_that_another_coordinate_shows_to_be_new_is_appended(
     assert client.put(name, part(2), append_dim=dim).shape == (2, 2)
 
 
-@pytest.mark.xfail(reason="an export inherits the coordinates of the groups above", strict=True)
 def test_an_export_within_another_store_gains_no_coordinates(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
