@@ -11,4 +11,6 @@ ignored, since its checksum covers all the bytes, so the oversized files that ar
 
 **Test.** `a_state_of_any_length_is_read_back_from_either_layout` reads an old file whose length is too short.
 
+By hand, this release reopened its own snapshot of 5.41 GiB, and one of 5.35 GiB that 0.2.0 had written.
+
 **Cost.** The snapshot's layout changes, under format 2. Saving one makes one copy fewer of it.
