@@ -9,6 +9,7 @@ whatever had been lost. It also lost an append, whose upload no other coordinato
 It looks up the sources afresh, and fails at once if some shard of theirs has no live replica. A job is handed on only if the coordinator itself may be cut off.
 
 A job that fails before its last stage still lists all its chunks, because none has been made. To list fewer, the later stages would have to run on inputs with holes.
+That is open, and `open::` in the simulator's scripts shows it.
 
 **Test.** `stages::a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks` in the simulator.
 

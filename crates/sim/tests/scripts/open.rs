@@ -2,8 +2,11 @@
 
 use halocline_platform::sim::Machine;
 use halocline_sim::{Cluster, Setup};
+use serde_json::json;
 
-use crate::{cumsum, derive, miscalculation::spoil_once, play, rot::bricks};
+use crate::{
+    cumsum, derive, miscalculation::spoil_once, play, rot::bricks, stages::unfinished_share,
+};
 
 #[test]
 #[should_panic(expected = "wrong cells")]
@@ -31,4 +34,14 @@ fn sound_nodes_work_is_reused_after_another_node_is_named() {
         let (_, rerun) = derive(client, &source, &cumsum()).await;
         assert!(rerun.stats.counts["chunks_reused"] > 0, "nothing was reused");
     });
+}
+
+#[test]
+#[should_panic(expected = "every chunk is listed")]
+fn a_job_that_fails_in_its_first_stage_lists_only_the_chunks_that_need_the_lost_bricks() {
+    let steps = json!([
+        {"op": "isel", "ranges": {}}, {"op": "mean", "dims": ["y"]},
+        {"op": "open", "source": "c"}, {"op": "subtract", "other": {"step": 1}},
+    ]);
+    assert!(unfinished_share(&steps) < 1.0, "every chunk is listed");
 }

@@ -16,8 +16,9 @@ fn less_the_others_mean() -> Value {
     ])
 }
 
-#[test]
-fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
+/// Runs two stages on an array whose first shard has rotted on every replica. The job must fail
+/// within half a minute, and this gives the share of its chunks that it lists as unfinished.
+pub fn unfinished_share(steps: &Value) -> f64 {
     let cluster = Cluster::new(Setup::new(0));
     let client = Client::new(&cluster, Rng::with_seed(1));
     cluster.run(async {
@@ -31,8 +32,7 @@ fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
                 machine.drive().flip_bit(&path, 9).unwrap();
             }
         }
-        let job =
-            client.derive_from(&source, &[other], &less_the_others_mean(), "b").await.unwrap();
+        let job = client.derive_from(&source, &[other], steps, "b").await.unwrap();
         assert_eq!(job.submission.program.stages.len(), 2);
         cluster.sleep(30 * SECOND).await;
         let ended = cluster.ask(0, async move |engine| engine.catalog().job(job.id).await).await;
@@ -40,6 +40,12 @@ fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
             panic!("it goes on")
         };
         let chunks: u64 = unfinished.iter().map(|chunks| chunks.cells()).sum();
-        assert!((1..source.schema.chunk_count()).contains(&chunks), "{unfinished:?}");
-    });
+        chunks as f64 / source.schema.chunk_count() as f64
+    })
+}
+
+#[test]
+fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
+    let share = unfinished_share(&less_the_others_mean());
+    assert!(0.0 < share && share < 1.0, "{share}");
 }
