@@ -11,8 +11,10 @@ mod export;
 mod folder;
 mod gateway;
 mod import;
+mod listings;
 mod mark;
 mod places;
+mod survey;
 
 pub use check::Checker;
 pub use config::Locations;
