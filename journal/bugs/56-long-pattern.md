@@ -6,6 +6,6 @@
 
 **Fix.** A path or a pattern has at most 4,096 bytes, wherever it comes from.
 
-**Tests.** The tester's script. The API refuses the same lengths first.
+**Tests.** `test_odd_inputs.py`.
 
 **Cost.** None.

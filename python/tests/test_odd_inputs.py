@@ -195,3 +195,8 @@ def test_a_plan_may_start_with_a_byte_order_mark(
     plan.write_bytes(b"\xef\xbb\xbf" + plan.read_bytes())
     cluster.run("run", plan, name := fresh())
     assert client[name].read().tolist() == [1, 2]
+
+
+def test_a_pattern_that_is_longer_than_any_path_is_refused(cluster: Cluster) -> None:
+    done = cluster.run("import", "*" + "/a" * 3000, fresh(), check=False)
+    assert "at most 4096 bytes" in done.stderr
