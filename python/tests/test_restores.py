@@ -20,6 +20,8 @@ from storage import BUCKET
 from support import fresh, sea
 from test_http import Http
 
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
 MANIFEST = "halocline-manifest.json"
 DATA = sea(4, 3, 5).assign_coords(area=(("lat", "lon"), np.ones((3, 5))))
 
@@ -80,6 +82,12 @@ def test_a_coordinate_of_another_export_is_refused(site: Importer) -> None:
         store = export(site, tonight)
         shutil.copytree(export(site, DATA) / folder, store / folder, dirs_exist_ok=True)
         assert "from another export" in site.refusal(store)
+
+
+def test_an_export_inside_another_store_gains_none_of_its_coordinates(site: Importer) -> None:
+    DATA.assign_coords(depth=5.0).to_dataset(name="sst").to_zarr(outer := site.path())
+    site.client.put(fresh(), DATA.values, ["time", "lat", "lon"]).to_zarr(outer / "backup")
+    assert not site.load(outer / "backup").coords
 
 
 def test_a_shard_with_the_same_index_and_other_cells_is_refused(site: Importer) -> None:
@@ -172,7 +180,7 @@ def test_a_path_of_another_format_is_given_no_store(site: Importer) -> None:
 
 
 def test_a_shard_is_not_fetched_again_for_each_chunk(site: Importer, bucket: Careless) -> None:
-    data, url, reads = sea(16, 40, 60), f"s3://{BUCKET}/{fresh()}", list[str]()
+    data, url, reads = sea(16, 39, 59), f"s3://{BUCKET}/{fresh()}", list[str]()
     site.client.put(fresh(), data, chunks=(1, 4, 6)).export(url)
     bucket.before_read = reads.append
     xr.testing.assert_equal(site.load(url).to_xarray(), data)
