@@ -6,7 +6,8 @@
 
 **Fix.** An int64 variable with units of time is searched for that number, and is masked if it has one.
 
-**Wrong guesses.** Masking all such variables would have turned sound counts of days into floats, and rounded nanoseconds.
+**Wrong guesses.** Masking all such variables would have turned sound counts of days into floats, and rounded nanoseconds. The first fix still rounded them if one was
+missing, as the tester of that fix showed. Such a variable is now refused, with the way to keep its counts.
 
 **Tests.** `test_odd_inputs.py`.
 

@@ -171,13 +171,24 @@ impl Decoder {
 
     /// Decodes little-endian cells.
     pub fn decode(&self, stored: Bytes) -> Result<Decoded> {
+        let masks_times = self.valid.is_some_and(|valid| valid.lacks_times());
+        if masks_times && self.dtype.is_float() && self.fills.is_empty() {
+            let is_exact = |count: i64| count as f64 as i128 == i128::from(count);
+            ensure!(
+                cells::<i64>(&stored).all(is_exact),
+                Invalid,
+                "only floats can mark a missing time, and float64 would round its other times; \
+                 write them in coarser units, or keep them all as int64 with --no-valid-range"
+            );
+        }
         let Some(valid) = self.valid.filter(|_| self.has_invalid(&stored)) else {
             return Ok(Decoded { cells: self.values(stored), has_invalid: false });
         };
+        let what = if masks_times { "missing times, or cells" } else { "cells" };
         ensure!(
             self.dtype.is_float(),
             Invalid,
-            "it has cells outside its valid range, and an array of {} cannot mark them as missing; \
+            "it has {what} outside its valid range, and an array of {} cannot mark them as missing; \
              import the whole series again, or keep those cells with --no-valid-range",
             self.dtype
         );

@@ -52,6 +52,11 @@ impl Valid {
         Self { default_fill: NOT_A_TIME as f64, ..valid.unwrap_or(Self::ALL) }
     }
 
+    /// Whether it leaves out "not a time".
+    pub fn lacks_times(&self) -> bool {
+        self.default_fill == NOT_A_TIME as f64
+    }
+
     pub fn excludes(&self, x: f64) -> bool {
         (x < self.least) | (x > self.most) | (x == self.default_fill)
     }

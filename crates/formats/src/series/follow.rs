@@ -114,9 +114,11 @@ fn check_index(index: &Coord, old: usize) -> Result<()> {
     let places = cf::positions(index, index)?;
     let descends = descends(index, &places, old);
     let is_ordered = is_ordered(index, old);
-    let follows = |&step: &usize| match is_ordered {
+    let mut seen = BTreeSet::new();
+    let mut follows = |&step: &usize| match is_ordered {
         true => comes_after(places[step], places[step - 1], descends),
-        false => !places[old..step].contains(&places[step]),
+        // Adding zero gives -0.0 the bits of 0.0.
+        false => seen.insert((places[step].0, (places[step].1 + 0.0).to_bits())),
     };
     let early = (old..places.len()).find(|step| !follows(step));
     early.map_or(Ok(()), |step| Err(misplaced(index, step, step - 1)?))
