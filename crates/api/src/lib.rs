@@ -12,6 +12,7 @@ mod gate;
 mod grant;
 mod history;
 mod monitor;
+mod outdated;
 mod picture;
 mod present;
 mod rate;

@@ -19,6 +19,10 @@ use crate::{Gateway, gateway::Work};
 /// The headers that one chore reads.
 const CHORE_FILES: usize = 32;
 
+/// What a plan starts with. Raise its number when a [`Series`] is laid out, or its files are decoded,
+/// differently.
+const PLAN_TAG: &str = "import plan 3\n";
+
 /// An import that is ready to be submitted.
 pub struct Import {
     /// What makes its cells.
@@ -66,7 +70,7 @@ impl Gateway {
             let (series, labels) = survey.finish(&gateway.files(), headers)?;
             // Every node fetches the plan, and its paths are much alike.
             let plan = zstd::encode_all(&postcard::to_stdvec(&series)?[..], 0)?;
-            Ok((plan, series, labels))
+            Ok(([PLAN_TAG.as_bytes(), &plan].concat(), series, labels))
         });
         let (plan, series, labels) = finishing.await?;
         let (op, files) = (engine.ingest().plan_import(&plan).await?, series.files());
@@ -87,6 +91,11 @@ impl Gateway {
     }
 
     pub(crate) fn open_plan(&self, plan: &[u8]) -> Result<Box<dyn Intake>> {
+        let plan = plan.strip_prefix(PLAN_TAG.as_bytes()).ok_or_else(|| {
+            let cause =
+                "an earlier release began this import, and it cannot go on after the upgrade";
+            halocline_core::error!(Conflict, "{cause}; start the import again")
+        })?;
         let series = postcard::from_bytes(&zstd::decode_all(plan)?)?;
         Ok(Box::new(Planned { gateway: self.clone(), reader: Reader::new(self.files(), series) }))
     }
@@ -124,5 +133,18 @@ impl Intake for Planned {
                 Ok(cells.bytes)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_of_an_earlier_release_is_refused_by_name() {
+        let gateway = Gateway::new(&<_>::default(), 1).unwrap();
+        let plan = zstd::encode_all(&[1, 2, 3][..], 0).unwrap();
+        let refusal = gateway.open_plan(&plan).err().unwrap();
+        assert!(refusal.message.contains("an earlier release"), "{refusal}");
     }
 }

@@ -1,6 +1,6 @@
 //! Starting jobs.
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
 use halocline_catalog::{self as catalog, Ttl, User};
 use halocline_core::{
@@ -148,8 +148,10 @@ pub async fn submit(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Query(wait): Query<Wait>,
+    headers: HeaderMap,
     Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
+    crate::outdated::check_plan(&headers, &submit.steps)?;
     let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;

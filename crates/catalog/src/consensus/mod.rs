@@ -4,6 +4,7 @@
 //! a voter, or a learner that is about to become one. A node whose seat is filled is *seated*, and
 //! runs a [`Voter`]. Nothing here knows the catalog's rules.
 
+mod audit;
 mod gate;
 mod log;
 mod log_file;

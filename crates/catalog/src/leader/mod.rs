@@ -78,7 +78,9 @@ impl Leadership {
     async fn lead(&self, link: &Arc<Link>, voter: Arc<Voter>, term: u64, members: &Members) {
         // The service's clock goes on from the state's, so all earlier entries must be applied
         // first.
-        while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+        while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err()
+            || voter.audit().await.is_err()
+        {
             sleep(timeouts::RAFT_POLL).await;
         }
         tracing::info!(term, "leading the catalog");

@@ -148,7 +148,12 @@ impl Service {
             }
         };
         reach("catalog.before_commit");
-        let applied = self.write(change).await?;
+        let is_audited = matches!(change, Change::Submit(_) | Change::Finish(_) | Change::Act(_));
+        let applied = self.write(change).await;
+        if is_audited && !matches!(applied, Err(Refusal::Retry(_))) {
+            self.voter.audit().await?;
+        }
+        let applied = applied?;
         reach("catalog.after_commit");
         Ok(applied)
     }

@@ -37,6 +37,7 @@ mod suspects;
 #[cfg(test)]
 mod tests;
 mod tidy;
+mod trail;
 mod tries;
 mod usage;
 
@@ -56,6 +57,7 @@ pub(crate) use nodes::RosterUpdate;
 pub(crate) use owners::check_submitter;
 use serde::{Deserialize, Serialize};
 pub(crate) use tidy::Retention;
+pub(crate) use trail::Mark;
 
 use crate::{Account, Acted, Job, Policy, Quota, ReplicaSetId};
 
@@ -123,6 +125,7 @@ pub(crate) struct State {
     ended: ended::Ended,
     reusable: BTreeMap<JobId, jobs::Work>,
     tries: tries::Tries,
+    trail: trail::Trail,
 }
 
 impl State {
@@ -135,7 +138,9 @@ impl State {
         }
         self.rules = self.rules.max(rules);
         self.clock_ms = self.clock_ms.max(clock_ms);
-        change.apply(self, wall_ms)
+        let outcome = change.apply(self, wall_ms);
+        self.extend_trail(&outcome);
+        outcome
     }
 
     pub fn clock_ms(&self) -> u64 {

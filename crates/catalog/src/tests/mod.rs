@@ -1,6 +1,7 @@
 //! Whole catalogs on simulated machines, under paused time.
 
 mod access;
+mod audits;
 mod calls;
 mod chaos;
 mod crowds;
@@ -9,6 +10,7 @@ pub(crate) mod fixtures;
 mod founding;
 mod golden;
 mod losses;
+mod open;
 mod recovery;
 mod restarts;
 mod rig;

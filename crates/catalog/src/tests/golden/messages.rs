@@ -30,7 +30,7 @@ use crate::{
         read::{
             Query, Read, {self},
         },
-        recovery::{Assess, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest},
+        recovery::{Assess, Compare, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest},
     },
 };
 
@@ -146,6 +146,7 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
         Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
+        Compare { applied: Some(position()), mark: <_>::default() }.into(),
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),
