@@ -81,6 +81,7 @@ fn builder(direct: bool) -> ClientBuilder {
     tls::provider().install_default().ok();
     let builder = reqwest::Client::builder().redirect(redirect::Policy::none());
     let builder = builder.pool_max_idle_per_host(32);
+    let builder = builder.user_agent(concat!("halocline/", env!("CARGO_PKG_VERSION")));
     if direct { builder.no_proxy() } else { builder }
 }
 

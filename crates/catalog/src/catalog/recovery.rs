@@ -50,6 +50,12 @@ impl Catalog {
         Ok(())
     }
 
+    /// Makes this voter's state differ from the others'.
+    #[cfg(test)]
+    pub(crate) fn skip_a_job_id(&self) {
+        self.0.node.seat.voter().expect("it is a voter").metadata().state.skip_a_job_id();
+    }
+
     /// Tells the catalog of every shard on this node's disk, as its
     /// [`Directives::owes_inventory`](crate::Directives::owes_inventory) asks.
     pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {

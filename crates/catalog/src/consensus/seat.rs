@@ -35,7 +35,7 @@ enum Ending {
     Reopen,
     Erase,
     /// They are renamed and kept, because they belong to an earlier generation and may hold changes
-    /// that the recovery lacked.
+    /// that the recovery lacked, or because the other voters disagree with them.
     SetAside,
 }
 
@@ -168,12 +168,17 @@ impl Seat {
             }
             voter.catch_up().await;
             voter.stand().await;
-            match voter.spare_new_leaders().await {}
+            select! {
+                biased;
+                never = voter.spare_new_leaders() => match never {},
+                never = voter.audit_periodically() => match never {},
+            }
         };
         let ending = select! {
             biased;
             () = self.link.generation_after(voter.opened_in) => Ok(Ending::Reopen),
             () = self.rebuilt.notified() => Ok(Ending::Reopen),
+            () = self.link.outvoted.notified() => Ok(Ending::SetAside),
             _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),
             trouble = voter.maintain() => Err(trouble),
             ending = work => Ok(ending),

@@ -62,6 +62,8 @@ pub(crate) struct Link {
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
     pub heartbeat_wanted: Notify,
+    /// Woken when the other voters' states turn out to differ from this node's.
+    pub outvoted: Notify,
     standing: watch::Sender<Standing>,
     /// Set if this node finds that it has no place in the cluster any more.
     pub outcast: SetOnce<Error>,
@@ -95,6 +97,7 @@ impl Link {
             registered: SetOnce::new(),
             standing: watch::Sender::new(standing.clone()),
             outcast: SetOnce::new(),
+            outvoted: Notify::new(),
             strangers: Mutex::default(),
             whereabouts: Mutex::default(),
             saved: (standing, memory.clone()).into(),

@@ -174,6 +174,10 @@ impl LocalNode {
                 let is_voter = |node: &Peer| call.voters.iter().any(|voter| voter.id == node.id);
                 reply(&call, greeters.filter(is_voter).collect())
             }
+            RecoveryRequest::Compare(call) => {
+                let Some(voter) = seat.voter() else { return Ok(reply(&call, None)) };
+                reply(&call, voter.compare(&call).await)
+            }
             RecoveryRequest::Assess(call) => {
                 reply(&call, seat.taken().await.salvage(&call.survivors).await)
             }

@@ -3,17 +3,17 @@
 //! Nobody knows how well an output will compress. So a job is admitted on an estimate, and its true
 //! size is held against the quota, with some slack, when it comes to commit.
 
+mod estimate;
+
 use bytesize::ByteSize;
-use halocline_core::{Op, Result, Stage, ensure, error, is_unnamed};
+use halocline_core::{Result, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{State, jobs::Purpose};
-use crate::{Disks, FIRST_USER, Input, Quota, Submission, Version};
+use crate::{Disks, FIRST_USER, Quota, Submission};
 
 /// A quota may be exceeded by the quota divided by this.
 const SLACK: u64 = 10;
-/// The share of their size that cells from outside are expected to take.
-const USUAL_RATIO: f64 = 0.5;
 
 /// The room that a running job has been promised.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -21,11 +21,6 @@ pub(super) struct Reservation {
     bytes: u64,
     /// The [`capacity`](State::capacity) when it began.
     capacity: u64,
-}
-
-fn ratio(version: &Version) -> f64 {
-    // A tiny array is mostly its files' indexes.
-    (version.stored_bytes as f64 / version.schema.bytes().max(1) as f64).min(1.0)
 }
 
 fn with_slack(quota: u64) -> u64 {
@@ -45,32 +40,6 @@ impl State {
         }
         self.quotas.extend(quota.map(|quota| (user, quota)));
         Ok(())
-    }
-
-    /// What all of a job's stages are expected to write.
-    fn estimate(&self, job: &Submission) -> u64 {
-        let previous = self.open(&job.output, None).ok();
-        let size = |stage: &Stage| {
-            let cells = match &stage.op {
-                Op::Patch { written } => written,
-                _ => &stage.output,
-            };
-            let grid = stage.formula().map(|formula| &job.input.sources()[formula.grid]);
-            let grid = grid.map(|source| &self.versions[&source.cells].version);
-            let known = grid.into_iter().chain(previous).map(ratio).reduce(f64::min);
-            cells.cells() as f64 * stage.dtype.size() as f64 * known.unwrap_or(USUAL_RATIO)
-        };
-        let whole: f64 = job.program.stages.iter().map(size).sum();
-        // Last night's run is likely to have made all but the newest cells, in every stage.
-        let made = match (&job.input, previous) {
-            (input @ Input::Versions(_), Some(previous))
-                if input.reads_edited_version() && job.reuse =>
-            {
-                previous.schema.bytes() as f64 / job.program.output.bytes().max(1) as f64
-            }
-            _ => 0.0,
-        };
-        (whole * (1.0 - made.min(1.0))).ceil() as u64
     }
 
     pub(super) fn reserved_by(&self, user: &str) -> u64 {

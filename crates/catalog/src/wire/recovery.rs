@@ -1,4 +1,5 @@
-//! What the node that runs a recovery asks of the other nodes.
+//! What the node that runs a recovery asks of the other nodes, and what a voter asks to find out
+//! whether its own copy needs one.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,8 @@ use super::Report;
 use crate::{
     Salvage,
     lineage::{Branch, Hold, Lineage, Standing},
+    raft::Position,
+    state::Mark,
 };
 
 /// One of the requests of a recovery.
@@ -44,6 +47,7 @@ calls! {
     Fence -> (),
     Rebuild -> (),
     Probe -> Vec<Peer>,
+    Compare -> Option<bool>,
 }
 
 /// Asks a node to describe itself and its log.
@@ -54,6 +58,13 @@ pub(crate) struct Inspect {}
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub voters: BTreeSet<Peer>,
+}
+
+/// Asks a voter whether its state had this mark too, once it has applied the log this far.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compare {
+    pub applied: Option<Position>,
+    pub mark: Mark,
 }
 
 /// Asks a voter what a recovery from its log would keep.
