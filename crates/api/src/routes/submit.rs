@@ -151,7 +151,7 @@ pub async fn submit(
     headers: HeaderMap,
     Verbatim { value: submit, json, room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
-    crate::outdated::check_plan(&headers, &submit.steps)?;
+    crate::outdated::check_plan(&headers, &submit)?;
     let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
