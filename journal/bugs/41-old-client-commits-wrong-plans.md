@@ -10,4 +10,6 @@
 
 **Test.** `python/tests/test_outdated.py`.
 
-**Cost.** The two earlier releases cannot be told apart, and a user's own product and total look the same, so those are refused too.
+**What failed.** The first guard knew only the Rust client's headers. The Python package of 0.1.0 used `http.client`, and is told from other users of that by its request ids.
+
+**Cost.** A user's own product and total look the same, so an earlier client is refused those too.
