@@ -150,7 +150,8 @@ async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_vote
 async fn a_restore_never_accepts_what_was_revoked_after_the_backup() {
     let mut lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
     let kept = lab.put("sea", sea(1)).await;
-    let ann = lab.client.for_token(&lab.client.create_token("ann").await.unwrap().token).unwrap();
+    let token = lab.client.create_token("ann").await.unwrap().token;
+    let ann = lab.client.for_token(&token).unwrap();
     let url = lab.client.zarr_url(&kept.info, &UrlRequest::default()).await.unwrap();
     let nodes = lab.cluster.nodes.clone();
     let tar = |mode: &str| {
@@ -177,7 +178,10 @@ async fn a_restore_never_accepts_what_was_revoked_after_the_backup() {
         }
         tar("-xf");
         lab.up("").await;
-        assert_eq!(lab.zarr_status(0, &url.path).await, 503);
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let listing = http.get(format!("{}/v1/arrays", lab.url(0))).bearer_auth(&token).send();
+        let (listing, zarr_status) = tokio::join!(listing, lab.zarr_status(0, &url.path));
+        assert_eq!((listing.unwrap().status().as_u16(), zarr_status), (503, 503));
 
         let before = lab.client.clone();
         lab.command("recover --restored").await.unwrap();
