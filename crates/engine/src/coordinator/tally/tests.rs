@@ -129,6 +129,20 @@ fn a_failed_task_excuses_no_vote_unless_its_source_is_lost() {
 }
 
 #[test]
+fn a_replica_that_answers_and_fails_is_excused_if_others_cannot_reach_it() {
+    let mut tally = tally(Instant::now());
+    tally.seal(0, "unconfirmed");
+    for id in [1, 2] {
+        let error = error!(Unavailable, "no other node answers");
+        tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
+    }
+    assert!(tally.staffed(&[1], Duration::ZERO).is_empty());
+    assert!(tally.has_failed_to_vote(NodeId(2)));
+    tally.shard(0).cut_off = [NodeId(2)].into();
+    assert_eq!(tally.staffed(&[1], Duration::ZERO).len(), 2);
+}
+
+#[test]
 fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "unconfirmed");
@@ -150,6 +164,21 @@ fn a_stage_outlasts_a_long_retry_and_fails_with_it() {
     tally.hear(retried, failed());
     let end = tally.reinforce(&members(&[]), tally.started + 101 * STAGE_STUCK);
     assert!(matches!(end, Err(Halt::Stuck { .. })));
+}
+
+#[test]
+fn a_substitute_is_replaced_only_once_it_stops_writing() {
+    let mut tally = tally(Instant::now());
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    tally.lose(NodeId(2));
+    let [substitute] = tally.staffed(&[2], Duration::ZERO)[..] else { panic!() };
+    for bricks in 1..10u32 {
+        let counts = [(Counter::BytesWritten, bricks.into())].into_iter().collect();
+        let (report, after) = (Report { counts, ..Report::default() }, bricks * 3 * SLOW_TASK);
+        assert!(tally.report(NodeId(substitute), &report, tally.started + after).is_ok());
+        assert!(tally.staffed(&[2], after + SLOW_TASK).is_empty());
+    }
+    assert_eq!(tally.staffed(&[2], 40 * SLOW_TASK).len(), 1);
 }
 
 #[test]
