@@ -252,7 +252,8 @@ impl Link {
 
     /// Takes in the cluster, the leader and the addresses that a greeting tells of.
     pub fn hear(&self, greeting: &Greeting) {
-        let is_held = greeting.standing.hold.is_some();
+        // A history without a leader may be one that a restore is about to undo.
+        let is_offer = greeting.standing.hold.is_none() && greeting.leader.is_some();
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
                 self.hear_standing(greeting);
@@ -267,7 +268,7 @@ impl Link {
             (Some(_), Some(_)) => {
                 return self.note_stranger(&greeting.from.addr, "the two were founded apart");
             }
-            (None, Some(theirs)) if !is_held && self.offered.set(theirs).is_ok() => {
+            (None, Some(theirs)) if is_offer && self.offered.set(theirs).is_ok() => {
                 self.standing.send_replace(greeting.standing.clone());
             }
             _ => {}

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
-use halocline_core::{NodeId, Peer};
+use halocline_core::{NodeId, Peer, Result, error};
 use tokio::time::timeout;
 
 use crate::{
-    lineage::{Hold, Lineage},
+    lineage::{Hold, Lineage, Standing},
     node::LocalNode,
     raft::{Position, generation_of, peer},
     timeouts,
@@ -66,20 +66,40 @@ impl Census {
 }
 
 impl LocalNode {
-    /// Asks every node that this one knows of, and those that they know of. If some folders have
-    /// been put back, only those take part, since the others hold what is to be undone.
-    pub(super) async fn census(&self, is_restore: bool) -> Census {
+    /// Asks every node that this one knows of, and those that they know of. Folders that have been
+    /// put back take part only with each other, since the rest hold what is to be undone.
+    pub(super) async fn census(&self, is_restore: bool) -> Result<Census> {
         let mut greetings = self.greet_whole_cluster().await;
+        let Standing { lineage, hold, .. } = greetings[0].standing.clone();
         let is_put_back =
-            |it: &Greeting| it.standing.hold.is_some_and(|hold| is_restore || hold != Hold::Copied);
-        if greetings.iter().any(is_put_back) {
-            greetings.retain(|greeting| greeting.standing.hold.is_some());
+            |hold: Option<Hold>| hold.is_some_and(|it| is_restore || it != Hold::Copied);
+        let is_restored = |other: &Standing| {
+            other.hold.is_none() && other.lineage.beyond(&lineage).iter().any(|it| it.is_restore)
+        };
+        // The client tries another node if this one has been left behind.
+        let is_meant_instead = |other: &&Greeting| match (is_restore, is_put_back(hold)) {
+            (true, false) => other.standing.hold.is_some() || is_restored(&other.standing),
+            (false, true) => is_restored(&other.standing),
+            _ => false,
+        };
+        if let Some(Greeting { from, .. }) = greetings.iter().find(is_meant_instead) {
+            return Err(error!(
+                Unavailable,
+                "this node has no part in the restore that the node at {} belongs to; send the \
+                 command to that one",
+                from.addr
+            ));
         }
-        let lineage = greetings[0].standing.lineage.clone();
-        greetings.retain(|greeting| greeting.standing.lineage == lineage);
+        greetings.retain(|Greeting { standing, .. }| {
+            let is_alike = match is_put_back(hold) {
+                true => standing.hold.is_some(),
+                false => !is_put_back(standing.hold),
+            };
+            is_alike && standing.lineage == lineage
+        });
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
         let peers = greetings.into_iter().map(|greeting| greeting.from).collect();
-        Census { lineage, findings: self.inspect(peers).await, seen }
+        Ok(Census { lineage, findings: self.inspect(peers).await, seen })
     }
 
     /// The greetings of this cluster's nodes, whatever their standing. This node's is the first.

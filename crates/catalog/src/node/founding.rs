@@ -66,7 +66,10 @@ impl LocalNode {
             // Nodes that were given their seeds in different orders may each think itself first.
             let outranked =
                 greetings.iter().any(|other| other.founder && other.from.id < link.me.id);
-            let unopposed = link.founder.initialized() && !outranked && !link.offered.initialized();
+            // A node that waits for a restore knows of a cluster, though it offers none.
+            let has_cluster =
+                link.offered.initialized() || greetings.iter().any(|other| other.cluster.is_some());
+            let unopposed = link.founder.initialized() && !outranked && !has_cluster;
             let trouble = if unopposed && empty.len() >= needed {
                 let Err(refusal) = self.check_permit().await else { return };
                 refusal

@@ -67,7 +67,7 @@ impl LocalNode {
     /// is known to have been. Returns the number of nodes that take part.
     pub async fn restore(&self) -> Result<usize> {
         self.check_joined()?;
-        let census = self.census(true).await;
+        let census = self.census(true).await?;
         let (_, newest) = newest(&census)?;
         ensure!(
             census.has_majority(newest, |_| true),
@@ -134,7 +134,7 @@ impl LocalNode {
         self.check_joined()?;
         let started = Instant::now();
         loop {
-            let census = self.census(false).await;
+            let census = self.census(false).await?;
             let Some(led) = census.findings.values().find(|finding| finding.has_leader) else {
                 return Ok(census);
             };

@@ -92,8 +92,15 @@ pub(super) async fn scrub(dir: PathBuf, interval: Duration) {
 
 fn mark(dir: &Path) -> io::Result<()> {
     let formats = FORMATS.map(|(part, number)| (part.to_owned(), number)).into();
+    let text = serde_json::to_string(&Marks { release: RELEASE.into(), formats })? + "\n";
+    // A full disk has no room for a new file, and an old mark is less than one sector.
+    if let Ok(mut old) = File::options().write(true).open(dir.join(FILE)) {
+        old.write_all(text.as_bytes())?;
+        old.set_len(text.len() as u64)?;
+        return old.sync_all();
+    }
     let mut file = tempfile::NamedTempFile::new_in(dir)?;
-    writeln!(file, "{}", serde_json::to_string(&Marks { release: RELEASE.into(), formats })?)?;
+    file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
     file.persist(dir.join(FILE))?;
     File::open(dir)?.sync_all()
@@ -108,6 +115,18 @@ pub(crate) fn version() -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_older_mark_is_raised_without_a_new_file() {
+        use std::os::unix::fs::MetadataExt;
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(FILE);
+        fs::write(&path, r#"{"release":"0.2.0","formats":{"catalog":1,"store":1}}"#).unwrap();
+        let inode = fs::metadata(&path).unwrap().ino();
+        check(dir.path()).unwrap();
+        assert!(check_marks(dir.path(), &fs::read(&path).unwrap()).unwrap());
+        assert_eq!(fs::metadata(&path).unwrap().ino(), inode);
+    }
 
     #[test]
     fn a_folder_that_holds_other_things_is_refused_and_left_alone() {

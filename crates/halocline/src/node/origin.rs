@@ -24,9 +24,12 @@ pub(super) fn check(dir: &Path) -> Result<()> {
         stamp(dir).ok();
         return Ok(());
     }
+    // A move may copy the files twice, the second time in place.
+    let is_moved = dir.join(Notice::Moved.file()).exists();
     for name in ["catalog/log", "catalog/snapshot"] {
         ensure!(
-            has_copied_date(&dir.join(FILE)) != Some(true)
+            is_moved
+                || has_copied_date(&dir.join(FILE)) != Some(true)
                 || has_copied_date(&dir.join(name)) != Some(false),
             "a backup has been unpacked over {}, and {name} is not from it; remove the folder, \
              and put the backup in its place",
@@ -52,7 +55,9 @@ pub(crate) fn is_put_back(dir: &Path) -> bool {
 
 pub(crate) fn leave(dir: &Path, notice: Notice) -> Result<()> {
     let path = dir.join(notice.file());
-    let written = File::create(&path).and_then(|_| File::open(dir)?.sync_all());
+    // An operator's own may belong to root.
+    let made = if path.exists() { Ok(()) } else { File::create(&path).map(drop) };
+    let written = made.and_then(|()| File::open(dir)?.sync_all());
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -79,5 +84,27 @@ fn birth(file: &Metadata) -> String {
 /// Whether a file was last changed before it was made, as one that `tar` has unpacked seems to be.
 fn has_copied_date(path: &Path) -> Option<bool> {
     let file = fs::metadata(path).ok()?;
-    Some(file.modified().ok()? < file.created().ok()?)
+    let (made, changed) = (file.created().ok()?, file.modified().ok()?);
+    // Times in whole seconds cannot order two events of one second.
+    let is_coarse = made.duration_since(UNIX_EPOCH).ok()?.subsec_nanos() == 0;
+    (made != changed || !is_coarse).then_some(changed < made)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_with_later_files_than_its_stamp_is_refused_unless_it_was_moved() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        fs::create_dir(dir.join("catalog")).unwrap();
+        let later = std::time::SystemTime::now() + std::time::Duration::from_secs(9);
+        File::create(dir.join("catalog/log")).unwrap().set_modified(later).unwrap();
+        File::create(dir.join(FILE)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        assert!(check(dir).unwrap_err().to_string().contains("unpacked over"));
+        leave(dir, Notice::Moved).unwrap();
+        check(dir).unwrap();
+        assert!(!is_copy(dir) && !is_put_back(dir));
+    }
 }

@@ -99,7 +99,8 @@ async fn nodes_that_were_not_put_back_stay_out_of_a_restored_cluster() {
     (0..4).for_each(|at| put_back(&mut rig, at, at, Notice::Restored));
     rig.start_all([0, 1, 2, 3, 5, 6, 7]).await;
     sleep(seconds(30)).await;
-    rig.node(5).end_restore().await.unwrap();
+    assert_eq!(rig.node(5).end_restore().await.unwrap_err().kind, Unavailable);
+    rig.node(0).end_restore().await.unwrap();
     rig.start_all([4]).await;
     sleep(seconds(30)).await;
     assert_eq!(rig.open(0, "sst").await, Ok(sst.clone()));
@@ -256,4 +257,40 @@ async fn voters_that_all_come_back_at_new_addresses_elect_a_leader() {
     rig.start_all(5..10).await;
     assert_eq!(rig.healthy().await.nodes.len(), 5);
     assert_eq!(rig.open(9, "sst").await, Ok(sst));
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_nodes_wait_for_the_restore_and_then_join_it() {
+    let (mut rig, sst) = Rig::with_spares(18, 1).await;
+    let put_back = rig.back_up().await;
+    rig.cut_power(0..5);
+    rig.erase(0);
+    (2..5).for_each(|at| put_back(&mut rig, at, at, Notice::Restored));
+    // The first seed has lost its backup, and the second has not been put back.
+    for nodes in [vec![0, 2, 3, 4, 5], vec![1]] {
+        rig.start_all(nodes).await;
+        sleep(seconds(20)).await;
+    }
+    rig.node(2).end_restore().await.unwrap();
+    rig.cut_power([1]);
+    assert_eq!(rig.healthy().await.nodes.len(), 5);
+    assert_eq!(rig.open(0, "sst").await, Ok(sst));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_ignores_a_node_that_still_waits_for_an_earlier_restore() {
+    let (mut rig, _) = Rig::with_spares(19, 0).await;
+    let put_back = rig.back_up().await;
+    (0..5).for_each(|at| put_back(&mut rig, at, at, Notice::Restored));
+    rig.start_all(1..5).await;
+    rig.node(1).end_restore().await.unwrap();
+    rig.until_ready(1).await;
+    let fresh = rig.create("fresh", &[1, 2, 3]).await;
+    sleep(seconds(1)).await;
+    rig.cut_power(3..5);
+    rig.start_all([0]).await;
+    assert_eq!(rig.node(0).plan_recovery().await.unwrap_err().kind, Unavailable);
+    let node = rig.node(1);
+    node.recover(&node.plan_recovery().await.unwrap().silent_voters).await.unwrap();
+    assert_eq!(rig.open(1, "fresh").await, Ok(fresh));
 }
