@@ -1,0 +1,133 @@
+"""Known issues in restoring and moving nodes that are started by hand."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import halocline
+from conftest import Cluster
+
+
+class Site:
+    """Five machines, of which the first three are in `--join`, and room for a sixth."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.keys = folder, folder / "keys"
+        made = Cluster(folder).run("init", "--dir", self.keys, "--json")
+        self.binary, self.token = made.args[0], json.loads(made.stdout)["token"]
+        spares = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
+        self.addresses = [f"127.0.0.1:{spare.getsockname()[1]}" for spare in spares]
+        for spare in spares:
+            spare.close()
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def data(self, node: int) -> Path:
+        return self.folder / f"data{node}"
+
+    def start(self, *nodes: int) -> None:
+        for node in nodes:
+            words = [self.binary, "node", "--dir", self.data(node), "--secrets", self.keys]
+            words += ["--listen", self.addresses[node], "--join", ",".join(self.addresses[:3])]
+            with (self.folder / f"log{node}").open("w") as log:
+                self.nodes[node] = subprocess.Popen([*words, "--threads", "1"], stderr=log)
+        time.sleep(3)
+
+    def stop(self, *nodes: int) -> None:
+        for node in nodes or list(self.nodes):
+            self.nodes[node].kill()
+            self.nodes.pop(node).wait()
+
+    def urls(self, via: Sequence[int]) -> str:
+        return ",".join(f"http://{self.addresses[node]}" for node in via)
+
+    def run(self, *words: object, via: Sequence[int] = (0, 1, 2)) -> str:
+        env = os.environ | {"HALOCLINE_CLUSTER": self.urls(via), "HALOCLINE_TOKEN": self.token}
+        command = [self.binary, *map(str, words)]
+        return subprocess.check_output(command, env=env, text=True, timeout=30)
+
+    def put_back(self, *nodes: int) -> None:
+        for node in nodes:
+            (self.data(node) / "restored").touch()
+
+    def restore(self, via: Sequence[int] = (0, 1, 2)) -> None:
+        said = self.run("recover", "--restored", "--secrets", self.keys, "--json", via=via)
+        self.token = json.loads(said)["token"]
+
+    def put(self, name: str, via: Sequence[int] = (0, 1, 2)) -> None:
+        self.run("status", "--wait-healthy", via=via)
+        with halocline.connect(self.urls(via), token=self.token) as client:
+            client.put(name, np.arange(8.0))
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Site]:
+    """A stopped cluster that has one array."""
+    site = Site(tmp_path)
+    try:
+        site.start(*range(5))
+        site.put("sst")
+        site.stop()
+        yield site
+    finally:
+        site.stop()
+
+
+@pytest.mark.xfail(reason="a node that waits for a restore hides the survivors", strict=True)
+def test_a_recovery_passes_over_a_node_that_missed_an_earlier_restore(site: Site) -> None:
+    site.put_back(*range(5))
+    site.start(0, 1, 3, 4, 5)
+    site.restore(via=[0])
+    site.start(2)
+    site.put("later", via=[0])
+    site.stop(3, 4, 5)
+    assert "has 2 arrays" in site.run("recover", "--secrets", site.keys, via=[0])
+
+
+@pytest.mark.xfail(reason="the founder counts nodes that wait as empty", strict=True)
+def test_no_cluster_is_founded_beside_nodes_that_wait_for_a_restore(site: Site) -> None:
+    site.put_back(1, 2, 3, 4)
+    site.start(1, 2, 3, 4)
+    shutil.rmtree(site.data(0))
+    site.run("init", "--allow-founding", "--dir", site.keys)
+    site.start(0)
+    site.restore()
+    assert "sst" in site.run("ls")
+
+
+@pytest.mark.xfail(reason="the node waits for a catalog that it is no part of", strict=True)
+def test_a_restore_ends_though_the_first_address_was_not_put_back(site: Site) -> None:
+    site.put_back(1, 2, 3, 4)
+    site.start(*range(5))
+    site.restore()
+
+
+@pytest.mark.xfail(reason="it joins the first node that does not wait", strict=True)
+def test_an_empty_node_joins_the_restored_cluster(site: Site) -> None:
+    site.put_back(0, 1, 3, 4)
+    site.start(*range(6))
+    site.restore(via=[0])
+    site.stop(2)
+    site.run("status", "--wait-healthy", "--timeout", "25s", via=[0])
+
+
+@pytest.mark.xfail(reason="it is taken for a backup over later files", strict=True)
+def test_a_folder_may_be_moved_in_two_passes(site: Site) -> None:
+    copy = shutil.copytree(site.data(0), site.folder / "copy")
+    site.start(*range(5))
+    site.put("later")
+    site.stop()
+    # As in a cluster that ran on through the first pass, the stamp is older than the copy.
+    os.utime(site.data(0) / "origin", (1e9, 1e9))
+    shutil.copytree(site.data(0), copy, dirs_exist_ok=True)
+    shutil.rmtree(site.data(0))
+    (copy.rename(site.data(0)) / "moved").touch()
+    site.start(0)
+    assert site.nodes[0].poll() is None
