@@ -16,6 +16,7 @@ mod outdated;
 mod picture;
 mod present;
 mod rate;
+mod room;
 mod routes;
 mod server;
 mod sessions;
@@ -41,6 +42,7 @@ struct Api {
     secrets: Arc<Secrets>,
     sessions: Arc<sessions::Sessions>,
     rates: Arc<rate::Rates>,
+    room: Arc<room::Room>,
     views: Arc<routes::zarr::Views>,
     requests: Arc<monitor::Requests>,
 }

@@ -50,6 +50,7 @@ pub(crate) enum Work {
     Survey(Question, Vec<PathBuf>),
     CheckMark(Mark),
     Export(Part),
+    List(Vec<PathBuf>),
 }
 
 impl From<Work> for Chore {
@@ -122,6 +123,7 @@ impl Outside for Gateway {
                 Work::Survey(question, paths) => gateway.survey(question, paths).await,
                 Work::CheckMark(mark) => gateway.check_mark(mark).await.map(|()| Bytes::new()),
                 Work::Export(part) => gateway.write_part(part, cells).await,
+                Work::List(sources) => gateway.list(sources).await,
             }
         })
     }

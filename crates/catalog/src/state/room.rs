@@ -18,7 +18,7 @@ const SLACK: u64 = 10;
 /// The room that a running job has been promised.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Reservation {
-    bytes: u64,
+    pub bytes: u64,
     /// The [`capacity`](State::capacity) when it began.
     capacity: u64,
 }
