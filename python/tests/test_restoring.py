@@ -1,4 +1,4 @@
-"""Known issues in restoring and moving nodes that are started by hand."""
+"""Restoring and moving nodes that are started by hand."""
 
 import json
 import os
@@ -80,7 +80,6 @@ def site(tmp_path: Path) -> Iterator[Site]:
         site.stop()
 
 
-@pytest.mark.xfail(reason="a node that waits for a restore hides the survivors", strict=True)
 def test_a_recovery_passes_over_a_node_that_missed_an_earlier_restore(site: Site) -> None:
     site.put_back(*range(5))
     site.start(0, 1, 3, 4, 5)
@@ -91,7 +90,6 @@ def test_a_recovery_passes_over_a_node_that_missed_an_earlier_restore(site: Site
     assert "has 2 arrays" in site.run("recover", "--secrets", site.keys, via=[0])
 
 
-@pytest.mark.xfail(reason="the founder counts nodes that wait as empty", strict=True)
 def test_no_cluster_is_founded_beside_nodes_that_wait_for_a_restore(site: Site) -> None:
     site.put_back(1, 2, 3, 4)
     site.start(1, 2, 3, 4)
@@ -102,14 +100,12 @@ def test_no_cluster_is_founded_beside_nodes_that_wait_for_a_restore(site: Site) 
     assert "sst" in site.run("ls")
 
 
-@pytest.mark.xfail(reason="the node waits for a catalog that it is no part of", strict=True)
 def test_a_restore_ends_though_the_first_address_was_not_put_back(site: Site) -> None:
     site.put_back(1, 2, 3, 4)
     site.start(*range(5))
     site.restore()
 
 
-@pytest.mark.xfail(reason="it joins the first node that does not wait", strict=True)
 def test_an_empty_node_joins_the_restored_cluster(site: Site) -> None:
     site.put_back(0, 1, 3, 4)
     site.start(*range(6))
@@ -118,7 +114,6 @@ def test_an_empty_node_joins_the_restored_cluster(site: Site) -> None:
     site.run("status", "--wait-healthy", "--timeout", "25s", via=[0])
 
 
-@pytest.mark.xfail(reason="it is taken for a backup over later files", strict=True)
 def test_a_folder_may_be_moved_in_two_passes(site: Site) -> None:
     copy = shutil.copytree(site.data(0), site.folder / "copy")
     site.start(*range(5))
