@@ -19,6 +19,15 @@ const fn seconds(count: u64) -> Duration {
 pub const REQUEST: Duration = seconds(10);
 /// How long a request's first attempt may take. The limit doubles each time that it is reached.
 pub const FIRST_ATTEMPT: Duration = millis(1500);
+/// How long a read may wait its turn at a leader that is serving others.
+pub const READ_QUEUE: Duration = seconds(300);
+/// How long the leader waits for the voters to confirm a round of reads.
+pub const READ_ROUND: Duration = millis(1500);
+/// A leader that cannot serve a read has refused it after this long: in the round after the one in
+/// which it came.
+pub const READ_REFUSED: Duration = millis(3500);
+/// How much one round's replies may delay the leader's other messages.
+pub const ROUND_DELAY: Duration = millis(80);
 /// How long a greeting may take. The first greeting to a node includes a TLS handshake.
 pub const GREETING: Duration = seconds(1);
 
@@ -89,6 +98,10 @@ pub const ELECTION_WAIT: Duration = millis(1250);
 /// How often a leader that has lost its quorum tries to regain it. It is silent in between, since
 /// the others would never replace a leader that they can hear, even if it cannot hear them.
 pub const QUORUM_PROBE: Duration = seconds(2);
+/// How long a leader stays while the voters' replies come too late for it to write.
+pub const SLOW_LEADER: Duration = seconds(8);
+/// How long the reply to one of Raft's heartbeats is waited for. More are sent meanwhile.
+pub const RAFT_HEARTBEAT_REPLY: Duration = seconds(3);
 /// The pauses between attempts to reach a voter, in openraft's notation.
 pub const RAFT_BACKOFF: &str = "100ms 100ms 200ms ...400ms";
 /// How long a message between voters may take, if it writes nothing to a disk.
@@ -191,6 +204,9 @@ const _: () = {
     // An election begins after the leader's lease and one election timeout.
     let (earliest, latest) = (ms(ELECTION_MAX) + ms(ELECTION_MIN), 2 * ms(ELECTION_MAX));
     assert!(earliest <= ms(ELECTION_WAIT) && ms(ELECTION_WAIT) <= latest);
+    assert!(2 * ms(READ_ROUND) < ms(READ_REFUSED) && ms(READ_REFUSED) < ms(REQUEST));
+    // Replies to reads leave Raft's lease unbroken, which takes two round trips within it.
+    assert!(8 * ms(ROUND_DELAY) < ms(ELECTION_MAX));
     // A leader that cannot hear is silent for long enough to be replaced.
     assert!(ms(QUORUM_PROBE) > latest);
     // A change of leader fails no request, breaks no node's contact, and costs no voter its seat.

@@ -22,7 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
-pub use network::{Channel, Handler, MESSAGE_BYTES, Network};
+pub use network::{CARRIER_QUIET, Channel, Handler, MESSAGE_BYTES, Network, longest_transfer};
 pub use priority::{Before, Priority, PriorityWindow, Share, Throttle};
 pub use stopwatch::{Activity, Lap, Spent, Stopwatch};
 pub use workers::{Task, Workers};

@@ -5,6 +5,7 @@
 //! runs a [`Voter`]. Nothing here knows the catalog's rules.
 
 mod gate;
+mod hearing;
 mod log;
 mod log_file;
 mod machine;

@@ -19,6 +19,7 @@ use tokio::{
 use super::{
     Metadata,
     gate::Gate,
+    hearing::Hearing,
     log::Log,
     machine::{Machine, Snapshot},
     network::Connector,
@@ -41,8 +42,6 @@ fn raft_config() -> openraft::Config {
         election_timeout_min: timeouts::ms(timeouts::ELECTION_MIN),
         election_timeout_max: timeouts::ms(timeouts::ELECTION_MAX),
         enable_pre_vote: Some(true),
-
-        quorum_loss_probe_interval: Some(timeouts::ms(timeouts::QUORUM_PROBE)),
         backoff: Some(timeouts::RAFT_BACKOFF.into()),
         broadcast_submitted_on_append: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
@@ -117,10 +116,13 @@ impl Voter {
         link.hear_generation(generation);
         let opened_in = link.generation();
         let gate = Arc::new(Gate::default());
-        let connector = Connector { link: link.clone(), gate: gate.clone() };
+        let hearing = Arc::new(Hearing::default());
+        let connector =
+            Connector { link: link.clone(), gate: gate.clone(), hearing: hearing.clone() };
         let config = Arc::new(raft_config().validate().expect("the timings are consistent"));
         let raft = Raft::new(link.me.id.0, config, connector, log.clone(), machine.clone());
         let raft = Runtime::scope(link.platform.host.random(), raft).await.map_err(stopped)?;
+        hearing.watch(raft.metrics());
         let files = Files { writer, machine: machine.clone() };
         let (link, caller, incoming) = (link.clone(), Mutex::default(), Mutex::default());
         Ok((

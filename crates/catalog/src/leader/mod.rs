@@ -9,6 +9,7 @@ mod heartbeats;
 mod liveness;
 mod reads;
 mod repairs;
+mod rounds;
 mod service;
 mod shutdown;
 mod voters;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use halocline_core::{NodeId, Peer, Result, ensure};
 use halocline_platform::MESSAGE_BYTES;
-use openraft::ReadPolicy;
+use openraft::{ReadPolicy, raft::linearizable_read::LinearizerOption};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -13,6 +13,7 @@ use super::{
     dates::Dates,
     door::{Door, disks_full},
     liveness::Liveness,
+    rounds::Rounds,
 };
 use crate::{
     Outcome,
@@ -20,6 +21,7 @@ use crate::{
     consensus::{Metadata, Voter},
     link::Link,
     state::{AccessChange, Applied, Burden, Change, Command, RULES, State},
+    timeouts,
     wire::{LeaderRequest, Refusal, Roster, WrittenAndRead, read::Query},
 };
 
@@ -34,6 +36,7 @@ pub(super) struct Service {
     /// When Raft last confirmed that this node leads.
     pub leased: Mutex<Instant>,
     pub door: Door,
+    rounds: Rounds,
     /// When this term began.
     began: Instant,
     /// The catalog's clock at that time.
@@ -56,6 +59,7 @@ impl Service {
             dates: Mutex::default(),
             leased: Mutex::new(began),
             door: Door::default(),
+            rounds: Rounds::default(),
             began,
             first_clock_ms,
         }
@@ -86,13 +90,17 @@ impl Service {
                 self.accept(change).await.map(|applied| encode(&applied))
             }
             LeaderRequest::Read(query) => {
-                self.confirm(ReadPolicy::ReadIndex).await?;
-                match query {
-                    Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
-                    Query::Shares(_) => self.expire_shares(None).await?,
-                    _ => {}
-                }
-                Ok(self.read(from.id, query)?)
+                let read = async {
+                    match query {
+                        Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
+                        Query::Shares(_) => self.expire_shares(None).await?,
+                        _ => {}
+                    }
+                    Ok(self.read(from.id, query)?)
+                };
+                let afresh = LinearizerOption::from(ReadPolicy::ReadIndex);
+                let confirm = self.confirm(afresh.with_wait_timeout(timeouts::READ_ROUND));
+                Ok(self.rounds.answer(async { confirm.await.is_ok() }, read).await?)
             }
             // The write has just proved that this node leads, so the read need not ask the voters.
             LeaderRequest::WriteAndRead(change, query) => {
@@ -112,7 +120,7 @@ impl Service {
         answer
     }
 
-    pub async fn confirm(&self, policy: ReadPolicy) -> Result<(), Refusal> {
+    pub async fn confirm(&self, policy: impl Into<LinearizerOption>) -> Result<(), Refusal> {
         let confirmed = self.voter.raft.ensure_linearizable(policy).await;
         confirmed.map(drop).map_err(|_| Refusal::retry("its leader cannot reach enough voters"))
     }

@@ -1,5 +1,6 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
+mod asking;
 mod calls;
 mod generation;
 mod identity;
@@ -71,6 +72,7 @@ pub(crate) struct Link {
     /// Notified when a request finds the leader missing or slow, which starts a search for the
     /// leader.
     search_wanted: Notify,
+    callers: asking::Callers,
 }
 
 impl Link {
@@ -97,6 +99,7 @@ impl Link {
             deposed: Mutex::default(),
             proxy: watch::Sender::default(),
             search_wanted: Notify::new(),
+            callers: asking::Callers::default(),
         })
     }
 

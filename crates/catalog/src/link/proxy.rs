@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_core::Peer;
 use halocline_platform::Channel;
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
 use crate::{
@@ -59,8 +59,13 @@ impl Link {
     }
 
     async fn find_proxy(&self, leader: &Peer) -> Option<String> {
-        let present = self.proxy.borrow().clone();
+        let (present, asked) = (self.proxy.borrow().clone(), Instant::now());
         if self.reaches_leader(None, leader).await {
+            return None;
+        }
+        // The direct link is only slow if other things have come over it meanwhile.
+        let heard = self.platform.network.last_heard(&leader.addr);
+        if present.is_none() && heard.is_some_and(|at| at > asked + timeouts::RAFT_HEARTBEAT) {
             return None;
         }
         // Changing the proxy restarts every request, so a proxy that works is kept.

@@ -1,26 +1,16 @@
-//! Finding the leader, and calling it without hanging on one that has stalled.
-//!
-//! A request goes to the newest leader that this node has heard of, and is sent again as soon as
-//! the node hears of a newer one. However many requests are waiting, only one task searches for the
-//! leader.
+//! Finding the leader. However many requests are waiting, only one task searches for it.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use halocline_core::{NodeId, Result};
-use serde::de::DeserializeOwned;
+use halocline_core::NodeId;
 use tokio::{
-    select,
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep},
 };
 
 use super::Link;
-use crate::{
-    raft::generation_of,
-    timeouts,
-    wire::{Leader, LeaderRequest, Refusal, Request},
-};
+use crate::{raft::generation_of, timeouts, wire::Leader};
 
 const MOST_GREETINGS: usize = 64;
 /// In a larger cluster, each node asks only some of the voters who leads. If all asked every voter,
@@ -62,51 +52,6 @@ impl Link {
 
     pub fn retry_pause(&self) -> Duration {
         timeouts::retry_pause(self.nodes())
-    }
-
-    /// Gets the leader's answer, or `Unavailable` once `limit` has run out.
-    pub(super) async fn ask<T: DeserializeOwned>(
-        &self,
-        leader_request: LeaderRequest,
-        limit: Duration,
-    ) -> Result<T> {
-        let (request, deadline) = (Request::Leader(leader_request), Instant::now() + limit);
-        let (mut leaders, mut proxies) = (self.leaders(), self.proxy.subscribe());
-        let (mut allowed, mut cause) = (timeouts::FIRST_ATTEMPT, "it has no leader".to_owned());
-        loop {
-            let leader = leaders.borrow_and_update().clone();
-            let via = proxies.borrow_and_update().clone();
-            let attempt = async {
-                if let Some(Leader { peer, .. }) = leader {
-                    match timeout(allowed, self.send_via(via.as_deref(), &peer, &request)).await {
-                        Ok(Ok(answer)) => return Some(Ok(answer)),
-                        Ok(Err(Refusal::Final(error))) => return Some(Err(error)),
-                        Ok(Err(Refusal::Retry(why))) => cause = why,
-                        Err(_) => {
-                            cause = format!("its leader at {} is silent", peer.addr);
-                            allowed *= 2;
-                        }
-                    }
-                }
-                self.search_wanted.notify_one();
-                sleep(self.retry_pause()).await;
-                None
-            };
-            let keep_searching = async {
-                loop {
-                    sleep(4 * self.retry_pause()).await;
-                    self.search_wanted.notify_one();
-                }
-            };
-            select! {
-                biased;
-                answer = attempt => if let Some(answer) = answer { return answer },
-                _ = leaders.changed() => {}
-                _ = proxies.changed() => {}
-                () = sleep_until(deadline) => return Err(self.unavailable(&cause)),
-                () = keep_searching => {}
-            }
-        }
     }
 
     /// Asks other nodes who leads, and looks for a proxy, whenever a request has failed or is slow.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::{FutureExt, future::join_all};
 use halocline_core::{Counters, ErrorKind, JobId, Peer, Result};
 use halocline_platform::Account;
+use postcard::ser_flavors::Size;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -55,6 +56,12 @@ impl FanOut {
         }
         let (forwarder, max_silence) = (call.assignments[0].0.clone(), call.max_silence);
         let hold = call.assignments.iter().map(|(_, it)| it.hold).max().unwrap_or_default();
+        let network = &self.local.platform.network;
+        // The forwarder must take the setups in, and then pass each on.
+        let setups = call.assignments.iter().map(|(_, it)| setup_bytes(it, &call.spec));
+        let passing_on = network.carrying(&forwarder.addr, setups.sum());
+        let taking_in = network.carrying(&forwarder.addr, call.spec.len());
+        let silence = self.local.peers.silence(&forwarder, max_silence);
         let of_forwarder = tokio::select! {
             biased;
             reply = self.local.peers.send(&forwarder, call, Some(account)) => match reply {
@@ -64,8 +71,8 @@ impl FanOut {
                 }
                 Err(_) => Heard::Down,
             },
-            () = self.local.peers.silence(&forwarder, max_silence) => Heard::Down,
-            () = sleep(hold + 4 * max_silence) => Heard::Nothing,
+            () = silence.then(|()| taking_in) => Heard::Down,
+            () = sleep(hold + 4 * max_silence).then(|()| passing_on) => Heard::Nothing,
         };
         // A forwarder that fails says nothing about the rest of its group.
         let mut heard = vec![Heard::Nothing; count];
@@ -98,6 +105,9 @@ impl FanOut {
         account: &Account,
     ) -> Heard {
         let (peers, hold) = (&self.local.peers, assignment.hold);
+        let bytes = assignment.setup.as_ref().map_or(0, |it| setup_bytes(&assignment, &it.spec));
+        let carrying = self.local.platform.network.carrying(&peer.addr, bytes).shared();
+        let silence = sleep(hold).then(|()| peers.silence(&peer, max_silence));
         let attempts =
             Vec::from_iter(assignment.tasks.iter().map(|(&shard, task)| (shard, task.0)));
         tokio::select! {
@@ -113,8 +123,8 @@ impl FanOut {
                 }
                 Err(_) => Heard::Down,
             },
-            () = sleep(hold).then(|()| peers.silence(&peer, max_silence)) => Heard::Down,
-            () = sleep(hold + 3 * max_silence) => Heard::Nothing,
+            () = silence.then(|()| carrying.clone()) => Heard::Down,
+            () = sleep(hold + 3 * max_silence).then(|()| carrying.clone()) => Heard::Nothing,
         }
     }
 
@@ -139,4 +149,13 @@ impl FanOut {
             async move { timeout(timeouts::RELEASE, peers.send(&peer, call, None)).await },
         );
     }
+}
+
+/// The size of an assignment's setup, if it has one, once that holds this spec.
+pub(super) fn setup_bytes(assignment: &Assignment, spec: &[u8]) -> usize {
+    assignment.setup.as_ref().map_or(0, |setup| {
+        let manifests =
+            postcard::serialize_with_flavor::<_, _, usize>(&setup.manifests, Size::default());
+        spec.len() + manifests.expect("plain data always serialises")
+    })
 }

@@ -19,6 +19,7 @@ use super::{
     FanOut,
     arrays::{Manifests, StageSetup},
     costs::Costs,
+    fan_out::setup_bytes,
     observers::{Look, Observers},
     participants::Participants,
     shards::ShardPlan,
@@ -30,6 +31,9 @@ use crate::{
     timeouts,
     wire::{Assignment, Forward, Heard, Inspection, Progress, RunId, Setup},
 };
+
+/// To send a longer setup again costs more than to wait for it.
+const LONG_SETUP_BYTES: usize = 128 << 10;
 
 /// What came of running a stage.
 pub struct StageOutcome {
@@ -74,6 +78,8 @@ struct Poll {
     is_done: bool,
     /// Counts the assignments sent to it. The answer to any but the last is ignored.
     serial: u64,
+    /// Whether a long setup is on its way to it. New tasks wait for that, and do not replace it.
+    awaits_setup: bool,
 }
 
 /// What came of one assignment.
@@ -154,8 +160,11 @@ impl Polling<'_> {
                 return Ok(shards);
             }
             for peer in with_new_tasks {
-                self.polls.entry(peer.id).or_default().is_done = false;
-                self.assign(vec![peer], Duration::ZERO);
+                let poll = self.polls.entry(peer.id).or_default();
+                poll.is_done = false;
+                if !poll.awaits_setup {
+                    self.assign(vec![peer], Duration::ZERO);
+                }
             }
         }
     }
@@ -221,6 +230,7 @@ impl Polling<'_> {
     fn hear(&mut self, peer: &Peer, heard: Heard) -> Result<(), Halt> {
         let StageDriver { local, participants, costs, .. } = &mut self.driver;
         let poll = self.polls.entry(peer.id).or_default();
+        poll.awaits_setup = false;
         match heard {
             Heard::Report(report) => {
                 costs.times.hear(peer, false);
@@ -269,6 +279,7 @@ impl Polling<'_> {
                 hold: if must_answer_at_once { Duration::ZERO } else { timeouts::REPORT_HOLD },
                 is_watched: self.driver.observers.is_watched(),
             };
+            poll.awaits_setup = setup_bytes(&assignment, &self.spec) > LONG_SETUP_BYTES;
             self.driver.participants.note_assigned(&peer);
             pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
             assignments.push((peer, assignment));
