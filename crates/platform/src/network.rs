@@ -1,11 +1,23 @@
 //! Calls between nodes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::Result;
+use tokio::time::{Instant, sleep_until};
 
 /// The most bytes that a request or a reply may hold.
 pub const MESSAGE_BYTES: usize = 96 << 20;
+
+/// While a call is open, a live peer is [heard](Network::last_heard) more often than this.
+pub const CARRIER_QUIET: Duration = Duration::from_secs(3);
+
+/// How long a message of this size may take on a link that works. That is at 1 Mbit/s, shared with
+/// 31 others.
+pub fn longest_transfer(bytes: usize) -> Duration {
+    Duration::from_micros(256 * bytes as u64)
+}
 
 /// Which part of a node a call is for. Bulk data never delays the other channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +43,30 @@ pub trait Network: Send + Sync + 'static {
         channel: Channel,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes>>;
+
+    /// When a peer last showed that this node's open calls to it, bulk ones apart, are not lost. To
+    /// send one of them again would only add load. A network that loses calls unnoticed gives `None`.
+    fn last_heard(&self, _addr: &str) -> Option<Instant> {
+        None
+    }
+}
+
+impl dyn Network {
+    /// Ends once a message of this size that is sent now cannot be on its way any more, because its
+    /// peer has fallen quiet or it has had the [`longest_transfer`]. Await it after the call's usual
+    /// timeout, which leaves time to connect.
+    pub fn carrying(&self, addr: &str, bytes: usize) -> impl Future<Output = ()> {
+        let sent = Instant::now();
+        let end = sent + longest_transfer(bytes);
+        async move {
+            while let Some(heard) = self.last_heard(addr)
+                && let next = end.min(heard.max(sent) + CARRIER_QUIET)
+                && Instant::now() < next
+            {
+                sleep_until(next).await;
+            }
+        }
+    }
 }
 
 /// The answering side.

@@ -16,11 +16,11 @@ use halocline_platform::{Channel, MESSAGE_BYTES};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
-    frame::{CALLS, Kind, Message, broken},
+    frame::{CALLS, FRAME_BYTES, Kind, Message, broken},
     link::Link,
     socket,
     tls::Tls,
@@ -32,7 +32,15 @@ pub(crate) const IDLE: Duration = Duration::from_secs(60);
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
     addr: String,
-    bulk: bool,
+    lane: Lane,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Short,
+    /// A heartbeat cannot overtake what the kernel has queued, so long requests keep out of its way.
+    Long,
+    Bulk,
 }
 
 pub(crate) struct Pool {
@@ -55,7 +63,12 @@ impl Pool {
     ) -> Result<Bytes> {
         let size = request.len();
         ensure!(size <= MESSAGE_BYTES, Unavailable, "a message of {size} bytes is too large");
-        let route = Route { addr, bulk: channel == Channel::Bulk };
+        let lane = match channel {
+            Channel::Bulk => Lane::Bulk,
+            _ if size > FRAME_BYTES => Lane::Long,
+            _ => Lane::Short,
+        };
+        let route = Route { addr, lane };
         let connection = self.connection(&route);
         // An old connection may have died unnoticed while the peer is well, so a call that fails on
         // one is tried once more, on a new connection.
@@ -65,6 +78,15 @@ impl Pool {
             (reply, _) => reply,
         };
         reply.map_err(|cause| error!(Unavailable, "cannot reach {}: {cause}", route.addr))
+    }
+
+    pub fn last_heard(&self, addr: &str) -> Option<Instant> {
+        let connections = self.connections.lock();
+        let heard = |lane| {
+            let connection = connections.get(&Route { addr: addr.to_owned(), lane })?;
+            connection.link.last_heard()
+        };
+        heard(Lane::Short).max(heard(Lane::Long))
     }
 
     fn connection(self: &Arc<Self>, route: &Route) -> Arc<Connection> {

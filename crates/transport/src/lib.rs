@@ -1,8 +1,8 @@
 //! Calls between nodes over mutual TLS, on the same port as clients' HTTP.
 //!
 //! - [`Secrets`] are the cluster's keys. Only a process that has them can call a node's handler.
-//! - A [`Transport`] makes calls. It keeps at most two connections to a peer, one for bulk data and
-//!   one for the rest, each made on first use and closed when idle.
+//! - A [`Transport`] makes calls. It keeps at most three connections to a peer: for bulk data, for
+//!   other long requests, and for the rest. Each is made on first use and closed when idle.
 //! - [`Transport::serve`] answers peers, and passes other connections on as [`Clients`].
 
 mod answer;
@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Result, error};
 use halocline_platform::{Channel, Handler, Network};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::Instant};
 
 use caller::Pool;
 pub use certificate::Certificate;
@@ -82,5 +82,9 @@ impl Network for Transport {
             Ok(handler.handle(channel, request).await)
         }
         .boxed()
+    }
+
+    fn last_heard(&self, addr: &str) -> Option<Instant> {
+        if addr == self.advertise { Some(Instant::now()) } else { self.pool.last_heard(addr) }
     }
 }

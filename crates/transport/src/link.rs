@@ -15,7 +15,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::Notify,
     task::yield_now,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -45,6 +45,8 @@ pub(crate) struct State<Call> {
     used: bool,
     /// Whether a frame has come since the last tick.
     heard: bool,
+    /// When the last frame came.
+    last_heard: Option<Instant>,
     /// Whether a frame has been sent since the last tick, in which case no ping is needed.
     spoke: bool,
 }
@@ -52,7 +54,15 @@ pub(crate) struct State<Call> {
 impl<Call> Link<Call> {
     pub fn new() -> Self {
         let (calls, outbox) = Default::default();
-        let state = State { calls, outbox, closed: None, used: false, heard: false, spoke: false };
+        let state = State {
+            calls,
+            outbox,
+            closed: None,
+            used: false,
+            heard: false,
+            last_heard: None,
+            spoke: false,
+        };
         Self { state: Mutex::new(state), wake_writer: Notify::new(), wake_watch: Notify::new() }
     }
 
@@ -66,6 +76,10 @@ impl<Call> Link<Call> {
         drop(state);
         self.wake_writer.notify_one();
         result
+    }
+
+    pub fn last_heard(&self) -> Option<Instant> {
+        self.state.lock().last_heard
     }
 
     /// Drops every call and message.
@@ -99,7 +113,10 @@ impl<Call> Link<Call> {
         let mut assembler = Assembler::default();
         loop {
             let message = assembler.read(&mut stream).await?;
-            self.state.lock().heard = true;
+            {
+                let mut state = self.state.lock();
+                (state.heard, state.last_heard) = (true, Some(Instant::now()));
+            }
             match message {
                 Some(message) => receive(message)?,
                 // A long message is arriving. Keep ticking, so that its sender gets pings meanwhile.

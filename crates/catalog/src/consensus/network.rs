@@ -3,6 +3,7 @@
 use std::{future::Future, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use halocline_core::{Digest, Peer};
 use openraft::{
     AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2,
@@ -14,10 +15,16 @@ use openraft::{
     },
 };
 use serde::de::DeserializeOwned;
-use tokio::{select, time::timeout};
+use tokio::{
+    select,
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
-use super::{gate::Gate, machine::Snapshot};
+use super::{gate::Gate, hearing::Hearing, machine::Snapshot};
 use crate::{
+    codec::encoded_len,
     link::Link,
     raft::{Types, Vote, peer},
     timeouts,
@@ -26,41 +33,90 @@ use crate::{
 
 const PART_BYTES: usize = 2 << 20;
 
+#[derive(Clone)]
 pub(super) struct Connector {
     pub link: Arc<Link>,
     pub gate: Arc<Gate>,
+    pub hearing: Arc<Hearing>,
 }
 
 pub(super) struct Connection {
-    link: Arc<Link>,
-    gate: Arc<Gate>,
-    to: Peer,
+    line: Line,
     /// The timeout for the next append, which is twice what the last append took. A lost message is
     /// thus soon sent again, while a slow disk gets the time that it needs.
     append_time: Duration,
+    /// The heartbeats whose replies have yet to come.
+    heartbeats: JoinSet<()>,
+}
+
+/// The way to one voter.
+#[derive(Clone)]
+struct Line {
+    from: Connector,
+    to: Peer,
 }
 
 impl RaftNetworkFactory<Types> for Connector {
     type Network = Connection;
 
     async fn new_client(&mut self, id: u64, node: &BasicNode) -> Connection {
-        let (link, gate) = (self.link.clone(), self.gate.clone());
-        Connection { link, gate, to: peer((&id, node)), append_time: timeouts::VOTER_MESSAGE }
+        let line = Line { from: self.clone(), to: peer((&id, node)) };
+        Connection { line, append_time: timeouts::VOTER_MESSAGE, heartbeats: JoinSet::new() }
     }
 }
 
-impl Connection {
+impl Line {
+    /// Waits for `allowed`, and for longer if the message is still on its way.
     async fn send<T: DeserializeOwned>(
         &self,
         message: Message,
         allowed: Duration,
     ) -> Result<T, Unreachable<Types>> {
+        let Connector { link, gate, hearing } = &self.from;
+        let as_leader = match &message {
+            Message::Append(append) => Some(append.vote),
+            Message::Snapshot(part) => Some(part.vote),
+            _ => None,
+        };
         let send = async {
-            self.gate.admit(&message)?;
-            let request = Request::Voter(message);
-            timeout(allowed, self.link.send(&self.to, &request)).await.map_err(Refusal::retry)?
+            gate.admit(&message)?;
+            if as_leader.is_some_and(|vote| !hearing.may_speak(vote)) {
+                return Err(Refusal::retry("this leader hears too few voters"));
+            }
+            let (request, sent) = (Request::Voter(message), Instant::now());
+            let bytes = encoded_len(&request) as usize;
+            let carrying = link.platform.network.carrying(&self.to.addr, bytes);
+            let reply = select! {
+                biased;
+                reply = link.send(&self.to, &request) => reply?,
+                () = sleep(allowed).then(|()| carrying) => return Err(Refusal::retry("the voter is silent")),
+            };
+            as_leader.inspect(|&vote| hearing.note_reply(vote, self.to.id.0, sent));
+            Ok(reply)
         };
         send.await.map_err(|refusal| Unreachable::new(&halocline_core::Error::from(refusal)))
+    }
+}
+
+impl Connection {
+    /// Raft sends no heartbeat while it waits for a reply, so over a slow link the voter would miss
+    /// its leader. This repeats the heartbeat at the usual pace until one of the copies is answered.
+    async fn heartbeat<T: DeserializeOwned + Send + 'static>(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<T, Unreachable<Types>> {
+        let (sender, mut replies) = mpsc::channel(1);
+        loop {
+            while self.heartbeats.try_join_next().is_some() {}
+            let (line, sender) = (self.line.clone(), sender.clone());
+            let message = Message::Append(request.clone());
+            self.heartbeats.spawn(async move {
+                sender.try_send(line.send(message, timeouts::RAFT_HEARTBEAT_REPLY).await).ok();
+            });
+            if let Ok(Some(reply)) = timeout(timeouts::RAFT_HEARTBEAT, replies.recv()).await {
+                return reply;
+            }
+        }
     }
 }
 
@@ -72,10 +128,12 @@ impl RaftNetworkV2<Types> for Connection {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let allowed =
-            if request.entries.is_empty() { timeouts::VOTER_MESSAGE } else { self.append_time };
-        let started = tokio::time::Instant::now();
-        let result = self.send::<Result<_, Rejected>>(Message::Append(request), allowed).await;
+        let started = Instant::now();
+        let result: Result<Result<_, Rejected>, _> = if request.entries.is_empty() {
+            self.heartbeat(request).await
+        } else {
+            self.line.send(Message::Append(request), self.append_time).await
+        };
         self.append_time =
             (2 * started.elapsed()).clamp(timeouts::VOTER_MESSAGE, timeouts::VOTER_WRITE);
         Ok(result?.map_err(AppendError::from))
@@ -86,7 +144,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::PreVote(request), timeouts::VOTER_MESSAGE).await?)
+        Ok(self.line.send(Message::PreVote(request), timeouts::VOTER_MESSAGE).await?)
     }
 
     async fn vote(
@@ -94,7 +152,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::Vote(request), timeouts::VOTER_WRITE).await?)
+        Ok(self.line.send(Message::Vote(request), timeouts::VOTER_WRITE).await?)
     }
 
     async fn transfer_leader(
@@ -102,7 +160,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.send(Message::Transfer(request), timeouts::VOTER_MESSAGE).await?)
+        Ok(self.line.send(Message::Transfer(request), timeouts::VOTER_MESSAGE).await?)
     }
 
     async fn full_snapshot(
@@ -114,13 +172,13 @@ impl RaftNetworkV2<Types> for Connection {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let transfer = async {
             let whole = snapshot.clone();
-            let hash = self.link.platform.workers.io(move || Digest::of(&whole)).await;
+            let hash = self.line.from.link.platform.workers.io(move || Digest::of(&whole)).await;
             for offset in (0..snapshot.len()).step_by(PART_BYTES) {
                 let end = snapshot.len().min(offset + PART_BYTES);
                 let (bytes, last) = (snapshot.slice(offset..end), end == snapshot.len());
                 let part = SnapshotPart { vote, meta: meta.clone(), hash, offset, bytes, last };
                 if let Some(response) =
-                    self.send(Message::Snapshot(part), timeouts::SNAPSHOT_PART).await?
+                    self.line.send(Message::Snapshot(part), timeouts::SNAPSHOT_PART).await?
                 {
                     return Ok(response);
                 }
