@@ -16,11 +16,10 @@ use crate::{
 impl Catalog {
     /// Finds the user whose token has this [`Digest::of`]. Every node refuses a token from the
     /// moment that [`revoke_tokens`](Self::revoke_tokens) returns.
+    ///
+    /// It asks the leader each time. A lease would spare that, but would outlive a revocation on a
+    /// machine that is suspended or whose clock is slow.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
-        let tokens = &self.view().tokens;
-        if let Some(user) = tokens.leased(hash) {
-            return Ok(user);
-        }
         self.view().refresh_tokens().await?;
         tokens.user(hash).ok_or_else(|| {
             error!(
@@ -28,15 +27,6 @@ impl Catalog {
                 "the token is unknown or revoked; ask the administrator for one"
             )
         })
-    }
-
-    /// Like [`authenticate`](Self::authenticate), but a node that cannot reach the leader trusts
-    /// its last copy of the tokens.
-    pub async fn recognise(&self, hash: Digest) -> Result<User> {
-        match self.view().tokens.undisputed(hash) {
-            Some(user) => Ok(user),
-            None => self.authenticate(hash).await,
-        }
     }
 
     /// The tokens that have not been revoked, oldest first.
