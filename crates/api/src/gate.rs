@@ -9,12 +9,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use halocline_catalog::{FIRST_USER, User};
-use halocline_core::{Digest, Result, ensure, error};
+use halocline_core::{Digest, ErrorKind, Result, ensure, error};
 use headers::{Authorization, HeaderMapExt, authorization::Bearer};
+use tokio::time::timeout;
 
 use crate::{
     Api,
     failure::{Failure, Reply},
+    routes::metrics,
     sessions,
 };
 
@@ -38,7 +40,16 @@ pub async fn admit(State(api): State<Api>, mut request: Request, next: Next) -> 
     } else {
         Digest::of(token.as_bytes())
     };
-    let user = identify(&api, hash, method, path).await?;
+    let user = identify(&api, hash, method, path);
+    let user = if path == "/metrics" {
+        match timeout(metrics::TOKEN_TIMEOUT, user).await {
+            Ok(Ok(user)) => user,
+            Ok(Err(error)) if error.kind != ErrorKind::Unavailable => return Err(error.into()),
+            _ => return Ok(metrics::cut_off().into_response()),
+        }
+    } else {
+        user.await?
+    };
     let weight = match *method {
         // An upload's parts wait for room in the memory budget instead.
         Method::PUT => 0,
@@ -57,8 +68,6 @@ async fn identify(api: &Api, hash: Digest, method: &Method, path: &str) -> Resul
     let has_keys = || hash == Digest::of(api.secrets.rescue_token().as_bytes());
     let keyholder = || User { name: FIRST_USER.into(), admin: true };
     match (method.as_str(), path) {
-        // A node's metrics matter most when it is cut off.
-        (_, "/metrics") => api.catalog().recognise(hash).await,
         ("POST", "/v1/tokens") if has_keys() => Ok(keyholder()),
         _ if path.starts_with("/v1/recovery") => has_keys().then(keyholder).ok_or_else(|| {
             error!(Unauthenticated, "this takes the cluster's keys; use `halocline recover`")

@@ -10,7 +10,7 @@ mod hardware;
 mod inspect;
 mod jobs;
 mod lists;
-mod metrics;
+pub mod metrics;
 mod nodes;
 mod pages;
 mod parts;

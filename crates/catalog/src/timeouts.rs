@@ -40,10 +40,6 @@ pub fn retry_pause(nodes: usize) -> Duration {
 
 /// How long a reader may use the locations of a version's shards.
 pub const LOCATION_MAX_AGE: Duration = seconds(2);
-/// How long a node trusts its copy of the tokens, from when it asked the leader to confirm it.
-pub const TOKEN_LEASE: Duration = seconds(2);
-/// How long a revocation waits before it returns, so that every earlier lease has run out.
-pub const REVOCATION_WAIT: Duration = millis(2500);
 
 // Heartbeats. The leader stores and computes like any other node, and a job waits for its slowest
 // node. So these periods grow with the cluster, which keeps the leader's extra work constant.
@@ -196,8 +192,6 @@ pub const fn ms(period: Duration) -> u64 {
 }
 
 const _: () = {
-    // A deposed leader may go on confirming leases for as long as it trusts its leadership.
-    assert!(ms(REVOCATION_WAIT) >= ms(TOKEN_LEASE) + ms(LEADERSHIP_TRUSTED));
     // A follower hears from a healthy leader before its shortest election timeout.
     assert!(ms(RAFT_HEARTBEAT_MIN) <= ms(RAFT_HEARTBEAT) && ms(RAFT_HEARTBEAT) < ms(ELECTION_MIN));
     assert!(ms(ELECTION_MIN) < ms(ELECTION_MAX));
@@ -240,12 +234,5 @@ mod tests {
             assert!(settling_time(nodes) >= interval + retry_pause(nodes), "{nodes}");
             assert!(10 * (interval + grace(nodes)) <= DEFAULT_DEAD_AFTER, "{nodes}");
         }
-    }
-
-    /// Beyond this size, a node that is in use asks the leader to renew its lease between
-    /// heartbeats.
-    #[test]
-    fn heartbeats_alone_renew_the_token_lease_below_two_hundred_nodes() {
-        assert!(heartbeat_interval(199) < TOKEN_LEASE);
     }
 }

@@ -23,7 +23,8 @@ use prometheus_client::{
 use crate::{Api, failure::Reply};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// A scrape should give the node's own metrics even while the catalog has no majority.
+/// A scraper gives up after ten seconds, so it gets what there is before then.
+pub const TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The counts of jobs' work that are worth watching, and what each means.
@@ -45,6 +46,7 @@ pub async fn metrics(State(api): State<Api>) -> Reply<impl IntoResponse> {
         [("node", catalog.me().id.to_string()), ("version", env!("CARGO_PKG_VERSION").into())];
     registry.register("node", "Which node and program this is", Info::new(build));
     gauge(&mut registry, "leader", "Whether it leads the catalog", catalog.leads().into());
+    add_reach(&mut registry, true);
     add_node(&mut registry, &api.engine.vitals().await?);
     api.requests.register(&mut registry);
     if catalog.leads()
@@ -52,9 +54,24 @@ pub async fn metrics(State(api): State<Api>) -> Reply<impl IntoResponse> {
     {
         add_cluster(registry.sub_registry_with_prefix("cluster"), &status);
     }
+    Ok(reply(&registry))
+}
+
+/// All that a node tells a scraper whose token it cannot confirm. `/v1/health` tells anyone as much.
+pub fn cut_off() -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("halocline");
+    add_reach(&mut registry, false);
+    reply(&registry)
+}
+
+fn reply(registry: &Registry) -> impl IntoResponse + use<> {
     let mut text = String::new();
-    encode(&mut text, &registry).expect("a string takes any text");
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+    encode(&mut text, registry).expect("a string takes any text");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}
+
+fn add_reach(registry: &mut Registry, is_reached: bool) {
+    gauge(registry, "catalog_reachable", "Whether the catalog answers it", is_reached.into());
 }
 
 fn gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {

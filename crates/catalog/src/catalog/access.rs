@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Digest, Result, error};
-use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
     Revocation, Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User,
     state::{AccessChange, revocations::Pick},
-    timeouts,
     wire::read,
 };
 
@@ -21,7 +19,7 @@ impl Catalog {
     /// machine that is suspended or whose clock is slow.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
         self.view().refresh_tokens().await?;
-        tokens.user(hash).ok_or_else(|| {
+        self.view().tokens.user(hash).ok_or_else(|| {
             error!(
                 Unauthenticated,
                 "the token is unknown or revoked; ask the administrator for one"
@@ -48,13 +46,11 @@ impl Catalog {
         self.write(Pick { request, picked }).await
     }
 
-    /// Revokes these tokens and the shares made with them, and waits until every node's lease on
-    /// them has run out. The error is `Conflict` if no administrator's token would be left.
+    /// Revokes these tokens and the shares made with them. The error is `Conflict` if no
+    /// administrator's token would be left.
     pub async fn revoke_tokens(&self, hashes: BTreeSet<Digest>, by: Digest) -> Result<()> {
         let first = self.0.node.link.config.admin_token_hash;
-        self.write(AccessChange::RevokeTokens { hashes, first, by }).await?;
-        sleep(timeouts::REVOCATION_WAIT).await;
-        Ok(())
+        self.write(AccessChange::RevokeTokens { hashes, first, by }).await
     }
 
     /// Records a share.

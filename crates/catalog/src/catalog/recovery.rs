@@ -42,9 +42,7 @@ impl Catalog {
     pub async fn end_restore(&self) -> Result<()> {
         let link = &self.0.node.link;
         let (attempt, first) = (link.platform.host.random(), link.config.admin_token_hash);
-        self.write(change::Restored { attempt, first }).await?;
-        sleep(timeouts::REVOCATION_WAIT).await;
-        Ok(())
+        self.write(change::Restored { attempt, first }).await
     }
 
     /// Tells the catalog of every shard on this node's disk, as its

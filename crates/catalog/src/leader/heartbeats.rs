@@ -66,7 +66,6 @@ impl Service {
             directives,
             established: self.is_open(&metadata),
             roster: self.roster(&metadata.state, heartbeat.roster_stamp),
-            token_stamp: metadata.state.token_stamp(),
             seats: metadata.membership.nodes().map(peer).collect(),
             position: metadata.applied,
             pause,

@@ -166,13 +166,11 @@ impl LocalNode {
         let (mut limit, mut unanswered) = (timeouts::REQUEST, 0);
         loop {
             let heartbeat = self.heartbeat(unanswered >= MOST_UNANSWERED_HEARTBEATS);
-            let asked = Instant::now();
             let Ok(reply) = self.link.send_heartbeat(heartbeat, limit).await else {
                 (limit, unanswered) = (timeouts::REQUEST.min(2 * limit), unanswered + 1);
                 continue;
             };
             unanswered = 0;
-            self.view.tokens.hear(asked, reply.token_stamp, None);
             let first = self.steady_since().unwrap_or_else(Instant::now);
             *self.contact.lock() = Some(Contact { first, last: Instant::now() });
             let HeartbeatReply { established, pause, .. } = reply;

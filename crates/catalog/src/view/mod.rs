@@ -5,7 +5,7 @@
 //! | A name, a share, the clock | Linearizable | Concurrent callers share a request |
 //! | Labels, a job's submitter, a version that was opened before | Immutable | A cache |
 //! | Where shards are, for a reader | Stale by a bounded time | A cache, and shared requests |
-//! | Tokens | Stale by a lease, which a revocation outwaits | A copy that heartbeats confirm |
+//! | Tokens | Linearizable | A copy, and concurrent callers share a request to confirm it |
 //! | Members | As of the last heartbeat, so only a hint | A copy that heartbeats update |
 //! | Anything else | Linearizable | Not at all |
 
@@ -149,12 +149,11 @@ impl View {
         Ok(self.members.list())
     }
 
-    /// Brings the copy of the tokens up to date, and renews its lease. Callers share the request,
-    /// so a flood of unknown tokens costs the leader one request at a time from each node.
+    /// Brings the copy of the tokens up to date. Callers share the request, so a crowd costs the
+    /// leader one request at a time from each node.
     pub async fn refresh_tokens(&self) -> Result<()> {
-        let asked = Instant::now();
         let read = self.read(read::Tokens { known: self.tokens.stamp() });
-        let refresh = async { read.await.map(|it| self.tokens.hear(asked, it.stamp, it.tokens)) };
+        let refresh = async { read.await.map(|it| self.tokens.update(it)) };
         self.token_reads.share((), refresh).await
     }
 }

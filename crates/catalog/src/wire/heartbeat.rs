@@ -39,8 +39,6 @@ pub(crate) struct HeartbeatReply {
     /// Whether the catalog has enough voters to be used.
     pub established: bool,
     pub roster: Roster,
-    /// Rises whenever a token is made or revoked.
-    pub token_stamp: u64,
     /// The voters and learners as of `position`.
     pub seats: Vec<Peer>,
     pub position: Option<Position>,

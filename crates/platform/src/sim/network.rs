@@ -16,10 +16,14 @@ use fastrand::Rng;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Result, error};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::oneshot, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
-use super::up_to;
+use super::{SlowLinks, up_to};
 use crate::{Channel, Handler, MESSAGE_BYTES, Network};
 
 /// How long a caller may take to learn that its call was lost.
@@ -61,6 +65,7 @@ struct State {
     faults: NetFaults,
     ports: BTreeMap<String, Port>,
     blocked: BTreeSet<(String, String)>,
+    slow_links: Arc<SlowLinks>,
     messages: u64,
     trace: DefaultHasher,
 }
@@ -77,6 +82,7 @@ impl Net {
             faults: NetFaults::default(),
             ports: BTreeMap::new(),
             blocked: BTreeSet::new(),
+            slow_links: Arc::default(),
             messages: 0,
             trace: DefaultHasher::new(),
         })))
@@ -108,6 +114,11 @@ impl Net {
     /// Ends every partition.
     pub fn heal(&self) {
         self.0.lock().blocked.clear();
+    }
+
+    /// The machines' links, which can be made slow.
+    pub fn slow_links(&self) -> Arc<SlowLinks> {
+        self.0.lock().slow_links.clone()
     }
 
     /// The number of requests and replies sent so far.
@@ -179,12 +190,16 @@ impl Network for Endpoint {
         let (net, from, life) = (self.net.clone(), self.addr.clone(), self.life.clone());
         let call = Call { net, from, to: to.into(), channel, request };
         async move {
-            match life.run_until_cancelled(call.make()).await {
+            match life.run_until_cancelled(call.make_over_links()).await {
                 Some(reply) if !life.is_cancelled() => reply,
                 _ => pending().await,
             }
         }
         .boxed()
+    }
+
+    fn last_heard(&self, _: &str) -> Option<Instant> {
+        self.net.slow_links().are_limited().then(Instant::now)
     }
 }
 
@@ -198,6 +213,14 @@ struct Call {
 }
 
 impl Call {
+    async fn make_over_links(self) -> Result<Bytes> {
+        let (links, from, to) = (self.net.slow_links(), self.from.clone(), self.to.clone());
+        links.carry(&from, &to, self.request.len()).await;
+        let reply = self.make().await?;
+        links.carry(&to, &from, reply.len()).await;
+        Ok(reply)
+    }
+
     async fn make(self) -> Result<Bytes> {
         let Self { net, from, to, .. } = &self;
         let delay = net.send(from, to, &self.request);

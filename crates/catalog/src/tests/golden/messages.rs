@@ -150,7 +150,6 @@ fn other_replies(state: &State) -> Vec<Sample> {
         directives: state.directives(NodeId(1)),
         established: true,
         roster: roster(state),
-        token_stamp: 4,
         seats: vec![peer(1)],
         position: seen,
         pause: Duration::from_millis(500),
