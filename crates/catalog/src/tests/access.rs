@@ -22,7 +22,7 @@ impl Rig {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_token_works_everywhere_at_once_and_then_costs_no_message() {
+async fn a_new_token_works_everywhere_at_once() {
     let rig = Rig::founded(2, 6).await;
     assert!(rig.node(5).authenticate(first()).await.unwrap().admin);
     assert_eq!(rig.node(5).authenticate(hash("ann")).await.unwrap_err().kind, Unauthenticated);
@@ -30,11 +30,18 @@ async fn a_new_token_works_everywhere_at_once_and_then_costs_no_message() {
     rig.add_user("ann", false).await.unwrap();
     let user = rig.node(5).authenticate(hash("ann")).await.unwrap();
     assert_eq!((user.name.as_str(), user.admin), ("ann", false));
+}
 
-    sleep(seconds(600)).await;
-    let before = rig.net.messages();
-    rig.node(5).authenticate(hash("ann")).await.unwrap();
-    assert_eq!(rig.net.messages(), before);
+/// A node whose clock has stood still, as in a suspend, cannot tell this from a cut of hours.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_takes_no_token_however_little_time_has_passed() {
+    let rig = Rig::founded(6, 6).await;
+    let ranks = rig.by_rank().await;
+    for at in [ranks[5], ranks[0]] {
+        rig.node(at).authenticate(first()).await.unwrap();
+        rig.isolate(&[at]);
+        assert_eq!(rig.node(at).authenticate(first()).await.unwrap_err().kind, Unavailable);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -55,12 +62,10 @@ async fn no_node_takes_a_token_once_its_revocation_has_returned() {
             let due = if at == cut_off { Unavailable } else { Unauthenticated };
             assert_eq!(verdict.unwrap_err().kind, due);
         }
-        assert!(rig.node(cut_off).recognise(hash("ann")).await.is_ok());
-        assert!(rig.node(ranks[3]).recognise(hash("ann")).await.is_err());
 
         rig.net.heal();
         let node = rig.node(cut_off);
-        until("it hears", async || node.recognise(hash("ann")).await.err()).await;
+        until("it hears", async || node.status().await.ok()).await;
         // A late copy of the call that made it.
         rig.add_user("ann", false).await.unwrap();
         assert_eq!(node.authenticate(hash("ann")).await.unwrap_err().kind, Unauthenticated);

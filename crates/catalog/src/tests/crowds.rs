@@ -1,5 +1,7 @@
-//! What hundreds of nodes cost the leader, in calls.
+//! What hundreds of nodes cost the leader, and how it bears a crowd on slow links.
 
+use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -87,4 +89,85 @@ async fn a_new_leader_outlasts_the_rush_to_it_but_not_its_death() {
     until("another election", async || leading(&rig).pop()).await;
     // Two heartbeats of 400 nodes are eight seconds of simulated time, and half of that has passed.
     assert!(start.elapsed() < seconds(7), "it took {:?}", start.elapsed());
+}
+
+const MEGABIT: u64 = 125_000;
+
+/// Runs some work, and checks all the while that this node, and no other, leads.
+async fn under_one_leader<T>(rig: &Rig, leader: usize, work: impl Future<Output = T>) -> T {
+    let watch = async {
+        loop {
+            let leaders: Vec<_> =
+                rig.running().into_iter().filter(|&at| rig.node(at).leads()).collect();
+            assert_eq!(leaders, [leader], "the leader was deposed");
+            sleep(seconds(1) / 10).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        never = watch => never,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_who_fill_the_leaders_link_only_wait() {
+    const READERS: usize = 1500;
+    const REPLY_BYTES: usize = 5000;
+    let rig = Rig::founded(12, 30).await;
+    let (ranks, links) = (rig.by_rank().await, rig.net.slow_links());
+    let piece = Bytes::from(vec![7; REPLY_BYTES]);
+    let hashes = rig.node(0).put_labels("admin", vec![piece.clone()], &[]).await.unwrap();
+    links.limit(MEGABIT);
+    let reads = (0..READERS).map(|reader| rig.node(ranks[5 + reader % 25]).pieces(&hashes));
+    let write = async {
+        sleep(seconds(20)).await;
+        rig.add_user("ann", false).await
+    };
+    let both = async { tokio::join!(biased; join_all(reads), write) };
+    let (answers, written) = under_one_leader(&rig, ranks[0], both).await;
+    written.unwrap();
+    answers.into_iter().for_each(|answer| assert!(answer.unwrap() == piece));
+    let status = rig.node(ranks[0]).status().await.unwrap();
+    assert!(status.nodes.iter().all(|node| node.alive));
+    // Heartbeats take much of so slow a link.
+    assert!(links.carried() < (3 * READERS * REPLY_BYTES) as u64, "{}", links.carried());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_write_and_a_long_reply_cross_each_slow_link_once() {
+    const BYTES: usize = 1 << 20;
+    let rig = Rig::founded(13, 6).await;
+    let (ranks, links) = (rig.by_rank().await, rig.net.slow_links());
+    let (node, piece) = (rig.node(ranks[5]), Bytes::from(vec![7; BYTES]));
+    links.limit(3 * MEGABIT);
+    let both =
+        async { node.pieces(&node.put_labels("admin", vec![piece.clone()], &[]).await?).await };
+    assert!(under_one_leader(&rig, ranks[0], both).await.unwrap() == piece);
+    // It goes to the leader, on to four voters, and back.
+    assert!(links.carried() < 7 * BYTES as u64, "{}", links.carried());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_outlasts_a_spell_of_late_replies_but_gives_way_if_it_stays_slow() {
+    let rig = Rig::founded(14, 6).await;
+    let (ranks, links) = (rig.by_rank().await, rig.net.slow_links());
+    let (leader, reader) = (rig.machines[ranks[0]].addr(), rig.node(ranks[5]));
+    links.limit(100 * MEGABIT);
+    let spell = async {
+        // A queue takes a moment to fill.
+        for tenths in 1..=12 {
+            links.lag(leader, tenths * seconds(1) / 10);
+            sleep(seconds(1) / 10).await;
+        }
+        sleep(seconds(5)).await;
+        links.lag(leader, seconds(0));
+        sleep(seconds(5)).await;
+    };
+    under_one_leader(&rig, ranks[0], spell).await;
+
+    links.lag(leader, seconds(1));
+    let is_replaced = || ranks[1..5].iter().any(|&at| rig.node(at).leads());
+    until("a successor", async || is_replaced().then_some(())).await;
+    reader.is_ready().await.unwrap();
 }

@@ -37,12 +37,14 @@ mod disk;
 mod host;
 mod machine;
 mod network;
+mod slow_links;
 mod tree;
 mod workers;
 
 pub use disk::{DiskFaults, Drive};
 pub use machine::Machine;
 pub use network::{Net, NetFaults};
+pub use slow_links::SlowLinks;
 pub use tree::Snapshot;
 
 /// A duration from nothing to `most`, in the whole milliseconds that tokio's timers count.

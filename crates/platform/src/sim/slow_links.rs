@@ -1,0 +1,70 @@
+//! Links that carry only so many bytes a second, each behind one queue.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// How much of one message is in the queue at a time, as TCP's window would allow.
+const WINDOW_BYTES: usize = 16 << 10;
+/// About what TLS, TCP and IP add to a message.
+const WRAPPING_BYTES: usize = 100;
+
+/// The link by which each machine sends. Until they are limited, they take no time.
+#[derive(Default)]
+pub struct SlowLinks(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    bytes_a_second: Option<u64>,
+    links: BTreeMap<String, Link>,
+    carried: u64,
+}
+
+#[derive(Default)]
+struct Link {
+    /// When all that is in its queue will have left.
+    free: Option<Instant>,
+    lag: Duration,
+}
+
+impl SlowLinks {
+    /// Holds every link to this rate. Calls then count as never lost, as over TCP, so the network
+    /// must have no other fault.
+    pub fn limit(&self, bytes_a_second: u64) {
+        self.0.lock().bytes_a_second = Some(bytes_a_second);
+    }
+
+    /// Delays all that one machine sends over its limited link, as others' traffic would.
+    pub fn lag(&self, addr: &str, lag: Duration) {
+        self.0.lock().links.entry(addr.into()).or_default().lag = lag;
+    }
+
+    /// The bytes that the links have carried while they were limited.
+    pub fn carried(&self) -> u64 {
+        self.0.lock().carried
+    }
+
+    pub(super) fn are_limited(&self) -> bool {
+        self.0.lock().bytes_a_second.is_some()
+    }
+
+    pub(super) async fn carry(&self, from: &str, to: &str, bytes: usize) {
+        let Some(rate) = self.0.lock().bytes_a_second.filter(|_| from != to) else { return };
+        let mut left = bytes + WRAPPING_BYTES;
+        while left > 0 {
+            let window = left.min(WINDOW_BYTES);
+            left -= window;
+            let arrival = {
+                let (state, now) = (&mut *self.0.lock(), Instant::now());
+                state.carried += window as u64;
+                let link = state.links.entry(from.into()).or_default();
+                let start = link.free.map_or(now, |free| free.max(now));
+                let end = start + Duration::from_micros(window as u64 * 1_000_000 / rate);
+                link.free = Some(end);
+                end + link.lag
+            };
+            sleep_until(arrival).await;
+        }
+    }
+}
