@@ -119,6 +119,8 @@ async fn readers_who_fill_the_leaders_link_only_wait() {
     let piece = Bytes::from(vec![7; REPLY_BYTES]);
     let hashes = rig.node(0).put_labels("admin", vec![piece.clone()], &[]).await.unwrap();
     links.limit(MEGABIT);
+    sleep(seconds(10)).await;
+    let (idle_rate, start) = (links.carried() / 10, Instant::now());
     let reads = (0..READERS).map(|reader| rig.node(ranks[5 + reader % 25]).pieces(&hashes));
     let write = async {
         sleep(seconds(20)).await;
@@ -130,8 +132,8 @@ async fn readers_who_fill_the_leaders_link_only_wait() {
     answers.into_iter().for_each(|answer| assert!(answer.unwrap() == piece));
     let status = rig.node(ranks[0]).status().await.unwrap();
     assert!(status.nodes.iter().all(|node| node.alive));
-    // Heartbeats take much of so slow a link.
-    assert!(links.carried() < (3 * READERS * REPLY_BYTES) as u64, "{}", links.carried());
+    let added = links.carried() - idle_rate * (10 + start.elapsed().as_secs());
+    assert!(added < (2 * READERS * REPLY_BYTES) as u64, "the readers cost {added} bytes");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Many readers of the same cells.
+//! Many readers of the same cells, and many workers that need the same long plan.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -7,10 +7,12 @@ use futures::future::{BoxFuture, join_all};
 use halocline_core::{NodeId, Region};
 use halocline_engine::Engine;
 use halocline_platform::{Channel, Handler};
+use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use parking_lot::Mutex;
+use serde_json::json;
 
-use crate::{SECOND, play};
+use crate::{SECOND, committed, derive, play};
 
 const READERS: usize = 5000;
 
@@ -75,5 +77,29 @@ fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalo
         assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
         assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
         assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
+    });
+}
+
+#[test]
+fn a_long_plan_reaches_its_workers_over_slow_links() {
+    const WEIGHTS: usize = 1 << 15;
+    let mut setup = Setup { nodes: 16, ..Setup::new(0) };
+    setup.settings.brick_bytes = Some(8 << 10);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let (shape, cells) = ([1, WEIGHTS as u64], vec![1; 8 * WEIGHTS]);
+        let array = Array::from_bytes(&["time", "y"], "float64", &shape, &[1, 1024], cells);
+        let (source, _) = committed(client, client.upload("wide", array.unwrap()).await).await;
+        let weights = Vec::from_iter((0..WEIGHTS).map(|it| it as f64 + 0.1));
+        let weights = json!({
+            "op": "values", "dims": ["y"], "shape": [WEIGHTS], "dtype": "float64", "data": weights,
+        });
+        // The coordinator needs eight seconds to send the plan to all the others.
+        cluster.net.slow_links().limit(500_000);
+        let steps =
+            json!([weights, {"op": "recall", "step": 0}, {"op": "mul", "other": {"step": 1}}]);
+        let job = cluster.within(120 * SECOND, derive(client, &source, &steps)).await;
+        let (_, job) = job.expect("the job never ended");
+        assert_eq!(job.fence, 1, "its coordinator was replaced");
     });
 }
