@@ -27,7 +27,9 @@ pub const READ_ROUND: Duration = millis(1500);
 /// which it came.
 pub const READ_REFUSED: Duration = millis(3500);
 /// How much one round's replies may delay the leader's other messages.
-pub const ROUND_DELAY: Duration = millis(80);
+pub const ROUND_DELAY: Duration = millis(40);
+/// The longest pause between a node's searches for a new leader, while the last is still connected.
+pub const SEARCH_PAUSE_MAX: Duration = seconds(4);
 /// How long a greeting may take. The first greeting to a node includes a TLS handshake.
 pub const GREETING: Duration = seconds(1);
 

@@ -34,6 +34,8 @@ impl Split {
         let tail = [rig.create("sst", &ranks[..3]).await, rig.create("new", &ranks[..3]).await];
         let [ann, first] = [&b"ann"[..], b"admin token"].map(Digest::of);
         rig.node(ranks[0]).revoke_tokens([ann].into(), first).await.unwrap();
+        // Heartbeats tell the other nodes how far the log has come.
+        sleep(seconds(5) / 2).await;
         Self { rig, ranks, kept, tail }
     }
 
