@@ -18,8 +18,8 @@ use tokio::{
 
 use crate::{timeouts, wire::Refusal};
 
-/// The least budget takes 65 ms at 1 Mbit/s.
-const LEAST_BYTES: usize = 8 << 10;
+/// The least budget takes 33 ms at 1 Mbit/s.
+const LEAST_BYTES: usize = 4 << 10;
 const MOST_BYTES: usize = 4 << 20;
 /// About what the envelope, TLS and TCP add to a reply.
 const WRAPPING_BYTES: usize = 200;
@@ -85,7 +85,7 @@ impl Rounds {
 impl Round {
     fn follow(&mut self, number: u64, began: Instant, is_confirmed: bool) {
         let took = began.elapsed();
-        let was_light = self.budget == LEAST_BYTES && self.spent < 2 * LEAST_BYTES;
+        let was_light = self.budget == LEAST_BYTES && self.spent < 3 * LEAST_BYTES;
         let quickest = if was_light { took } else { self.quickest.min(took) };
         let room = timeouts::ROUND_DELAY.div_duration_f64(took - quickest);
         let budget = if began > self.began + timeouts::READ_ROUND {

@@ -25,6 +25,9 @@ use crate::{
 
 /// The most reads that one node has at the leader. The rest of a crowd waits on its own nodes.
 const READS_AT_ONCE: usize = 8;
+/// How many times the usual pause a call waits at most, after a connected leader has refused it.
+const MOST_BACKOFF: u32 = 8;
+const NO_LEADER: &str = "it has no leader";
 
 /// What a node's calls to the leader know of each other.
 pub(super) struct Callers {
@@ -32,6 +35,7 @@ pub(super) struct Callers {
     news: Mutex<News>,
 }
 
+#[derive(Default)]
 struct News {
     /// When the leader last answered a call.
     answered: Option<Instant>,
@@ -39,12 +43,13 @@ struct News {
     read_served: Option<Instant>,
     /// Why the last attempt at a call failed.
     cause: Option<String>,
+    /// When the last search for a leader that is still connected began, and the pause due after it.
+    search: Option<(Instant, Duration)>,
 }
 
 impl Default for Callers {
     fn default() -> Self {
-        let news = News { answered: None, read_served: None, cause: None };
-        Self { turns: Semaphore::new(READS_AT_ONCE), news: Mutex::new(news) }
+        Self { turns: Semaphore::new(READS_AT_ONCE), news: Mutex::default() }
     }
 }
 
@@ -80,7 +85,7 @@ impl Link {
             Call { request, began, deadline: began + limit, allowed: timeouts::FIRST_ATTEMPT };
         let _turn = if call.is_read() { Some(self.turn_to_read(&mut call).await?) } else { None };
         let (mut leaders, mut proxies) = (self.leaders(), self.proxy.subscribe());
-        let mut cause = NO_LEADER.to_owned();
+        let (mut cause, mut backoff) = (NO_LEADER.to_owned(), 1);
         loop {
             let leader = leaders.borrow_and_update().clone();
             let via = proxies.borrow_and_update().clone();
@@ -94,8 +99,10 @@ impl Link {
                     }
                 }
                 self.callers.news.lock().cause = Some(cause.clone());
-                self.search_wanted.notify_one();
-                let late = timeout_at(call.deadline, sleep(self.retry_pause())).await.err();
+                self.want_search();
+                let pause = self.retry_pause() * if self.is_connected() { backoff } else { 1 };
+                backoff = MOST_BACKOFF.min(2 * backoff);
+                let late = timeout_at(call.deadline, sleep(pause)).await.err();
                 late.map(|_| Err(self.unavailable(&cause)))
             };
             select! {
@@ -179,12 +186,30 @@ impl Link {
             if now >= next_look {
                 next_look = now + period;
                 let is_busy = served.is_some_and(|at| now < at + CARRIER_QUIET);
-                if !is_busy && !self.callers.was_answered_within(period) {
-                    self.search_wanted.notify_one();
+                if !is_busy && heard.is_none_or(|at| now >= at + period) {
+                    self.want_search();
                 }
             }
         }
     }
-}
 
-const NO_LEADER: &str = "it has no leader";
+    fn is_connected(&self) -> bool {
+        self.leader().is_some_and(|it| self.platform.network.last_heard(&it.peer.addr).is_some())
+    }
+
+    /// Starts a search for the leader. One that is still connected is more likely to be busy than
+    /// replaced, and searches would add to its load, so they become rarer. A successor greets every
+    /// node anyway.
+    fn want_search(&self) {
+        if self.is_connected() {
+            let search = &mut self.callers.news.lock().search;
+            let pause = match *search {
+                Some((at, pause)) if at.elapsed() < pause => return,
+                Some((at, pause)) if at.elapsed() < pause + timeouts::SEARCH_PAUSE_MAX => 2 * pause,
+                _ => 4 * self.retry_pause(),
+            };
+            *search = Some((Instant::now(), pause.min(timeouts::SEARCH_PAUSE_MAX)));
+        }
+        self.search_wanted.notify_one();
+    }
+}
