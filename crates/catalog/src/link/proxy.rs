@@ -6,11 +6,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_core::Peer;
-use halocline_platform::Channel;
+use halocline_platform::{Channel, MESSAGE_BYTES};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    select,
+    time::{Instant, sleep, timeout},
+};
 
 use super::Link;
 use crate::{
@@ -27,7 +30,13 @@ impl Link {
     pub async fn pass_to_leader(&self, envelope: Bytes) -> Result<Bytes, Refusal> {
         let leader = self.leader().ok_or_else(|| Refusal::retry("it has no leader"))?;
         let reply = self.platform.network.call(&leader.peer.addr, Channel::Catalog, envelope);
-        timeout(timeouts::REQUEST, reply).await.map_err(Refusal::retry)?.map_err(Refusal::retry)
+        // The reply may have any size.
+        let carrying = self.platform.network.carrying(&leader.peer.addr, MESSAGE_BYTES);
+        select! {
+            biased;
+            reply = reply => reply.map_err(Refusal::retry),
+            () = sleep(timeouts::REQUEST).then(|()| carrying) => Err(Refusal::retry("its leader is silent")),
+        }
     }
 
     /// Calls the leader through the node at `via`, or else directly.
