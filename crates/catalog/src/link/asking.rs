@@ -156,16 +156,18 @@ impl Link {
                 () = sleep_until(next_look.min(overdue).min(call.deadline)) => {}
             }
             let now = Instant::now();
-            // What is heard from a proxy says nothing of the leader.
-            let heard = self.platform.network.last_heard(&leader.addr).filter(|_| via.is_none());
+            let gap = timeouts::CONTACT_LOST + timeouts::heartbeat_interval(self.nodes());
+            let is_leading = self.callers.was_answered_within(gap);
+            // To hear from a proxy means nothing, unless the leader's answers come through it too.
+            let heard = self.platform.network.last_heard(via.unwrap_or(&leader.addr));
+            let heard = heard.filter(|_| via.is_none() || is_leading);
             // By then, a leader that cannot serve a read has refused it.
             let served = heard.filter(|&at| at > sent + timeouts::READ_REFUSED).filter(|_| {
                 if is_read {
                     return now < call.began + timeouts::READ_QUEUE;
                 }
                 let bytes = *size.get_or_insert_with(|| encoded_len(&call.request) as usize);
-                let gap = timeouts::CONTACT_LOST + timeouts::heartbeat_interval(self.nodes());
-                now < call.began + longest_transfer(bytes) && self.callers.was_answered_within(gap)
+                is_leading && now < call.began + longest_transfer(bytes)
             });
             if let Some(at) = served {
                 call.deadline = call.deadline.max(at + timeouts::REQUEST);

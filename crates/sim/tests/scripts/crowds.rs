@@ -96,7 +96,12 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
         });
         // The coordinator needs eight seconds to send the plan to all the others.
         cluster.net.slow_links().limit(500_000);
-        let steps = json!([weights, {"op": "open", "source": "wide"}, {"op": "multiply", "other": {"step": 0}}]);
+        let steps = json!([
+            {"op": "cummax", "dim": "time"},
+            weights,
+            {"op": "recall", "step": 0},
+            {"op": "multiply", "other": {"step": 1}},
+        ]);
         let job = cluster.within(120 * SECOND, derive(client, &source, &steps)).await;
         let (_, job) = job.expect("the job never ended");
         assert_eq!(job.fence, 1, "its coordinator was replaced");
