@@ -89,7 +89,7 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
     play(&cluster, async |client, _| {
         let (shape, cells) = ([1, WEIGHTS as u64], vec![1; 8 * WEIGHTS]);
         let array = Array::from_bytes(&["time", "y"], "float64", &shape, &[1, 1024], cells);
-        let (source, _) = committed(client, client.upload("wide", array.unwrap()).await).await;
+        let (source, _) = committed(client, client.upload("c", array.unwrap()).await).await;
         let weights = Vec::from_iter((0..WEIGHTS).map(|it| it as f64 + 0.1));
         let weights = json!({
             "op": "values", "dims": ["y"], "shape": [WEIGHTS], "dtype": "float64", "data": weights,
