@@ -34,6 +34,7 @@ mod stencil;
 mod step;
 mod stored_json;
 mod tree;
+mod weight;
 
 pub use canvas::Canvas;
 pub use counters::{Combine, Counter, Counters};
@@ -62,3 +63,4 @@ pub use step::{
 };
 pub use stored_json::parse_stored_json;
 pub use tree::{Column, Subtree};
+pub use weight::attrs_bytes;

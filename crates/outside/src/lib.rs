@@ -5,14 +5,18 @@
 //! a file there, so neither a user nor a straggling node can harm what is in place.
 
 mod bucket;
+mod check;
 mod config;
 mod export;
 mod folder;
 mod gateway;
 mod import;
+mod listings;
 mod mark;
 mod places;
+mod survey;
 
+pub use check::Checker;
 pub use config::Locations;
 pub use export::{Export, Exported};
 pub use gateway::Gateway;

@@ -58,6 +58,8 @@ pub(super) struct GridCoord {
 pub struct Header {
     pub(super) path: PathBuf,
     pub(super) address: Address,
+    /// The name that the variable had where it first came from, if that is known.
+    pub(super) variable: Option<String>,
     pub(super) schema: Schema,
     pub(super) stored_chunks: Option<Vec<u64>>,
     pub(super) packing: Option<Packing>,
@@ -76,6 +78,8 @@ pub struct Header {
     pub(super) left_out: Vec<String>,
     /// A hash of all its labels.
     labels: Digest,
+    /// See [`Description::state`].
+    state: Digest,
 }
 
 impl Header {
@@ -87,24 +91,25 @@ impl Header {
         Err(about_file(&self.path)(fault(&changed())))
     }
 
-    /// A hash of the state of the files that hold the variable's cells.
+    /// A hash of the state of the files that hold the variable's cells and labels.
     pub fn fingerprint(&self) -> Digest {
-        self.address.fingerprint()
+        Digest::of_value(&(self.address.fingerprint(), self.state))
     }
 }
 
 impl Survey {
     /// Finds the files that some paths or patterns name.
-    pub fn new(
-        files: &Arc<dyn Files>,
-        sources: &[PathBuf],
-        mut question: Question,
-    ) -> Result<Self> {
+    pub fn list(files: &dyn Files, sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let (mut paths, most) = (Vec::new(), limits::IMPORT_FILES);
         for source in sources {
-            paths.extend(expand(&**files, source)?);
+            paths.extend(expand(files, source)?);
             ensure!(paths.len() <= most, Invalid, "one import reads at most {most} files");
         }
+        Ok(paths)
+    }
+
+    /// The survey of the files that [`Self::list`] has found.
+    pub fn of(files: &Arc<dyn Files>, paths: Vec<PathBuf>, mut question: Question) -> Result<Self> {
         ensure!(!paths.is_empty(), Invalid, "name a file to import");
         question.files = paths.len() as u64;
         if let (None, [first, _, ..]) = (&question.dim, &paths[..]) {
@@ -153,8 +158,10 @@ impl Question {
         let first = &headers[0];
         let again = self.describe(files, &first.path);
         let again = again.and_then(|again| {
-            let is_same =
-                again.address == first.address && Digest::of_value(&again.labels) == first.labels;
+            // Other labels from the same files are a miscalculation, which is for a witness to find.
+            let has_same_labels =
+                again.state == first.state || Digest::of_value(&again.labels) == first.labels;
+            let is_same = again.address == first.address && has_same_labels;
             is_same.then_some(again).ok_or_else(|| fault(&changed()))
         });
         let mut labels = again.map_err(about_file(&first.path))?.labels;
@@ -171,6 +178,7 @@ impl Question {
         let ranges = match self.onto {
             _ if self.no_valid_range => Ranges::Ignore,
             Some(dtype) if !dtype.is_float() => Ranges::KeepIntegers,
+            Some(DType::Float64) => Ranges::MaskTimes,
             _ => Ranges::Mask,
         };
         let joined = self.dim.as_deref().map(|dim| Joined { dim, files: self.files.max(1) });
@@ -179,7 +187,7 @@ impl Question {
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
-        let meaning = Meaning::of(address.name(), &labels.attrs);
+        let meaning = Meaning::of(file.variable.as_deref(), &labels.attrs);
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
         let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
@@ -209,6 +217,7 @@ impl Question {
         Ok(Header {
             path: path.into(),
             address,
+            variable: file.variable,
             schema,
             stored_chunks,
             packing,
@@ -221,6 +230,7 @@ impl Question {
             grid,
             left_out,
             labels: digest,
+            state: file.state,
         })
     }
 }
