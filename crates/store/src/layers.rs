@@ -153,7 +153,7 @@ impl Store {
         }
         // The layers' names are synced first, so that a power cut cannot leave a brick without them.
         brick.account().add(Counter::Fsyncs, 1);
-        Ok(self.platform.disk.sync_dir(&folder(to))?)
+        self.sync_folder(&folder(to))
     }
 
     /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
@@ -168,7 +168,7 @@ impl Store {
                 }
             }
             Err(error) if error.kind() == TooManyLinks => {}
-            linked => return Ok(linked?),
+            linked => return Ok(linked.map(|()| self.note_name(shard, name))?),
         }
         let draft = self.draft_path(shard);
         let made = match disk.link(from, &draft) {
@@ -176,6 +176,7 @@ impl Store {
             linked => linked,
         };
         let named = made.and_then(|()| disk.rename(&draft, name));
+        let named = named.map(|()| self.note_name(shard, name));
         Ok(named.inspect_err(|_| drop(disk.remove_file(&draft)))?)
     }
 
