@@ -3,40 +3,28 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Digest, Result, error};
-use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
     Revocation, Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User,
     state::{AccessChange, revocations::Pick},
-    timeouts,
     wire::read,
 };
 
 impl Catalog {
     /// Finds the user whose token has this [`Digest::of`]. Every node refuses a token from the
     /// moment that [`revoke_tokens`](Self::revoke_tokens) returns.
+    ///
+    /// It asks the leader each time. A lease would spare that, but would outlive a revocation on a
+    /// machine that is suspended or whose clock is slow.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
-        let tokens = &self.view().tokens;
-        if let Some(user) = tokens.leased(hash) {
-            return Ok(user);
-        }
         self.view().refresh_tokens().await?;
-        tokens.user(hash).ok_or_else(|| {
+        self.view().tokens.user(hash).ok_or_else(|| {
             error!(
                 Unauthenticated,
                 "the token is unknown or revoked; ask the administrator for one"
             )
         })
-    }
-
-    /// Like [`authenticate`](Self::authenticate), but a node that cannot reach the leader trusts
-    /// its last copy of the tokens.
-    pub async fn recognise(&self, hash: Digest) -> Result<User> {
-        match self.view().tokens.undisputed(hash) {
-            Some(user) => Ok(user),
-            None => self.authenticate(hash).await,
-        }
     }
 
     /// The tokens that have not been revoked, oldest first.
@@ -58,13 +46,11 @@ impl Catalog {
         self.write(Pick { request, picked }).await
     }
 
-    /// Revokes these tokens and the shares made with them, and waits until every node's lease on
-    /// them has run out. The error is `Conflict` if no administrator's token would be left.
+    /// Revokes these tokens and the shares made with them. The error is `Conflict` if no
+    /// administrator's token would be left.
     pub async fn revoke_tokens(&self, hashes: BTreeSet<Digest>, by: Digest) -> Result<()> {
         let first = self.0.node.link.config.admin_token_hash;
-        self.write(AccessChange::RevokeTokens { hashes, first, by }).await?;
-        sleep(timeouts::REVOCATION_WAIT).await;
-        Ok(())
+        self.write(AccessChange::RevokeTokens { hashes, first, by }).await
     }
 
     /// Records a share.

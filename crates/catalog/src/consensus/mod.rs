@@ -6,6 +6,7 @@
 
 mod audit;
 mod gate;
+mod hearing;
 mod log;
 mod log_file;
 mod machine;

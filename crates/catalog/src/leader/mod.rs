@@ -10,6 +10,7 @@ mod liveness;
 mod margins;
 mod reads;
 mod repairs;
+mod rounds;
 mod service;
 mod shutdown;
 mod voters;
