@@ -11,7 +11,7 @@ mod hardware;
 mod inspect;
 mod jobs;
 mod lists;
-mod metrics;
+pub mod metrics;
 mod nodes;
 mod pages;
 mod parts;

@@ -19,6 +19,17 @@ const fn seconds(count: u64) -> Duration {
 pub const REQUEST: Duration = seconds(10);
 /// How long a request's first attempt may take. The limit doubles each time that it is reached.
 pub const FIRST_ATTEMPT: Duration = millis(1500);
+/// How long a read may wait its turn at a leader that is serving others.
+pub const READ_QUEUE: Duration = seconds(300);
+/// How long the leader waits for the voters to confirm a round of reads.
+pub const READ_ROUND: Duration = millis(1500);
+/// A leader that cannot serve a read has refused it after this long: in the round after the one in
+/// which it came.
+pub const READ_REFUSED: Duration = millis(3500);
+/// How much one round's replies may delay the leader's other messages.
+pub const ROUND_DELAY: Duration = millis(40);
+/// The longest pause between a node's searches for a new leader, while the last is still connected.
+pub const SEARCH_PAUSE_MAX: Duration = seconds(4);
 /// How long a greeting may take. The first greeting to a node includes a TLS handshake.
 pub const GREETING: Duration = seconds(1);
 
@@ -31,10 +42,6 @@ pub fn retry_pause(nodes: usize) -> Duration {
 
 /// How long a reader may use the locations of a version's shards.
 pub const LOCATION_MAX_AGE: Duration = seconds(2);
-/// How long a node trusts its copy of the tokens, from when it asked the leader to confirm it.
-pub const TOKEN_LEASE: Duration = seconds(2);
-/// How long a revocation waits before it returns, so that every earlier lease has run out.
-pub const REVOCATION_WAIT: Duration = millis(2500);
 
 // Heartbeats. The leader stores and computes like any other node, and a job waits for its slowest
 // node. So these periods grow with the cluster, which keeps the leader's extra work constant.
@@ -121,6 +128,10 @@ pub const ELECTION_WAIT: Duration = millis(1250);
 /// How often a leader that has lost its quorum tries to regain it. It is silent in between, since
 /// the others would never replace a leader that they can hear, even if it cannot hear them.
 pub const QUORUM_PROBE: Duration = seconds(2);
+/// How long a leader stays while the voters' replies come too late for it to write.
+pub const SLOW_LEADER: Duration = seconds(8);
+/// How long the reply to one of Raft's heartbeats is waited for. More are sent meanwhile.
+pub const RAFT_HEARTBEAT_REPLY: Duration = seconds(3);
 /// The pauses between attempts to reach a voter, in openraft's notation.
 pub const RAFT_BACKOFF: &str = "100ms 100ms 200ms ...400ms";
 /// How long a message between voters may take, if it writes nothing to a disk.
@@ -215,14 +226,15 @@ pub const fn ms(period: Duration) -> u64 {
 }
 
 const _: () = {
-    // A deposed leader may go on confirming leases for as long as it trusts its leadership.
-    assert!(ms(REVOCATION_WAIT) >= ms(TOKEN_LEASE) + ms(LEADERSHIP_TRUSTED));
     // A follower hears from a healthy leader before its shortest election timeout.
     assert!(ms(RAFT_HEARTBEAT_MIN) <= ms(RAFT_HEARTBEAT) && ms(RAFT_HEARTBEAT) < ms(ELECTION_MIN));
     assert!(ms(ELECTION_MIN) < ms(ELECTION_MAX));
     // An election begins after the leader's lease and one election timeout.
     let (earliest, latest) = (ms(ELECTION_MAX) + ms(ELECTION_MIN), 2 * ms(ELECTION_MAX));
     assert!(earliest <= ms(ELECTION_WAIT) && ms(ELECTION_WAIT) <= latest);
+    assert!(2 * ms(READ_ROUND) < ms(READ_REFUSED) && ms(READ_REFUSED) < ms(REQUEST));
+    // Replies to reads leave Raft's lease unbroken, which takes two round trips within it.
+    assert!(8 * ms(ROUND_DELAY) < ms(ELECTION_MAX));
     // A leader that cannot hear is silent for long enough to be replaced.
     assert!(ms(QUORUM_PROBE) > latest);
     // A change of leader fails no request, breaks no node's contact, and costs no voter its seat.
@@ -256,12 +268,5 @@ mod tests {
             assert!(settling_time(nodes) >= interval + retry_pause(nodes), "{nodes}");
             assert!(10 * (interval + grace(nodes)) <= DEFAULT_DEAD_AFTER, "{nodes}");
         }
-    }
-
-    /// Beyond this size, a node that is in use asks the leader to renew its lease between
-    /// heartbeats.
-    #[test]
-    fn heartbeats_alone_renew_the_token_lease_below_two_hundred_nodes() {
-        assert!(heartbeat_interval(199) < TOKEN_LEASE);
     }
 }

@@ -46,8 +46,13 @@ impl Catalog {
     pub async fn end_restore(&self) -> Result<()> {
         let nodes = self.0.node.restore().await?;
         self.wait_for_voters(nodes).await;
-        sleep(timeouts::REVOCATION_WAIT).await;
         Ok(())
+    }
+
+    /// Makes this voter's state differ from the others'.
+    #[cfg(test)]
+    pub(crate) fn skip_a_job_id(&self) {
+        self.0.node.seat.voter().expect("it is a voter").metadata().state.skip_a_job_id();
     }
 
     /// Tells the catalog of every shard on this node's disk, as its

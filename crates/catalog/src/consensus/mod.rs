@@ -4,7 +4,9 @@
 //! a voter, or a learner that is about to become one. A node whose seat is filled is *seated*, and
 //! runs a [`Voter`]. Nothing here knows the catalog's rules.
 
+mod audit;
 mod gate;
+mod hearing;
 mod log;
 mod log_file;
 mod machine;

@@ -98,6 +98,8 @@ impl Service {
 
     /// Keeps asking voters that had no room, so that the cluster is ready again once they have.
     pub async fn watch_for_room(&self) {
+        // A new leader does not know what its predecessor found.
+        self.take_room(FRAME_BYTES, false).await.ok();
         loop {
             sleep(timeouts::LOG_MAINTENANCE).await;
             if *self.door.is_shut.lock() {

@@ -1,5 +1,6 @@
 //! A node's link to the rest of the cluster: its identity, whom it knows, and calls to them.
 
+mod asking;
 mod calls;
 mod generation;
 mod identity;
@@ -62,6 +63,8 @@ pub(crate) struct Link {
     trouble: Mutex<Option<Error>>,
     /// Woken when the leader wants a heartbeat at once.
     pub heartbeat_wanted: Notify,
+    /// Woken when the other voters' states turn out to differ from this node's.
+    pub outvoted: Notify,
     standing: watch::Sender<Standing>,
     /// Set if this node finds that it has no place in the cluster any more.
     pub outcast: SetOnce<Error>,
@@ -78,6 +81,7 @@ pub(crate) struct Link {
     /// Notified when a request finds the leader missing or slow, which starts a search for the
     /// leader.
     search_wanted: Notify,
+    callers: asking::Callers,
 }
 
 impl Link {
@@ -95,6 +99,7 @@ impl Link {
             registered: SetOnce::new(),
             standing: watch::Sender::new(standing.clone()),
             outcast: SetOnce::new(),
+            outvoted: Notify::new(),
             strangers: Mutex::default(),
             whereabouts: Mutex::default(),
             saved: (standing, memory.clone()).into(),
@@ -107,6 +112,7 @@ impl Link {
             deposed: Mutex::default(),
             proxy: watch::Sender::default(),
             search_wanted: Notify::new(),
+            callers: asking::Callers::default(),
         };
         link.check_move().await?;
         Ok(link)
@@ -249,7 +255,8 @@ impl Link {
 
     /// Takes in the cluster, the leader and the addresses that a greeting tells of.
     pub fn hear(&self, greeting: &Greeting) {
-        let is_held = greeting.standing.hold.is_some();
+        // A history without a leader may be one that a restore is about to undo.
+        let is_offer = greeting.standing.hold.is_none() && greeting.leader.is_some();
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
                 self.hear_standing(greeting);
@@ -264,7 +271,7 @@ impl Link {
             (Some(_), Some(_)) => {
                 return self.note_stranger(&greeting.from.addr, "the two were founded apart");
             }
-            (None, Some(theirs)) if !is_held && self.offered.set(theirs).is_ok() => {
+            (None, Some(theirs)) if is_offer && self.offered.set(theirs).is_ok() => {
                 self.standing.send_replace(greeting.standing.clone());
             }
             _ => {}
