@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
-Figures here belong to the commits that they name. The current ones are in [docs/performance.md](../docs/performance.md).
+Figures here belong to the commits that they name. The main ones are in [docs/performance.md](../docs/performance.md).
 Older entries also use older [words](../ARCHITECTURE.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
 *page* for manifest, *order* for assignment, and *rim* for boundary.
 
@@ -66,7 +66,9 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Monitoring](monitoring.md) | Bricks are reported only while watched, and keepers sample pictures |
 | [One client for Rust and Python](one-client.md) | A PyO3 extension makes every call |
 | [Proving a node](proving-nodes.md) | TLS on loopback too, and a constrained certificate for browsers |
-| [Revoking tokens, and limits](access.md) | Every node holds the tokens under a lease, which a revocation outwaits |
+| [Revoking tokens, and limits](access.md) | At first a lease on the tokens. Now the leader confirms each ([why](bugs/59-revoked-token-outlived-its-lease.md)) |
+| [Counting a node](fitness.md) | Only while its disk works and others can call it |
+| [Founding, restoring and moving](histories.md) | Each begins a history that no other can join |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |
@@ -84,4 +86,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Use as a newcomer](newcomer.md) | The manual, followed from a fresh clone |
 | [Large runs](large-runs.md) | 24 to 1,000 machines |
 | [Untuned shapes](wide.md) | Every operation, type and axis |
+| [Runs](runs.md) | The measured runs up to 0.1.0 |
+| [Costs](costs.md) | What the checks of 0.3.0 cost |
+| [Bugs](bugs/) | One file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |

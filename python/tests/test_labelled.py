@@ -147,3 +147,15 @@ def test_times_that_give_no_dates_are_integrated_as_numbers(client: halocline.Cl
 def test_a_long_coordinate_is_sent_only_once(client: halocline.Client) -> None:
     stored = client.put(fresh(), xr.DataArray(np.ones(70_000), {"x": np.arange(70_000)}))
     assert stored.assign_coords(x=stored.x + 1).x[0] == 1
+
+
+def test_arithmetic_refuses_the_same_numbers_in_other_units(client: halocline.Client) -> None:
+    def profile(**attrs: str) -> halocline.Array:
+        return client.put(fresh(), xr.DataArray([1.0], {"z": ("z", [5], attrs)}))
+
+    plain, metres, km = profile(), profile(units="m", positive="down"), profile(units="km")
+    assert (plain + metres + profile(units="meters")).item() == 3
+    with pytest.raises(halocline.Invalid, match='units are "km", not "m"'):
+        (plain + metres + km).compute()
+    with pytest.raises(halocline.Invalid, match="positive direction"):
+        (metres + profile(positive="up")).compute()

@@ -10,7 +10,7 @@ use halocline_core::{
     Attrs, Coord, CoordValues, Labels, Region, Result, Schema, attrs_bytes, drop_ranges, ensure,
     error,
 };
-use halocline_formats::{label, positions};
+use halocline_formats::{Meaning, label, positions};
 
 use crate::{Source, types::Weak};
 
@@ -91,12 +91,27 @@ impl View {
         Coord { dims: dims.into(), values, ..coord }
     }
 
+    /// Takes the units and the direction that only an equal coordinate has, so that a third operand
+    /// is compared with them.
+    fn take_scale(&mut self, other: &Self) {
+        for name in ["units", "positive"] {
+            if let Some(value) = other.coord.attrs.get(name)
+                && !self.coord.attrs.contains_key(name)
+            {
+                Arc::make_mut(&mut self.coord).attrs.insert(name.into(), value.clone());
+            }
+        }
+    }
+
     /// Says how its values differ from those of another with the same dimensions.
     fn check_equal(&self, other: &Self) -> Result<()> {
         if self.is(other) {
             return Ok(());
         }
         let (a, b) = (self.read(), other.read_as(&self.dims));
+        Meaning::of_joined(&b)
+            .check_scale(&Meaning::of_joined(&a))
+            .map_err(|cause| error!(Invalid, "the other array's {cause}"))?;
         let scale =
             |coord: &Coord| ["units", "calendar"].map(|name| coord.attrs.get(name).cloned());
         if a.values == b.values && scale(&a) == scale(&b) {
@@ -260,6 +275,7 @@ impl Described {
                              labels from both"
                         )
                     })?;
+                    own.take_scale(view);
                 }
                 Some(own) if view.is_index() => *own = view.clone(),
                 _ if dims.contains(name) && !view.is_index() => {}
