@@ -20,4 +20,5 @@ history it came from. The aim was to end both with as few new steps as possible,
 - Within an hour of `init`, a copy of the whole keys' folder still lets five empty machines found a second cluster. The guide copies only `secrets.json`.
 - Without `restored`, a backup made before 0.3.0, or a snapshot of the disks, starts as a running cluster until `recover --restored`. So do copies
   that find three later voters running: they join those, and the backup must be put back again.
+- The engine's calls name a node and no history, so a backup that is tried out with some folders missing repairs from the live nodes.
 - A whole folder of `up` that is copied starts as it was, since it holds every node.
