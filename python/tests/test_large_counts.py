@@ -29,3 +29,15 @@ def test_many_unordered_labels_are_appended_once(client: halocline.Client) -> No
     with pytest.raises(halocline.Invalid):
         client.put(name, cells[[10, 11, 10]], append_dim="station")
     assert client.put(name, cells[10:], append_dim="station").shape == cells.shape
+
+
+def test_an_append_of_a_missing_time_blames_no_valid_range(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    name = fresh()
+    for day, wait in enumerate(["1", "NaT"]):
+        waits = np.array([wait], "m8[D]").astype("m8[ns]")
+        xr.Dataset({"wait": ("time", waits)}, {"time": [day]}).to_netcdf(tmp_path / f"{day}.nc")
+    cluster.run("import", tmp_path / "0.nc", name)
+    appended = cluster.run("import", tmp_path / "1.nc", name, "--append-dim=time", check=False)
+    assert "it has missing times" in appended.stderr

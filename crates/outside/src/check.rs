@@ -4,18 +4,29 @@
 //! Each of the two has its own vote, so that a difference is blamed on the node that caused it. A
 //! question names the state of its files, so that a file which changes makes no node a suspect.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use halocline_core::{Digest, Result, error};
 use halocline_engine::Witnesses;
 use halocline_formats::Question;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use crate::Gateway;
 
-/// How long a witness that is alive may read before another is asked too.
-const TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a witness that is alive may read before another is asked too. A silent one is passed
+/// over sooner. Slow storage is slow for every node, and asking more of them only adds to its load.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The checks that this node is doing for others, by their hashes.
+pub(crate) type Underway = Mutex<BTreeMap<Digest, Weak<OnceCell<Result<Digest>>>>>;
 
 /// A gateway's way to other nodes' gateways.
 pub struct Checker {
@@ -53,7 +64,21 @@ impl Gateway {
     }
 
     /// Does a check as a witness. An error is no vote, since this node may not see the same files.
+    ///
+    /// A call that takes long is sent again, so equal checks share one reading of the files.
     pub async fn repeat(&self, check: &[u8]) -> Result<Digest> {
+        let answer = {
+            let mut underway = self.checks.lock();
+            underway.retain(|_, answer| answer.strong_count() > 0);
+            let known = underway.entry(Digest::of(check)).or_default();
+            let answer = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&answer);
+            answer
+        };
+        answer.get_or_init(|| self.work_out(check)).await.clone()
+    }
+
+    async fn work_out(&self, check: &[u8]) -> Result<Digest> {
         match postcard::from_bytes(check)? {
             Check::Headers { question, paths, fingerprints } => {
                 let headers = self.read_headers(&question, &paths).await?;

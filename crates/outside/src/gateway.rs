@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     Checker, Locations,
+    check::Underway,
     export::{Part, Running},
     mark::Mark,
     places::Places,
@@ -32,6 +33,7 @@ pub struct Gateway {
     pub(crate) places: Arc<Places>,
     pub(crate) exports: Arc<Running>,
     pub(crate) checker: Arc<OnceLock<Checker>>,
+    pub(crate) checks: Arc<Underway>,
     threads: Arc<Threads>,
 }
 
@@ -91,6 +93,7 @@ impl Gateway {
             places,
             exports: Arc::default(),
             checker: Arc::default(),
+            checks: Arc::default(),
             threads: Arc::new(Threads(Some(runtime))),
         })
     }

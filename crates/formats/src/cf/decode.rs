@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{
+    NOT_A_TIME,
     marks::{Declared, Valid},
     text,
 };
@@ -184,12 +185,13 @@ impl Decoder {
         let Some(valid) = self.valid.filter(|_| self.has_invalid(&stored)) else {
             return Ok(Decoded { cells: self.values(stored), has_invalid: false });
         };
-        let what = if masks_times { "missing times, or cells" } else { "cells" };
+        let lacks_times = || masks_times && cells::<i64>(&stored).any(|count| count == NOT_A_TIME);
         ensure!(
             self.dtype.is_float(),
             Invalid,
-            "it has {what} outside its valid range, and an array of {} cannot mark them as missing; \
+            "it has {}, and an array of {} cannot mark them as missing; \
              import the whole series again, or keep those cells with --no-valid-range",
+            if lacks_times() { "missing times" } else { "cells outside its valid range" },
             self.dtype
         );
         let mark: &[u8] = if self.dtype == DType::Float32 { &INVALID_32 } else { &INVALID_64 };
