@@ -37,6 +37,23 @@ history check's 14 kinds of fault. Somebody who wrote none of them has now judge
 | The reference accepts empty periods; the recorder counts dates past 2262, and makes its tokens first | The tests were wrong |
 | Waits of 1 s and 5 s in two scripted tests | They let the tests reach their cases, and no assertion changed |
 
+## Tests that the fixes for 0.3.0 changed
+
+Two reviewers who wrote none of the changes have read them. The second ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The test of a lone wrong vote fills two disks, where it used to fail all their writes for 3 s | **Less strict.** Two such disks now [count as lost nodes](../fitness.md), so the third replica's word commits unchecked, and the fault model calls that three faults. No test has the old trigger |
+| Bounds on a rerun's reading leave out `bytes_checked` | **Less strict on cost,** as [reading shared tiles](06-shared-tiles-unread.md) needs. `appends.rs` now bounds it apart, and `plan_reruns.rs` does not |
+| A token's check need no longer cost no message | **Less strict on cost,** by design. A node that is cut off must now refuse every token at once, which is stricter |
+| The restore test dropped its revoked token; `test_spoiled.py` took 403 for any request; `bits.rs` stopped giving one name two shapes | Each was looser, and has been put right |
+| The test of peak memory has four threads and 192 MiB, for a thread a core and 256 MiB | As strict on growth with chunks. It no longer bounds the peak with the default threads |
+| A recovery under power cuts may take up to 100 moments, for 30, to finish once | Every assertion stays, and so do the first 30 moments |
+| The test of full voters also uses up the room for small changes; a split waits the 2.5 s that a revocation took; `digits.rs` has six nodes | Only the set-up changed |
+| A restore is ended through a node that was put back, and any other must refuse | As strict, with one more assertion |
+| The checker allows a resubmit's 409 that spares an archive | A new excuse, but narrow, and with planted tests |
+| Exports are not expected to show `bounds` or `grid_mapping`; a gap among `cftime` dates is compared | The first follows the new rule, and `test_restores.py` checks that both come back. The second is stricter |
+
 **A wrong guess.** The first new run failed with `wrong-schema`. The binary and the reference came from different commits, on either side of a change to `diff`.
 
 **Cost.** The new runs take about four minutes of one test worker, beside the others.
