@@ -20,3 +20,7 @@ At first only a silent replica could be excused. Flawed seed 175 then failed a j
 
 **Cost.** A job fails as `full` if two replicas of a shard have no room, or one has none while another is lost. It used to commit through substitutes.
 Beside disks on which writes fail, it waits up to about a minute, until one succeeds or the leader counts their nodes as lost. At first it gave up after 8 s, which flawed seed 1123 showed.
+
+**Still open.** A disk that takes no writes now counts as lost within seconds, and a lost node's vote is excused. So a replica that errs beside two such disks
+commits alone. The test of this bug first had that trigger, and failed once disks were tested; it now fills the disks, and the first trigger is in `open.rs`.
+Holding such a node to its vote would fail every job beside two failed disks. What is left to try is to let it vote without writing.
