@@ -6,7 +6,10 @@
 
 **Fix.** The store remembers the names that no sync has covered. If a sync fails it removes those, so a retry must make them afresh.
 
-**Tests.** `a_name_whose_sync_has_failed_must_be_made_again`, in `store`.
+**Wrong at first.** A worker remembered the removed bricks as made, so each retry only sealed again, and the job hung. The last history tester showed it with
+failing syncs on two nodes. A worker now makes a brick again if the store no longer has it.
+
+**Tests.** `a_name_whose_sync_has_failed_must_be_made_again`, in `store`, and `bricks_that_a_failed_sync_of_their_folder_took_away_are_made_again`, in the simulator.
 
 **Cost.** A failed sync wastes the bricks that it should have covered. A process that dies between the failure and the removal leaves the
 names.

@@ -1,5 +1,7 @@
 //! Disks that fill up or rot.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use halocline_catalog::JobState;
 use halocline_core::{ErrorKind, Op};
 use halocline_engine::Part;
@@ -83,5 +85,27 @@ fn a_rotten_copy_fails_no_job_while_the_good_ones_wait_for_power() {
         assert!(down.len() >= 5);
         down.into_iter().for_each(|node| cluster.boot(node));
         committed(client, job).await;
+    });
+}
+
+#[test]
+fn bricks_that_a_failed_sync_of_their_folder_took_away_are_made_again() {
+    let mut setup = Setup { dead_after: 600 * SECOND, ..Setup::new(0) };
+    setup.settings.brick_bytes = Some(1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        // On each node, syncs fail from when its first brick is synced until its task has ended.
+        for machine in &cluster.machines {
+            let (own, has_failed) = (machine.clone(), AtomicBool::new(false));
+            machine.on_reached(move |step| {
+                let sync = match step {
+                    "brick.after_sync" if !has_failed.swap(true, Relaxed) => 1.0,
+                    "shard.before_receipt" => 0.0,
+                    _ => return,
+                };
+                own.drive().set_faults(DiskFaults { sync, ..DiskFaults::default() });
+            });
+        }
+        derive(client, &source, &cumsum()).await;
     });
 }

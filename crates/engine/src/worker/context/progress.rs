@@ -155,8 +155,13 @@ impl RunProgress {
     }
 
     /// A brick that an earlier try at its shard has finished.
-    pub fn made(&self, brick: BrickId) -> Option<Made> {
-        self.made.lock().get(&brick).cloned()
+    pub fn made(&self, brick: BrickId, is_there: impl Fn(&Made) -> bool) -> Option<Made> {
+        let earlier = self.made.lock().get(&brick).cloned()?;
+        if is_there(&earlier) {
+            return Some(earlier);
+        }
+        self.made.lock().remove(&brick);
+        None
     }
 
     pub fn note_made(&self, brick: BrickId, made: Made) {

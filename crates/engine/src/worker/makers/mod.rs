@@ -103,10 +103,12 @@ impl Maker {
         }
     }
 
-    /// Makes a brick, unless an earlier try at its shard did.
+    /// Makes a brick, unless an earlier try at its shard did and it is still there. A failed sync of
+    /// the shard's folder takes it away.
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
         assert_eq!(self.context.plan.layout().shard_of(brick), shard.index);
-        if let Some(made) = self.context.progress.made(brick) {
+        let is_there = |made: &Made| self.context.local.store.has(shard, made.entry);
+        if let Some(made) = self.context.progress.made(brick, is_there) {
             return Ok(made);
         }
         let made = self.make_anew(shard, brick).await;
