@@ -2,18 +2,24 @@
 
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::User;
-use halocline_core::{Result, check_name, ensure, limits};
+use halocline_core::{Result, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::Question;
 use halocline_outside::Import;
 
-use super::{dates, edit, jobs::Wait, space::ttl_if_given, submit::Order, witness::hash_as_json};
+use super::{
+    dates, edit,
+    jobs::Wait,
+    space::ttl_if_given,
+    submit::{Order, check_output},
+    witness::hash_as_json,
+};
 use crate::{
     Api, blocking,
     extract::{LARGE_JSON, Payload, Query},
     failure::Reply,
     model::{Export, Job, NewExport, NewImport, Origin},
-    node_url, present,
+    node_url,
 };
 
 /// The sources that a job's record names. The rest are only counted.
@@ -30,7 +36,7 @@ pub async fn import(
 ) -> Reply<Json<Job>> {
     drop(room);
     let (request_id, output) = (request.request_id.clone(), request.output.clone());
-    check_name(&output)?;
+    check_output(&output)?;
     request.sources.iter().try_for_each(|source| check_url(source))?;
     let dims = [&request.concat_dim, &request.append_dim].into_iter().flatten();
     let most = limits::URL_BYTES;
@@ -99,7 +105,7 @@ pub async fn export(
     let labels = async move {
         let stored = node.catalog().labels(&labelled.labels).await?;
         dates::confirm(&node, &labelled, &stored).await?;
-        blocking(move || present::labels(&labelled, &stored)).await
+        blocking(move || edit::exported_labels(&labelled, &stored)).await
     };
     let export = halocline_outside::Export { user: user.name, version, url: url.into() };
     let done = api.gateway.export(&api.engine, export, labels, wait.duration()).await?;
