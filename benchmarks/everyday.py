@@ -13,7 +13,7 @@ import statistics
 import tempfile
 import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -36,9 +36,15 @@ SIDE = 30
 
 
 def measure(cluster: Cluster, name: str, work: Callable[[], object]) -> Figures:
+    """The costs of some work that is one job."""
     before = cluster.usage()[0]
     seconds = timed(work)
-    return {f"{name}_s": seconds, f"{name}_cpu": cluster.usage()[0] - before}
+    cpu, stats = cluster.usage()[0] - before, halocline.connect(str(cluster.dir)).jobs(1)[0].stats
+    return {f"{name}_s": seconds, f"{name}_cpu": cpu} | counts(name, stats)
+
+
+def counts(name: str, stats: Mapping[str, Any]) -> Figures:
+    return {f"{name}_{key}": stats[key] for key in ("bricks_total", "cross_checks")}
 
 
 def compute(plan: halocline.Plan, output: str, reuse: bool = False) -> halocline.Array:
@@ -49,17 +55,20 @@ def assert_same(found: Cells, expected: Cells) -> None:
     assert np.array_equal(found, expected, equal_nan=True), "the cells differ"
 
 
-def four_jobs(cluster: Cluster, flags: list[str]) -> Figures:
-    """Cold runs of `halocline bench`, which leave their source as `lab`."""
-    fixed = ["--check", "all", "--no-limit", "--repeats", 1, "--seed", 1, "--keep", "lab"]
-    report, figures = cluster.run("bench", *fixed, *flags), {}
+def bench(cluster: Cluster, source: str, flags: str) -> Figures:
+    """Cold runs of `halocline bench`, which leave their source under the given name."""
+    fixed = ["--check", "all", "--no-limit", "--repeats", 1, "--seed", 1, "--keep", source]
+    report, figures = cluster.run("bench", *fixed, *flags.split()), {}
     gib = report["setup"]["source"]["bytes"] / 2**30
     for run in report["runs"]:
         assert run["is_cold"], run
         assert run["checked_share"] == 1, run
-        figures[f"{run['op']}_s"] = run["seconds"]
-        figures[f"{run['op']}_cpu"] = run["cpu_ms_per_gib"] * gib / 1e3
-        figures[f"{run['op']}_copies_read"] = run["copies_read"]
+        name = f"{source}_{run['op']}"
+        figures[f"{name}_s"] = run["seconds"]
+        figures[f"{name}_cpu"] = run["cpu_ms_per_gib"] * gib / 1e3
+        figures[f"{name}_copies_read"] = run["copies_read"]
+        figures[f"{name}_halo_mb"] = run["stats"]["halo_bytes_sent"] / 1e6
+        figures |= counts(name, run["stats"])
     return figures
 
 
@@ -132,11 +141,12 @@ def run_all(options: argparse.Namespace, folder: Path) -> Figures:
         client = halocline.connect(str(cluster.dir))
         figures = series(cluster, client, days)
         os.sync()
-        figures |= four_jobs(cluster, options.bench.split())
+        figures |= bench(cluster, "lab", options.lab)
         lab = client["lab"]
         cells = lab.read()
         figures |= mean(cluster, lab, cells) | small(lab, cells)
-        return figures | nights(client, options.days)
+        figures |= nights(client, options.days)
+        return figures | bench(cluster, "wide", f"--ops smooth {options.wide}")
     finally:
         cluster.run("down")
 
@@ -145,7 +155,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="on the disk to measure")
     parser.add_argument("--nodes", type=int, default=5)
-    parser.add_argument("--bench", default="--preset lab", help="flags for `halocline bench`")
+    parser.add_argument("--lab", default="--preset lab", help="the source of most jobs")
+    parser.add_argument("--wide", default="--preset wide", help="the source of a second smoothing")
     parser.add_argument("--files", type=int, default=512, help="daily maps to import")
     parser.add_argument("--days", type=int, default=11_000, help="before the first append")
     options = parser.parse_args()
