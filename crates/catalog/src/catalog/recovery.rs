@@ -46,7 +46,6 @@ impl Catalog {
     pub async fn end_restore(&self) -> Result<()> {
         let nodes = self.0.node.restore().await?;
         self.wait_for_voters(nodes).await;
-        sleep(timeouts::REVOCATION_WAIT).await;
         Ok(())
     }
 

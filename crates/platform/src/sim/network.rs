@@ -16,10 +16,14 @@ use fastrand::Rng;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Result, error};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::oneshot, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
-use super::up_to;
+use super::{SlowLinks, up_to};
 use crate::{Channel, Handler, MESSAGE_BYTES, Network};
 
 /// How long a caller may take to learn that its call was lost.
@@ -61,6 +65,7 @@ struct State {
     faults: NetFaults,
     ports: BTreeMap<String, Port>,
     blocked: BTreeSet<(String, String)>,
+    slow_links: Arc<SlowLinks>,
     /// The addresses that take no calls, each with the one caller that this is limited to.
     walled: BTreeSet<(String, Option<String>)>,
     messages: u64,
@@ -79,6 +84,7 @@ impl Net {
             faults: NetFaults::default(),
             ports: BTreeMap::new(),
             blocked: BTreeSet::new(),
+            slow_links: Arc::default(),
             walled: BTreeSet::new(),
             messages: 0,
             trace: DefaultHasher::new(),
@@ -123,6 +129,11 @@ impl Net {
         let mut state = self.0.lock();
         state.blocked.clear();
         state.walled.clear();
+    }
+
+    /// The machines' links, which can be made slow.
+    pub fn slow_links(&self) -> Arc<SlowLinks> {
+        self.0.lock().slow_links.clone()
     }
 
     /// The number of requests and replies sent so far.
@@ -194,12 +205,16 @@ impl Network for Endpoint {
         let (net, from, life) = (self.net.clone(), self.addr.clone(), self.life.clone());
         let call = Call { net, from, to: to.into(), channel, request };
         async move {
-            match life.run_until_cancelled(call.make()).await {
+            match life.run_until_cancelled(call.make_over_links()).await {
                 Some(reply) if !life.is_cancelled() => reply,
                 _ => pending().await,
             }
         }
         .boxed()
+    }
+
+    fn last_heard(&self, _: &str) -> Option<Instant> {
+        self.net.slow_links().are_limited().then(Instant::now)
     }
 }
 
@@ -213,6 +228,14 @@ struct Call {
 }
 
 impl Call {
+    async fn make_over_links(self) -> Result<Bytes> {
+        let (links, from, to) = (self.net.slow_links(), self.from.clone(), self.to.clone());
+        links.carry(&from, &to, self.request.len()).await;
+        let reply = self.make().await?;
+        links.carry(&to, &from, reply.len()).await;
+        Ok(reply)
+    }
+
     async fn make(self) -> Result<Bytes> {
         let Self { net, from, to, .. } = &self;
         let stops = |(addr, caller): &(String, Option<String>)| {
