@@ -20,6 +20,10 @@ use crate::{Gateway, check::Check, gateway::Work};
 /// The headers that one chore reads.
 const CHORE_FILES: usize = 32;
 
+/// What a plan starts with. Raise its number when a [`Series`] is laid out, or its files are decoded,
+/// differently.
+const PLAN_TAG: &str = "import plan 3\n";
+
 /// An import that is ready to be submitted.
 pub struct Import {
     /// What makes its cells.
@@ -63,6 +67,7 @@ impl Gateway {
             self.confirm(check, self.join(survey.question, headers)).await?;
         let encoding = self.blocking(move |_| compress(&series).map(|plan| (plan, series)));
         let (plan, series) = encoding.await?;
+        let plan = [PLAN_TAG.as_bytes(), &plan].concat();
         let (op, files) = (engine.ingest().plan_import(&plan).await?, series.files());
         let Series { schema, variable, has_range, .. } = series;
         Ok(Import { op, schema, labels, files, variable, has_range })
@@ -107,6 +112,11 @@ impl Gateway {
     }
 
     pub(crate) fn open_plan(&self, plan: &[u8]) -> Result<Box<dyn Intake>> {
+        let plan = plan.strip_prefix(PLAN_TAG.as_bytes()).ok_or_else(|| {
+            let cause =
+                "an earlier release began this import, and it cannot go on after the upgrade";
+            halocline_core::error!(Conflict, "{cause}; start the import again")
+        })?;
         let series = decompress(plan)?;
         Ok(Box::new(Planned { gateway: self.clone(), reader: Reader::new(self.files(), series) }))
     }
@@ -153,5 +163,18 @@ impl Intake for Planned {
                 Ok(cells.bytes)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_of_an_earlier_release_is_refused_by_name() {
+        let gateway = Gateway::new(&<_>::default(), 1).unwrap();
+        let plan = zstd::encode_all(&[1, 2, 3][..], 0).unwrap();
+        let refusal = gateway.open_plan(&plan).err().unwrap();
+        assert!(refusal.message.contains("an earlier release"), "{refusal}");
     }
 }

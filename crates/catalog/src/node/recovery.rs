@@ -67,7 +67,7 @@ impl LocalNode {
     /// is known to have been. Returns the number of nodes that take part.
     pub async fn restore(&self) -> Result<usize> {
         self.check_joined()?;
-        let census = self.census(true).await;
+        let census = self.census(true).await?;
         let (_, newest) = newest(&census)?;
         ensure!(
             census.has_majority(newest, |_| true),
@@ -134,7 +134,7 @@ impl LocalNode {
         self.check_joined()?;
         let started = Instant::now();
         loop {
-            let census = self.census(false).await;
+            let census = self.census(false).await?;
             let Some(led) = census.findings.values().find(|finding| finding.has_leader) else {
                 return Ok(census);
             };
@@ -173,6 +173,10 @@ impl LocalNode {
                 // An emptied node at a voter's address has another id.
                 let is_voter = |node: &Peer| call.voters.iter().any(|voter| voter.id == node.id);
                 reply(&call, greeters.filter(is_voter).collect())
+            }
+            RecoveryRequest::Compare(call) => {
+                let Some(voter) = seat.voter() else { return Ok(reply(&call, None)) };
+                reply(&call, voter.compare(&call).await)
             }
             RecoveryRequest::Assess(call) => {
                 reply(&call, seat.taken().await.salvage(&call.survivors).await)

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{
+    NOT_A_TIME,
     marks::{Declared, Valid},
     text,
 };
@@ -171,14 +172,26 @@ impl Decoder {
 
     /// Decodes little-endian cells.
     pub fn decode(&self, stored: Bytes) -> Result<Decoded> {
+        let masks_times = self.valid.is_some_and(|valid| valid.lacks_times());
+        if masks_times && self.dtype.is_float() && self.fills.is_empty() {
+            let is_exact = |count: i64| count as f64 as i128 == i128::from(count);
+            ensure!(
+                cells::<i64>(&stored).all(is_exact),
+                Invalid,
+                "only floats can mark a missing time, and float64 would round its other times; \
+                 write them in coarser units, or keep them all as int64 with --no-valid-range"
+            );
+        }
         let Some(valid) = self.valid.filter(|_| self.has_invalid(&stored)) else {
             return Ok(Decoded { cells: self.values(stored), has_invalid: false });
         };
+        let lacks_times = || masks_times && cells::<i64>(&stored).any(|count| count == NOT_A_TIME);
         ensure!(
             self.dtype.is_float(),
             Invalid,
-            "it has cells outside its valid range, and an array of {} cannot mark them as missing; \
+            "it has {}, and an array of {} cannot mark them as missing; \
              import the whole series again, or keep those cells with --no-valid-range",
+            if lacks_times() { "missing times" } else { "cells outside its valid range" },
             self.dtype
         );
         let mark: &[u8] = if self.dtype == DType::Float32 { &INVALID_32 } else { &INVALID_64 };
