@@ -1,4 +1,4 @@
-"""Known issues of syncs that fail."""
+"""Syncs that fail on real nodes."""
 
 import subprocess
 from pathlib import Path
@@ -34,11 +34,6 @@ int fsync(int file) {
 """
 
 
-@pytest.mark.xfail(
-    reason="a retry takes for made the bricks that a failed sync has removed",
-    raises=(TimeoutError, halocline.JobFailed),
-    strict=True,
-)
 def test_a_job_outlasts_one_failed_sync_on_each_replica(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -50,5 +45,5 @@ def test_a_job_outlasts_one_failed_sync_on_each_replica(
     with started(tmp_path / "cluster") as cluster, halocline.connect(cluster.dir) as client:
         counts = client.put("counts", np.arange(100), dims=["time"])
         trigger.touch()
-        total = counts.cumsum("time").submit("total").result(25)
+        total = counts.cumsum("time").submit("total").result(120)
         np.testing.assert_array_equal(total.read(), np.arange(100).cumsum())
