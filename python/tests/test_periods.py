@@ -77,3 +77,14 @@ def test_a_result_that_its_layout_cannot_hold_is_refused(client: halocline.Clien
     data = gapped("noleap").rename(time="day").transpose("lat", "lon", "day")
     with pytest.raises(halocline.Invalid, match='dimension named "time"'):
         client.put(fresh(), data).resample(day="D").mean().compute()
+
+
+def test_a_constant_may_lie_beyond_all_of_its_source(client: halocline.Client) -> None:
+    days = pd.to_datetime(["2000-01-01", "2020-01-01"])
+    array = client.put(
+        fresh(), xr.DataArray(np.ones((2, 4, 4)), {"time": days}, ["time", "y", "x"])
+    )
+    # Bools are never missing, so this reads no cell.
+    plan = (array.resample(time="D").mean() > 0).notnull().isel(time=slice(-2, None))
+    result = plan.submit(fresh()).result(timeout=60)
+    assert_same(result.to_xarray().values, np.ones((2, 4, 4), bool))

@@ -170,9 +170,16 @@ impl Arrays {
 }
 
 /// The shards of one of a job's sources that it has any use for.
+///
+/// Work that lies wholly beyond its source still needs one of them, to borrow its replicas.
 pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
-    let layout = &job.input.sources()[source].layout;
-    job.program.reads(source).iter().flat_map(|cells| layout.shards(cells)).collect()
+    let Source { layout, region, .. } = &job.input.sources()[source];
+    let Some(cells) = job.program.reads(source) else { return Vec::new() };
+    let mut shards = layout.shards(&cells);
+    if !cells.meets(region) {
+        shards.extend(layout.shards(region).first());
+    }
+    shards.into_iter().collect()
 }
 
 /// A shard's replicas in the first of these placements that has it.
