@@ -22,6 +22,11 @@ pub fn block(term: Term) -> Option<Subtree> {
     Some(subtree.ancestor(subtree.level.next_multiple_of(BLOCK_LEVELS)))
 }
 
+/// Whether a term lies above the lowest blocks, and so may have any number of bricks below it.
+pub fn spans_blocks(term: Term) -> bool {
+    block(term).is_some_and(|top| top.level > BLOCK_LEVELS)
+}
+
 /// The term for a subtree's total.
 pub fn total(column: &Column, subtree: Subtree) -> Term {
     match subtree.level {

@@ -256,7 +256,15 @@ impl<'a> ColumnTree<'a> {
             _ => {}
         }
         let operands = terms::operands(&self.column, term);
-        let [Some(earlier), Some(later)] = self.ask_both(operands, asker).await? else {
+        let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
+        let both = match operands {
+            // Each total is held until its sibling has come, so large ones are made a block at a time.
+            [Some(earlier), Some(later)] if is_large && terms::spans_blocks(term) => {
+                [Some(self.ask(earlier, asker).await?), Some(self.ask(later, asker).await?)]
+            }
+            _ => self.ask_both(operands, asker).await?,
+        };
+        let [Some(earlier), Some(later)] = both else {
             return Err(error!(Internal, "{term:?} is not a sum of two terms"));
         };
         let (exchange, operator) = (self.exchange.clone(), self.tree.operator);
