@@ -15,6 +15,7 @@ time.
 
 **Still open.** A rolling window of 16,384 cells takes a node with 512 MiB to between 640 and 700 MiB (`test_open_bounds.py`). Work that is larger than its
 budget runs alone, but still takes what it needs. Fetching its halo two parts at a time changed nothing. In one run with the allocator returning freed pages
-at once, the peak was 580 MiB and the job took twice as long. Trimming the heap only near the limit gave 620 to 660 MiB. None of these was kept.
+at once, the peak was 580 MiB and the job took twice as long. Trimming the heap only near the limit gave 620 to 660 MiB. Reserving each pass's decoded halos
+from the budget for bricks gave 680 and 700 MiB. None of these was kept.
 
 **Cost.** A request may have 262,144 values in its attributes. Plans with large labels or values run a few at a time on each node.

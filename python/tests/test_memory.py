@@ -12,7 +12,7 @@ from test_bounds import peak_mib
 def test_a_long_grouped_reduction_stays_within_the_memory_limit(tmp_path: Path) -> None:
     flags = ["--threads", 2, "--memory", "512MiB", "--brick-bytes", "256KiB"]
     with started(tmp_path / "cluster", *flags) as cluster:
-        shape = {"time": 30_000, "lat": 32, "lon": 32}
+        shape = {"time": 60_000, "lat": 32, "lon": 32}
         source = halocline.connect(cluster.dir).generate("a", shape, (1, 32, 32))
         spread = source.groupby("time.dayofyear").std().submit("b").result(timeout=600)
         # An idle process takes up to 100 MiB.
