@@ -16,6 +16,15 @@ use crate::{
 
 /// The value of a `values` step. `spent` counts the bytes of all such steps.
 pub fn value(graph: &mut Graph, values: &Values, spent: &mut usize) -> Result<Value> {
+    within(graph, values, spent, limits::VALUES_BYTES)
+}
+
+/// An array that the planner has made itself. Only the graph's own limit bounds it.
+pub fn derived(graph: &mut Graph, values: &Values) -> Result<Value> {
+    within(graph, values, &mut 0, usize::MAX)
+}
+
+fn within(graph: &mut Graph, values: &Values, spent: &mut usize, most: usize) -> Result<Value> {
     let Values { dims, shape, dtype, data, coords, attrs } = values;
     let schema = if dims.is_empty() && shape.is_empty() {
         let region = Region::default();
@@ -27,11 +36,11 @@ pub fn value(graph: &mut Graph, values: &Values, spent: &mut usize) -> Result<Va
     let (bytes, labels) = (cells(data, *dtype)?, Labels { attrs: attrs.clone(), coords });
     *spent += bytes.len() + labels.encode(&schema)?.len();
     ensure!(
-        *spent <= limits::VALUES_BYTES,
+        *spent <= most,
         Invalid,
         "the arrays that come with the plan, with their coordinates, are past the limit of {} MiB; \
          store the largest with `put`, and open it",
-        limits::VALUES_BYTES >> 20
+        most >> 20
     );
     ensure!(
         bytes.len() as u64 == schema.bytes(),

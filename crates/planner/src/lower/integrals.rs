@@ -75,7 +75,7 @@ impl Lowering<'_> {
         let shape = vec![(cells.len() / dtype.size()) as u64; dims.len()];
         let data = Cells::Base64(BASE64_STANDARD.encode(cells));
         let values = Values { dims, shape, dtype, data, coords: Vec::new(), attrs: Attrs::new() };
-        let value = inline::value(&mut self.graph, &values, &mut self.values_bytes)?;
+        let value = inline::derived(&mut self.graph, &values)?;
         Ok(self.operand(value))
     }
 }
