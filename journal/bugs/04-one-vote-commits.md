@@ -15,12 +15,12 @@ witness, a silence that only the third coordinator saw, and a witness's late hea
 
 At first only a silent replica could be excused. Flawed seed 175 then failed a job: a node with one link left, to the coordinator, answered it and failed every task.
 
-**Tests.** `a_wrong_replica_commits_nothing_beside_two_full_disks` and the test after it in the simulator, and `a_failed_task_excuses_no_vote_unless_its_source_is_lost` and
+**Tests.** `a_wrong_replica_commits_nothing_beside_two_full_disks` and the test after it in the simulator, and `a_failed_task_excuses_no_vote_even_if_the_catalog_misses_its_node` and
 `no_coordinator_takes_its_own_word_that_two_replicas_are_down` in the tally's tests.
 
-**Cost.** A job fails as `full` if two replicas of a shard have no room, or one has none while another is lost. It used to commit through substitutes.
-Beside disks on which writes fail, it waits up to about a minute, until one succeeds or the leader counts their nodes as lost. At first it gave up after 8 s, which flawed seed 1123 showed.
+**Disks that take no writes.** The leader counts such a node as silent within seconds, and a failing node that it had missed was excused. So a replica that erred beside two of them
+still committed alone. A node that answers is now never excused on the leader's word. Further nodes borrow the source and vote in its place, as they do in [a dispute](10-two-nodes-err-alike.md).
+Letting it vote without writing was the earlier plan, and is not needed: a commit takes three nodes that can write, and each of those can compute.
+`quorum::a_wrong_replica_commits_nothing_beside_two_whose_writes_fail` in the simulator shows it.
 
-**Still open.** A disk that takes no writes now counts as lost within seconds, and a lost node's vote is excused. So a replica that errs beside two such disks
-commits alone. The test of this bug first had that trigger, and failed once disks were tested; it now fills the disks, and the first trigger is in `open.rs`.
-Holding such a node to its vote would fail every job beside two failed disks. What is left to try is to let it vote without writing.
+**Cost.** A substitute for a replica with a full or failing disk needs room for that replica's share of the source as well as of the output, until the job ends.

@@ -1,17 +1,23 @@
-# Two nodes that err alike outvote a sound one
+# Two nodes that erred alike outvoted a sound one
 
-**This is open.** It was found by reading, and `open::two_nodes_that_err_alike_commit_nothing_wrong` in the simulator shows it. The fault model allows two miscalculating nodes,
-but two equal votes win, and an author needs only one witness.
+**Found by** reading. The fault model allows two miscalculating nodes, but two equal votes won, and an author needed only one witness. The wrong cells were committed, and the sound replica was named.
 
-**What is needed.** A value is safe from two faults only if its agreeing votes and the known losses reach three.
+**Fix.** A value wins only if its equal votes and the known faults together reach three (`crosscheck/vote.rs`). That holds for shards, totals, halos, imported cells, plans and labels.
 
-**What was tried.** `Ballot::decide` was made to wait for three equal votes, unless the rest were excused. The two faulty nodes then committed nothing, and the job failed as `corrupt`.
-But so did the jobs of four scripted tests in which just *one* node erred, and that node was never named. Two against one looks the same whether the two are right or wrong, and only
-three nodes have the source. It would also make every shard, total and halo wait for its slowest replica. That is worse than the bug, so it was undone.
+Two against one looks the same whether the two are right or wrong, and only three nodes have the source. So a vote that is split, or short, brings in further nodes.
+They borrow just the bricks that they open, into a folder of the job's own, so the catalog need not know of the loan. The coordinator finds them for a shard, and the author does for any other value.
 
-**What could work.** No fix can use only the three replicas, so a split vote must bring in two more nodes, which copy the source and compute.
+**Kept work.** Two nodes could store wrong bricks or checkpoints, and then be mended. With the third replica down, their kept work made two votes and one loss, though there were never three faults at once.
+A vote now says whether it rests on kept work, and losses add no weight to one that does. Marking work as confirmed would have been cheaper, but nobody ever votes on a checkpoint.
+All work that earlier builds kept is void, since a halo that two nodes agreed on may have gone into all three copies.
 
-- A job that meets a split vote starts again with five nodes for each shard, and three equal votes win. `Sources::borrow` already lends a worker an earlier stage's shard.
-- It must lend a source's shard too. A node deletes any shard of a version that it is not a replica of, so the catalog would have to know of the loan.
-- Every total and halo needs two witnesses, and a replica that is only slow must be replaced by a borrower and not by a copy.
-- Plans, labels and imported cells need no source, so those votes need only a second witness.
+**What was tried first.** Waiting for three equal votes, with no further nodes, failed every job in which just one node erred, and never named it.
+With further nodes, a job beside a stalled disk took minutes, because a replica is slow only after four times what the quickest took, and the quickest had waited for the stalled witness.
+A node that knows its disk has stalled now refuses work at once, and counts as lost. That also ended an older hang beside two stalled disks.
+
+**Tests.** `quorum::` in the simulator's scripts, and the tests of the vote and of the tally.
+
+**Cost.** Every witnessed value is computed three times and not twice, and an import reads its files three times. A disk that stalls holds a job up for 20 to 30 s in the simulator.
+With a replica down, a rerun has a substitute compute that replica's share, which it used to copy.
+
+**Beyond the model.** A cluster that has shrunk to three nodes has nobody to ask, so two against one wins there. It has lost two nodes already.

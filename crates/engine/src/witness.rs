@@ -1,7 +1,7 @@
 //! Checking what a node works out before a job exists, such as the job's program.
 //!
 //! Every replica uses the one program that is recorded, so comparing their bricks cannot show that a
-//! constant in it is wrong. The node therefore puts the same question to a witness, and compares
+//! constant in it is wrong. The node therefore puts the same question to two witnesses, and compares
 //! the hashes of their answers. The decoding of a tile is put to the same kind of vote.
 
 use std::{
@@ -10,7 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join, ready};
+use futures::{
+    TryFutureExt,
+    future::{BoxFuture, ready},
+};
 use halocline_catalog::{Catalog, Member};
 use halocline_core::{DType, Digest, NodeId, Peer, Result, Tiling, ensure, error};
 use halocline_kernels::tile;
@@ -18,15 +21,15 @@ use halocline_store::Buffer;
 use parking_lot::Mutex;
 
 use crate::{
-    crosscheck::vote::{Ballot, Decision},
+    crosscheck::{Canvass, Outcome, Panel},
     local::{Peers, errand},
     timeouts,
-    wire::{EncodedCells, GetDigest, Query, Suspects},
+    wire::{EncodedCells, GetDigest, Query, Suspects, Vote},
 };
 
-/// The nodes that may be asked one question. Two are enough, and the rest allow for nodes that have
-/// failed without the catalog knowing yet.
-const MOST_ASKED: usize = 5;
+/// The nodes that may be asked one question. Four settle any dispute, and the rest allow for nodes
+/// that have failed without the catalog knowing yet.
+const MOST_ASKED: usize = 6;
 
 type Answerer = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Digest>> + Send + Sync>;
 
@@ -36,8 +39,8 @@ pub struct Witnesses {
     catalog: Catalog,
     peers: Peers,
     answerer: Arc<OnceLock<Answerer>>,
-    /// The last node to answer is asked first, since its connection is open and its caches are warm.
-    latest: Arc<Mutex<Option<NodeId>>>,
+    /// The last nodes to vote are asked first, since their connections are open and their caches warm.
+    latest: Arc<Mutex<Vec<NodeId>>>,
 }
 
 impl Witnesses {
@@ -53,25 +56,22 @@ impl Witnesses {
         self.answerer.get_or_init(|| Box::new(answerer));
     }
 
-    pub(crate) async fn answer(
-        &self,
-        GetDigest { question }: GetDigest,
-    ) -> Result<(NodeId, Digest)> {
+    pub(crate) async fn answer(&self, GetDigest { question }: GetDigest) -> Result<Digest> {
         let me = self.catalog.me();
         let request = match question {
             Query::Request(request) => request,
             Query::Tile { dtype, shape, encoded } => {
-                return Ok((me.id, decoded_hash(dtype, &shape, &encoded)));
+                return Ok(decoded_hash(dtype, &shape, &encoded));
             }
         };
         let answerer = self
             .answerer
             .get()
             .ok_or_else(|| error!(Unavailable, "node {} is starting", me.addr))?;
-        Ok((me.id, answerer(request).await?))
+        answerer(request).await
     }
 
-    /// Gives the value that `own` works out, once a majority has found the same hash for `question`.
+    /// Gives the value that `own` works out, once a quorum has found the same hash for `question`.
     ///
     /// It is `Unavailable` otherwise, so that a client tries another node. Outvoted nodes are
     /// reported to the catalog. A witness may take `max_wait` before another is asked too, and
@@ -125,22 +125,15 @@ impl Witnesses {
             (self.catalog.me(), self.members().await?, GetDigest { question });
         let suspects: Suspects =
             members.iter().filter_map(|it| Some((it.peer.id, it.sanction?))).collect();
-        let mut unheard = self.choose(&members);
-        // This node's own refusal is the better message, so the witness's must not cut it short.
-        let (first, own) = join(self.hear(&mut unheard, &call, max_wait), own).await;
-        let (value, hash) = own?;
-
-        let mut ballot = Ballot::default();
-        ballot.cast(me.id, hash);
-        let mut vote = first?;
-        let decision = loop {
-            ballot.cast(vote.0, vote.1);
-            match ballot.decide(&suspects, !unheard.is_empty()) {
-                Decision::Pending => vote = self.hear(&mut unheard, &call, max_wait).await?,
-                decision => break decision,
-            }
-        };
-        let Decision::Agreed(agreed) = decision else {
+        let (Self { catalog, peers, .. }, account) = (self, &errand(0));
+        let panel = &Others { peers, nodes: self.choose(&members), call };
+        let canvass = Canvass { catalog, peers, account, suspects: &suspects, panel, max_wait };
+        let own = own.map_ok(|(value, hash)| ((value, hash), Vote::fresh(hash)));
+        let ((value, hash), Outcome { ballot, agreed }) = canvass.hold(own).await?;
+        let is_checked = ballot.voters().len() > 1;
+        ensure!(is_checked, Unavailable, "no other node is up to check node {}", me.addr);
+        *self.latest.lock() = ballot.voters().collect();
+        let Some(agreed) = agreed else {
             let message = format!("nodes differ on {what}, and no majority settled it");
             tracing::error!(voters = ?Vec::from_iter(ballot.voters()), "{message}");
             return Err(error!(Unavailable, "{message}; check their hardware"));
@@ -157,35 +150,40 @@ impl Witnesses {
     /// A node that has just started may not have heard of the others yet.
     async fn members(&self) -> Result<Arc<Vec<Member>>> {
         let members = self.catalog.members();
-        if self.choose(&members).is_empty() {
+        if members.iter().filter(|member| member.alive).nth(2).is_none() {
             self.catalog.fresh_members().await
         } else {
             Ok(members)
         }
     }
 
-    /// The other live nodes, in order of preference. Each node starts after itself, to share the work.
+    /// The other nodes, in order of preference. Each node starts after itself, to share the work.
     fn choose(&self, members: &[Member]) -> Vec<Peer> {
-        let (me, latest) = (self.catalog.me().id, *self.latest.lock());
-        let mut others: Vec<_> = members.iter().filter(|it| it.alive && it.peer.id != me).collect();
-        others
-            .sort_by_key(|it| (it.sanction.is_some(), Some(it.peer.id) != latest, it.peer.id < me));
+        let (me, latest) = (self.catalog.me().id, self.latest.lock().clone());
+        let mut others: Vec<_> = members.iter().filter(|it| it.peer.id != me).collect();
+        others.sort_by_key(|Member { peer, alive, sanction, .. }| {
+            (!alive, sanction.is_some(), !latest.contains(&peer.id), peer.id < me)
+        });
         others.into_iter().take(MOST_ASKED).map(|it| it.peer.clone()).collect()
     }
+}
 
-    /// The first answer from any of `unheard`, which takes that witness off the list.
-    async fn hear(
-        &self,
-        unheard: &mut Vec<Peer>,
-        call: &GetDigest,
-        max_wait: Duration,
-    ) -> Result<(NodeId, Digest)> {
-        let addr = &self.catalog.me().addr;
-        ensure!(!unheard.is_empty(), Unavailable, "no other node is up to check node {addr}");
-        let (witness, hash) = self.peers.any(unheard.clone(), call, max_wait, &errand(0)).await?;
-        unheard.retain(|peer| peer.id != witness);
-        *self.latest.lock() = Some(witness);
-        Ok((witness, hash))
+/// The nodes that may be asked a question which any node can answer.
+struct Others<'a> {
+    peers: &'a Peers,
+    nodes: Vec<Peer>,
+    call: GetDigest,
+}
+
+impl Panel for Others<'_> {
+    fn witnesses(&self) -> Vec<Peer> {
+        self.nodes.clone()
+    }
+
+    fn ask(&self, node: Peer, _: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>> {
+        Box::pin(
+            async move { Ok(Some(Vote::fresh(self.peers.call(&node, &self.call, None).await?))) },
+        )
     }
 }
 

@@ -35,7 +35,7 @@ pub use stencil::{Scratch, stencil};
 
 /// Part of every reuse key. Raise it when any kernel's cells or faces change, or when work that an
 /// earlier release has kept may be wrong.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 #[cfg(target_endian = "big")]
 compile_error!("cells are cast from little-endian bytes, so a little-endian CPU is needed");

@@ -60,16 +60,22 @@ impl Catalog {
         }
     }
 
+    /// Fails if this node's disk has stalled, while most nodes can serve.
+    pub fn ensure_not_stalled(&self) -> Result<()> {
+        let is_stalled = self.0.node.fitness.borrow().disk == Some(Trouble::DiskStalled);
+        let members = self.members();
+        if is_stalled && 2 * members.iter().filter(|member| member.alive).count() > members.len() {
+            return Err(error!(Unavailable, "the disk of node {} has stalled", self.me().addr));
+        }
+        Ok(())
+    }
+
     async fn lone_stall(&self) -> Error {
-        const STALLED: Option<Trouble> = Some(Trouble::DiskStalled);
         loop {
-            let was_stalled = self.0.node.fitness.borrow().disk == STALLED;
+            let before = self.ensure_not_stalled();
             sleep(timeouts::STALLED_CALL).await;
-            if was_stalled && self.0.node.fitness.borrow().disk == STALLED {
-                let members = self.members();
-                if 2 * members.iter().filter(|member| member.alive).count() > members.len() {
-                    return error!(Unavailable, "the disk of node {} has stalled", self.me().addr);
-                }
+            if let Err(stall) = before.or_else(|_| self.ensure_not_stalled()) {
+                return stall;
             }
         }
     }

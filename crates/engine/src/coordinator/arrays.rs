@@ -9,7 +9,7 @@ use halocline_core::{NodeId, Op, Peer, Placement, Program, Result, StageId, Stor
 use super::tally::Finished;
 use crate::{
     local::{insist, user_number},
-    wire::{Base, Kept, Policy, SourceShard, Spec},
+    wire::{Base, Kept, Loan, Policy, SourceShard, Spec},
 };
 
 /// What one node is to read, by array and shard.
@@ -141,6 +141,16 @@ impl Arrays {
             placement,
         };
         Ok(StageSetup { spec, manifests })
+    }
+
+    /// Where any node can borrow what one shard of a stage is made from.
+    pub fn loan(&self, spec: &Spec, shard: u32) -> Loan {
+        let lend = |&array: &Stored| {
+            let Located { manifests, placement, .. } = &self.0[&array].located;
+            let manifest = *manifests.get(&shard)?;
+            Some((array, SourceShard { manifest, lenders: placement.replicas(shard) }))
+        };
+        spec.reads.keys().filter_map(lend).collect()
     }
 
     /// A worker that was passed over in an earlier stage is told who has that stage's shard. It

@@ -146,6 +146,7 @@ impl JobDriver {
     async fn drive(&mut self, run: RunId, setup: StageSetup) -> StageOutcome {
         let plans = shards::plan(
             &setup.spec,
+            &self.arrays,
             self.catalog().copies(),
             self.participants.cut_off(),
             self.initial.uploaded.as_ref(),

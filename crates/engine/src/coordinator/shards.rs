@@ -5,18 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{NodeId, Op, Peer, ReplicaSet};
 use halocline_store::Manifest;
 
-use crate::wire::{ShardTask, Spec};
+use super::arrays::Arrays;
+use crate::wire::{Loan, ShardTask, Spec};
 
 /// How one shard of a stage's output is to be made.
 pub struct ShardPlan {
     pub index: u32,
     /// The nodes that should store it.
     pub replicas: ReplicaSet,
-    /// The nodes that are given the task at the start. Any other node gets the shard as a copy.
+    /// The nodes that are given the task at the start.
     pub makers: Vec<Peer>,
     /// The nodes that several others have failed to reach. They owe no vote if they are down or fail.
     pub cut_off: BTreeSet<NodeId>,
     pub task: ShardTask,
+    /// For any other node whose vote is needed.
+    pub loan: Loan,
 }
 
 /// Plans every shard. Each member of its replica set makes its own copy, because a member has the
@@ -25,6 +28,7 @@ pub struct ShardPlan {
 /// `uploaded` has the manifests of an upload, whose bricks are already on their replicas.
 pub fn plan(
     spec: &Spec,
+    arrays: &Arrays,
     copies: u32,
     cut_off: &BTreeSet<NodeId>,
     uploaded: Option<&BTreeMap<u32, Manifest>>,
@@ -42,6 +46,7 @@ pub fn plan(
             replicas,
             cut_off: cut_off.clone(),
             task,
+            loan: arrays.loan(spec, index),
         }
     };
     spec.layout.shards(&spec.stage.output).into_iter().map(plan).collect()

@@ -112,13 +112,13 @@ impl<'a> StageDriver<'a> {
         self.costs.times.begin(run);
         let copies = self.local.catalog.copies() as usize;
         let last_attempt = (self.job.fence, self.participants.tasks_given());
-        let suspects = spec.policy.suspects.clone();
+        let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {
             driver: self,
             run,
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
-            tally: Tally::new(copies, suspects, last_attempt, plans, Instant::now()),
+            tally: Tally::new(copies, members, suspects, last_attempt, plans, Instant::now()),
             polls: manifests.into_iter().map(poll).collect(),
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
@@ -148,7 +148,7 @@ impl Polling<'_> {
                 biased;
                 _ = ticks.tick() => {
                     self.publish_progress();
-                    self.tally.reinforce(&local.catalog.members(), Instant::now())?
+                    self.tally.reinforce(local.catalog.members(), Instant::now())?
                 }
                 Some(answers) = self.in_flight.next() => self.hear_group(answers)?,
                 Some(look) = self.driver.observers.next_look() => {

@@ -2,35 +2,47 @@
 //!
 //! The replicas of a brick each compute it, and the coordinator compares their hashes. That cannot
 //! catch a wrong total, carry, halo or imported cell, because one node computes it and all the
-//! replicas use it. So before a node gives out such a value, it asks a *witness* to compute the same
-//! [`Subject`]. If their hashes differ it asks a second witness, and the majority wins ([`vote`]).
+//! replicas use it. So before a node gives out such a value, it asks two *witnesses* to compute the
+//! same [`Subject`]. If the hashes differ it asks further nodes, until three agree ([`vote`]).
 //!
 //! Every such value is checked, except the totals that the stage's balance confirms. Its hash is
 //! taken as it is made and stays with it, so a value that changes after the vote is noticed too.
 
+mod canvass;
 mod reach;
 pub mod vote;
 
 use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use futures::{FutureExt, future::try_join};
+pub use canvass::{Canvass, Outcome, Panel};
+use futures::TryFutureExt;
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
+use reach::Checkers;
 pub use reach::{CONFIRMATIONS, forward_question, go_betweens};
-use reach::{Panel, Vote};
 use tokio::time::sleep;
-use vote::{Ballot, Decision};
 
 use crate::{
     local::Peers,
     timeouts,
-    wire::{GetOpinion, Policy, RunId, Subject},
+    wire::{Policy, RunId, Setup, Subject, Vote},
 };
+
+/// What a cross-check needs of the run whose values it checks.
+pub trait Author: Send + Sync {
+    /// All that a node needs to compute a subject, if it has no part in the run.
+    fn loan(&self, subject: &Subject) -> Setup;
+
+    /// The run's vote for a hash that it has just found.
+    fn vote(&self, hash: Digest) -> Vote<Digest>;
+}
 
 /// Why a node computes something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +68,7 @@ pub struct Claim {
 /// One node's cross-checks in one run.
 pub struct CrossCheck {
     run: RunId,
+    author: Arc<dyn Author>,
     policy: Policy,
     catalog: Catalog,
     peers: Peers,
@@ -67,13 +80,14 @@ pub struct CrossCheck {
 impl CrossCheck {
     pub fn new(
         run: RunId,
+        author: Arc<dyn Author>,
         policy: Policy,
         catalog: Catalog,
         peers: Peers,
         account: Account,
     ) -> Self {
         let is_barred = (policy.suspects.get(&catalog.me().id) == Some(&Sanction::SetAside)).into();
-        Self { run, policy, catalog, peers, account, is_barred }
+        Self { run, author, policy, catalog, peers, account, is_barred }
     }
 
     /// Whether this node is under suspicion.
@@ -107,10 +121,15 @@ impl CrossCheck {
             return own.await;
         }
         self.admit()?;
-        let mut panel = self.panel(&claim);
-        // This node's own failure is the better message, so a witness's must not cut it short.
-        let (value, first_vote) = try_join(own, panel.next_vote().map(Ok)).await?;
-        self.hold_vote(&claim, panel, hash(&value), first_vote?).await.map(|()| value)
+        let Self { catalog, peers, account, policy: Policy { suspects, .. }, .. } = self;
+        let (panel, max_wait) = (&Checkers { crosscheck: self, claim: &claim }, claim.max_wait);
+        let own = own.map_ok(|value| {
+            let vote = self.author.vote(hash(&value));
+            (value, vote)
+        });
+        let canvass = Canvass { catalog, peers, account, suspects, panel, max_wait };
+        let (value, outcome) = canvass.hold(own).await?;
+        self.conclude(&claim, hash(&value), outcome).await.map(|()| value)
     }
 
     /// Fails unless a value that this node is giving out still has the hash that it was made with.
@@ -127,46 +146,11 @@ impl CrossCheck {
         Err(error!(Unavailable, "{what}"))
     }
 
-    fn panel(&self, claim: &Claim) -> Panel<'_> {
-        let mut witnesses = claim.witnesses.clone();
-        witnesses.retain(|peer| peer != self.catalog.me());
-        witnesses.sort_by_key(|peer| self.policy.suspects.contains_key(&peer.id));
-        Panel {
-            catalog: &self.catalog,
-            peers: &self.peers,
-            account: &self.account,
-            question: GetOpinion { run: self.run, subject: claim.subject.clone() },
-            witnesses,
-            max_wait: claim.max_wait,
-        }
-    }
-
-    /// Succeeds if this node's hash wins. `vote` is the first witness's.
-    async fn hold_vote(
-        &self,
-        claim: &Claim,
-        mut panel: Panel<'_>,
-        own: Digest,
-        mut vote: Option<Vote>,
-    ) -> Result<()> {
-        let (me, mut ballot) = (self.catalog.me(), Ballot::default());
-        ballot.cast(me.id, own);
-        let decision = loop {
-            let Some(Vote { witness, hash }) = vote else {
-                break ballot.decide(&self.policy.suspects, false);
-            };
-            ballot.cast(witness, hash);
-            match ballot.decide(&self.policy.suspects, true) {
-                Decision::Pending => vote = panel.next_vote().await?,
-                decision => break decision,
-            }
-        };
-        let outvoted = match decision {
-            Decision::Agreed(hash) => ballot.dissenters(hash),
-            Decision::Tied => BTreeSet::new(),
-            Decision::Pending => return Err(error!(Unavailable, "no node can check {}", me.addr)),
-        };
-        let has_won = decision == Decision::Agreed(own);
+    /// Reports any dispute, and succeeds if this node's hash has won.
+    async fn conclude(&self, claim: &Claim, own: Digest, outcome: Outcome) -> Result<()> {
+        let (me, Outcome { ballot, agreed }) = (self.catalog.me(), outcome);
+        let outvoted = agreed.map(|hash| ballot.dissenters(hash)).unwrap_or_default();
+        let has_won = agreed == Some(own);
         if !has_won {
             self.is_barred.store(true, Relaxed);
         }

@@ -1,106 +1,101 @@
-//! Getting a witness's opinion, or learning that no witness can give one.
+//! Getting a witness's opinion, or learning that it cannot give one.
 //!
-//! A node's own failure to reach its witnesses proves nothing, since it may be the one that is cut
+//! A node's own failure to reach a witness proves nothing, since it may be the one that is cut
 //! off. It then asks through other nodes, its *go-betweens*. A witness that it cannot reach is given
 //! up only when the catalog's leader has missed it too, or two go-betweens cannot reach it either.
 
-use std::time::Duration;
+use std::pin::pin;
 
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, Digest, NodeId, Peer, Result, ensure};
-use halocline_platform::Account;
-use tokio::time::sleep;
+use halocline_core::{Counter, Digest, Peer, Result, error};
 
+use super::{Claim, CrossCheck, Panel};
 use crate::{
-    local::{Peers, errand},
+    local::Peers,
     timeouts,
-    wire::{ForwardQuestion, GetOpinion, Opinion, Ping},
+    wire::{ForwardQuestion, GetOpinion, Opinion, Ping, Vote},
 };
 
 /// With the node itself, this many that cannot reach a witness are more than the two that may fail.
 pub const CONFIRMATIONS: usize = 2;
 /// Enough go-betweens for those, even if two have failed.
 const GO_BETWEENS: usize = CONFIRMATIONS + 2;
+/// Two spare witnesses settle any dispute, and two more may have failed.
+const SPARES: usize = 4;
 
-/// What one witness found.
-pub struct Vote {
-    pub witness: NodeId,
-    pub hash: Digest,
+/// The nodes that can check one claim in a run.
+pub struct Checkers<'a> {
+    pub crosscheck: &'a CrossCheck,
+    pub claim: &'a Claim,
 }
 
-/// The witnesses that have yet to answer one question.
-pub struct Panel<'a> {
-    pub catalog: &'a Catalog,
-    pub peers: &'a Peers,
-    pub account: &'a Account,
-    pub question: GetOpinion,
-    /// In order of preference.
-    pub witnesses: Vec<Peer>,
-    /// How long one may take before another is asked too.
-    pub max_wait: Duration,
+impl Panel for Checkers<'_> {
+    fn witnesses(&self) -> Vec<Peer> {
+        self.claim.witnesses.clone()
+    }
+
+    /// The same replicas get the same spares, which then borrow each brick only once.
+    fn spares(&self) -> Vec<Peer> {
+        let (catalog, witnesses) = (&self.crosscheck.catalog, &self.claim.witnesses);
+        let (members, first) = (catalog.members(), witnesses.iter().map(|peer| peer.id).min());
+        let is_spare = |peer: &Peer| peer != catalog.me() && !witnesses.contains(peer);
+        let mut spares = Vec::from_iter(members.iter().filter(|it| is_spare(&it.peer)));
+        spares.sort_by_key(|it| (!it.alive, it.sanction.is_some(), Some(it.peer.id) < first));
+        spares.into_iter().take(SPARES).map(|member| member.peer.clone()).collect()
+    }
+
+    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>> {
+        let (CrossCheck { run, author, account, .. }, subject) =
+            (self.crosscheck, self.claim.subject.clone());
+        let loan = is_spare.then(|| author.loan(&subject));
+        Box::pin(async move {
+            let opinion = self.hear(&node, GetOpinion { run: *run, subject, loan }).await?;
+            let Some(Opinion { vote, counts }) = opinion else { return Ok(None) };
+            account.merge(&counts);
+            account.add(Counter::CrossChecks, vote.is_some().into());
+            Ok(vote)
+        })
+    }
 }
 
-impl Panel<'_> {
-    /// The next witness's vote. None if each of the rest is down, or has lost its copy of the source.
-    pub async fn next_vote(&mut self) -> Result<Option<Vote>> {
-        loop {
-            let opinion = tokio::select! {
-                biased;
-                () = self.until_all_are_missed() => None,
-                opinion = self.ask() => opinion?,
-            };
-            let Some(Opinion { witness, hash, counts }) = opinion else { return Ok(None) };
-            self.account.merge(&counts);
-            self.witnesses.retain(|peer| peer.id != witness);
-            if let Some(hash) = hash {
-                self.account.add(Counter::CrossChecks, 1);
-                return Ok(Some(Vote { witness, hash }));
-            }
-        }
-    }
-
-    /// The leader's word is not enough, since it also misses a node whose heartbeat is merely late.
-    async fn until_all_are_missed(&self) {
-        let is_any_heard = || self.witnesses.iter().any(|peer| self.catalog.hears(peer.id));
-        loop {
-            while is_any_heard() {
-                sleep(timeouts::WITNESS_POLL).await;
-            }
-            let silence = |peer| self.peers.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
-            join_all(self.witnesses.iter().map(silence)).await;
-            if !is_any_heard() {
-                return;
-            }
-        }
-    }
-
-    /// Some witness's opinion. None if the go-betweens confirm that none can be reached.
-    async fn ask(&self) -> Result<Option<Opinion>> {
-        let Self { peers, account, question, witnesses, max_wait, .. } = self;
-        let cause = match peers.any(witnesses.clone(), question, *max_wait, account).await {
-            Ok(opinion) => return Ok(Some(opinion)),
-            Err(cause) => cause,
+impl Checkers<'_> {
+    /// A witness's opinion. None if the go-betweens confirm that it cannot be reached.
+    async fn hear(&self, witness: &Peer, question: GetOpinion) -> Result<Option<Opinion>> {
+        let CrossCheck { peers, account, .. } = self.crosscheck;
+        let call = ForwardQuestion { question, witness: witness.clone() };
+        let mut direct = pin!(peers.call(witness, &call.question, Some(account)));
+        let silence = peers.silence(witness, timeouts::worker_silence(0));
+        let cause = tokio::select! {
+            biased;
+            opinion = &mut direct => match opinion {
+                Ok(opinion) => return Ok(Some(opinion)),
+                Err(cause) => cause,
+            },
+            Some(opinion) = silence.then(|()| self.hear_indirectly(&call)) => return Ok(opinion),
         };
-        let (question, witnesses) = (question.clone(), witnesses.clone());
-        let call = ForwardQuestion { question, witnesses, max_wait: *max_wait };
-        let go_betweens = go_betweens(self.catalog, &self.witnesses);
-        let answers = join_all(go_betweens.iter().map(|it| peers.call(it, &call, Some(account))));
+        // A witness's failure is not final, whatever its kind, since this node has not met it.
+        let failure =
+            || error!(Unavailable, "too few nodes could check {}: {cause}", self.claim.subject);
+        self.hear_indirectly(&call).await.ok_or_else(failure)
+    }
+
+    /// The same through go-betweens. None if they neither get an opinion nor confirm a loss.
+    async fn hear_indirectly(&self, call: &ForwardQuestion) -> Option<Option<Opinion>> {
+        let CrossCheck { catalog, peers, account, .. } = self.crosscheck;
+        let go_betweens = go_betweens(catalog, std::slice::from_ref(&call.witness));
+        let mut answers = FuturesUnordered::from_iter(
+            go_betweens.iter().map(|it| peers.call(it, call, Some(account))),
+        );
         let mut confirmations = 0;
-        for opinion in answers.await.into_iter().flatten() {
-            match opinion {
-                Some(opinion) => return Ok(Some(opinion)),
-                None => confirmations += 1,
+        while confirmations < CONFIRMATIONS {
+            match answers.next().await? {
+                Ok(Some(opinion)) => return Some(Some(opinion)),
+                Ok(None) => confirmations += 1,
+                Err(_) => {}
             }
         }
-        // A witness's failure is not final, whatever its kind, since this node has not met it.
-        ensure!(
-            confirmations >= CONFIRMATIONS,
-            Unavailable,
-            "no other node could check {}: {cause}",
-            call.question.subject
-        );
-        Ok(None)
+        Some(None)
     }
 }
 
@@ -113,14 +108,11 @@ pub fn go_betweens(catalog: &Catalog, silent: &[Peer]) -> Vec<Peer> {
     others.take(GO_BETWEENS).cloned().collect()
 }
 
-/// Acts as a go-between. None means that no witness even answers a ping from here.
+/// Acts as a go-between. None means that the witness does not even answer a ping from here.
 pub async fn forward_question(peers: &Peers, call: ForwardQuestion) -> Result<Option<Opinion>> {
-    let ForwardQuestion { question, witnesses, max_wait } = call;
-    let pings = join_all(witnesses.iter().map(|witness| peers.call(witness, &Ping {}, None)));
-    let answering = witnesses.iter().zip(pings.await).filter(|(_, reply)| reply.is_ok());
-    let answering: Vec<_> = answering.map(|(witness, _)| witness.clone()).collect();
-    if answering.is_empty() {
+    let ForwardQuestion { question, witness } = call;
+    if peers.call(&witness, &Ping {}, None).await.is_err() {
         return Ok(None);
     }
-    peers.any(answering, &question, max_wait, &errand(0)).await.map(Some)
+    peers.call(&witness, &question, None).await.map(Some)
 }

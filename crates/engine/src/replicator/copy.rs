@@ -23,6 +23,14 @@ use crate::{
 /// A copy asks for each batch in this many parts, so that it can be [throttled](halocline_platform::Throttle).
 const PARTS: u64 = 4;
 
+/// Runs of tiles in their stored form, by number.
+type Arriving<'a> = BoxStream<'a, Result<Vec<(u64, EncodedCells)>>>;
+
+/// The memory that one copy holds.
+fn copy_bytes() -> u64 {
+    Draft::memory_bytes() + 2 * BATCH_BYTES
+}
+
 /// The unbroken runs of wanted tiles in a batch, none longer than one of its `parts`.
 fn runs_of(batch: Range<u64>, is_wanted: &[bool], parts: u64) -> Vec<Range<u64>> {
     let longest = (batch.end - batch.start).div_ceil(parts) as usize;
@@ -71,6 +79,20 @@ impl Replicator {
         self.copy_brick(shard, entry, contents, None, from, account).await
     }
 
+    /// Copies a brick of a source into `home`, for a pass that may hold memory already.
+    pub(crate) async fn borrow_brick(
+        &self,
+        (shard, home): (ShardId, ShardId),
+        entry: Entry,
+        from: &[Peer],
+        account: &Account,
+    ) -> Result<()> {
+        let contents = self.fetch_contents(shard, entry, from, account).await?;
+        let _memory = self.local.memory.loans.reserve(copy_bytes()).await;
+        let arriving = self.fetch_tiles(shard, entry, &contents, None, from, account);
+        self.write_tiles(home, entry, contents, None, arriving, account).await
+    }
+
     /// The other replicas of a brick, from one that depends on the brick, to spread the sending.
     fn senders(&self, entry: Entry, replicas: &[Peer]) -> Vec<Peer> {
         let others = replicas.iter().filter(|&peer| peer != self.local.me()).cloned();
@@ -108,7 +130,21 @@ impl Replicator {
         from: &[Peer],
         account: &Account,
     ) -> Result<()> {
-        let from = &self.senders(entry, from);
+        let arriving =
+            self.fetch_tiles(shard, entry, &contents, inheritance.as_ref(), from, account);
+        self.write_copy(shard, entry, contents, inheritance, arriving, account).await
+    }
+
+    fn fetch_tiles<'a>(
+        &'a self,
+        shard: ShardId,
+        entry: Entry,
+        contents: &Contents,
+        inheritance: Option<&Inheritance>,
+        from: &[Peer],
+        account: &'a Account,
+    ) -> Arriving<'a> {
+        let from = self.senders(entry, from);
         let tiling = contents.tiling.clone();
         let mut is_wanted = vec![true; contents.tiles.len()];
         for tile in inheritance.iter().flat_map(|inheritance| &inheritance.tiles) {
@@ -117,20 +153,19 @@ impl Replicator {
         let parts = if account.priority().is_small() { 1 } else { PARTS };
         let runs = batches(&tiling, &tiling.region).flat_map(|it| runs_of(it, &is_wanted, parts));
         let runs: Vec<_> = runs.collect();
-        let fetch = |tiles: Range<u64>| {
+        let fetch = move |tiles: Range<u64>| {
             let (user, brick, cells) =
                 (account.share.user, Named::Entry(entry), tiling.region.clone());
-            let call = GetTiles { user, shard, brick, cells, tiles };
+            let (call, from) = (GetTiles { user, shard, brick, cells, tiles }, from.clone());
             async move {
                 let _turn =
                     self.local.peers.throttle.turn(self.local.workers(), account.priority()).await;
                 let encoded_tiles =
-                    self.local.peers.any(from.clone(), &call, timeouts::SLOW_READ, account).await?;
+                    self.local.peers.any(from, &call, timeouts::SLOW_READ, account).await?;
                 Ok(call.tiles.zip(encoded_tiles).collect())
             }
         };
-        let arriving = stream::iter(runs).map(fetch).buffered(2 * parts as usize);
-        self.write_copy(shard, entry, contents, inheritance, arriving.boxed(), account).await
+        stream::iter(runs).map(fetch).buffered(2 * parts as usize).boxed()
     }
 
     /// Writes a brick from tiles that arrive in their stored form, by number, and checks each.
@@ -140,12 +175,23 @@ impl Replicator {
         entry: Entry,
         contents: Contents,
         inheritance: Option<Inheritance>,
-        mut arriving: BoxStream<'_, Result<Vec<(u64, EncodedCells)>>>,
+        arriving: Arriving<'_>,
         account: &Account,
     ) -> Result<()> {
         // A copy waits on the network, so it takes its memory from the part that is allowed to.
-        let _memory =
-            self.local.memory.inputs.reserve(Draft::memory_bytes() + 2 * BATCH_BYTES).await;
+        let _memory = self.local.memory.inputs.reserve(copy_bytes()).await;
+        self.write_tiles(shard, entry, contents, inheritance, arriving, account).await
+    }
+
+    async fn write_tiles(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        contents: Contents,
+        inheritance: Option<Inheritance>,
+        mut arriving: Arriving<'_>,
+        account: &Account,
+    ) -> Result<()> {
         let (tiling, total_hashes) = (contents.tiling.clone(), contents.total_hashes.clone());
         let mut draft =
             Draft::new(&self.local.store, shard, contents.dtype, tiling, account).await?;

@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use halocline_core::{BrickId, Counters, DType, Digest, NodeId, Region, Result, Subtree, ensure};
+use halocline_core::{BrickId, Counters, DType, Digest, Region, Result, Subtree, ensure};
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
@@ -78,9 +78,8 @@ impl fmt::Display for Subject {
 /// A witness's answer.
 #[derive(Serialize, Deserialize)]
 pub struct Opinion {
-    pub witness: NodeId,
-    /// The hash of what it found. None if its copy of the source is damaged or missing.
-    pub hash: Option<Digest>,
+    /// None if it counts as lost: its copy of the source is damaged or missing, or its disk has stalled.
+    pub vote: Option<super::Vote<Digest>>,
     pub counts: Counters,
 }
 

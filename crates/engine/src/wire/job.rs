@@ -69,12 +69,15 @@ pub struct Setup {
 }
 
 /// A shard that a worker reads.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SourceShard {
     pub manifest: Digest,
     /// The nodes to copy it from. There are none if the worker is one of its holders.
     pub lenders: Vec<Peer>,
 }
+
+/// Where a node can borrow all that one shard is made from.
+pub type Loan = BTreeMap<Stored, SourceShard>;
 
 /// The coordinator's fence, then a count. A higher number starts a failed task again.
 pub type AttemptNumber = (u64, u64);
@@ -84,6 +87,8 @@ pub type AttemptNumber = (u64, u64);
 pub enum ShardTask {
     /// By making it from its own copy of the source.
     Compute,
+    /// By making it from others' copies of the source, because the shard is short of votes.
+    Borrow(Loan),
     /// By making it from nothing, which any node can do.
     Generate,
     /// By collecting these uploaded bricks from the shard's replicas.
@@ -104,6 +109,8 @@ pub struct Sealed {
     /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
     pub reused: Vec<BrickId>,
     pub redone: Vec<Region>,
+    /// See [`Vote::rests_on_kept_work`](super::Vote::rests_on_kept_work).
+    pub rests_on_kept_work: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

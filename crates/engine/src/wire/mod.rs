@@ -112,13 +112,18 @@ calls! {
     Bulk GetHalo { run: RunId, operator: usize, brick: BrickId, region: Region, times: HaloTimes, taker: NodeId } -> (HaloReply, Counters), HaloBytesSent;
 
     /// Has a witness compute what the caller is about to give out.
-    Bulk GetOpinion { run: RunId, subject: Subject } -> Opinion;
+    Bulk GetOpinion {
+        run: RunId,
+        subject: Subject,
+        /// For a spare witness, which may know nothing of the run.
+        loan: Option<Setup>,
+    } -> Opinion;
 
-    /// Has a node put a question to witnesses that the caller cannot reach. None if it cannot either.
-    Bulk ForwardQuestion { question: GetOpinion, witnesses: Vec<Peer>, max_wait: Duration } -> Option<Opinion>;
+    /// Has a node put a question to a witness that the caller cannot reach. None if it cannot either.
+    Bulk ForwardQuestion { question: GetOpinion, witness: Peer } -> Option<Opinion>;
 
-    /// Has a witness work out what the caller has outside any job, and give its own ID and the hash.
-    Control GetDigest { question: Query } -> (NodeId, Digest);
+    /// Has a witness work out what the caller has outside any job, and give the hash.
+    Control GetDigest { question: Query } -> Digest;
 
     /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
     Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<EncodedCells>, CopyBytesSent;

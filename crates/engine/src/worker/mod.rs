@@ -82,8 +82,9 @@ impl Worker {
     /// Starts the tasks that are new, and reports on all of them.
     pub(crate) async fn take_assignment(&self, assignment: Assignment) -> Result<Option<Report>> {
         self.local.incarnation()?;
+        self.local.catalog.ensure_not_stalled()?;
         let Assignment { run: id, setup, tasks, seen, hold, is_watched } = assignment;
-        let run = match (self.runs.get(id), setup) {
+        let run = match (self.runs.get(id).filter(|run| run.is_set_up()), setup) {
             (Some(run), None) => run,
             (_, Some(setup)) => self.runs.start(id, setup)?,
             (None, None) => return Ok(None),
@@ -127,10 +128,16 @@ impl Worker {
     }
 
     /// Acts as a witness: computes again what another node is about to give out.
-    pub(crate) async fn serve_opinion(&self, call: GetOpinion) -> Result<Opinion> {
-        let run = self.runs.wait_for(call.run).await?;
-        let hash = self.opinions.hash(run.clone(), call).await?;
+    pub(crate) async fn serve_opinion(&self, mut call: GetOpinion) -> Result<Opinion> {
+        if self.local.catalog.ensure_not_stalled().is_err() {
+            return Ok(Opinion { vote: None, counts: Counters::default() });
+        }
+        let run = match call.loan.take() {
+            Some(loan) => self.runs.join(call.run, loan)?,
+            None => self.runs.wait_for(call.run).await?,
+        };
+        let vote = run.outlive(self.opinions.vote(run.clone(), call)).await?;
         self.local.platform.host.reached("opinion.before_send");
-        Ok(Opinion { witness: self.local.me().id, hash, counts: run.take_exchange_counts() })
+        Ok(Opinion { vote, counts: run.take_exchange_counts() })
     }
 }

@@ -10,7 +10,7 @@ use super::{
     exchange::{Memo, Weigh},
     run::Run,
 };
-use crate::wire::GetOpinion;
+use crate::wire::{GetOpinion, Vote};
 
 /// About what the memo holds for one opinion, and how many it keeps.
 const OPINION_BYTES: u64 = 256;
@@ -18,9 +18,9 @@ const KEPT: u64 = 4096;
 
 /// The opinions that are being formed or were given lately. An author that is kept waiting asks
 /// again, and that must not start another pass.
-pub struct Opinions(Memo<Digest, Option<Digest>>);
+pub struct Opinions(Memo<Digest, Option<Vote<Digest>>>);
 
-impl Weigh for Option<Digest> {
+impl Weigh for Option<Vote<Digest>> {
     fn bytes(&self) -> u64 {
         OPINION_BYTES
     }
@@ -31,8 +31,8 @@ impl Opinions {
         Self(Memo::new(KEPT * OPINION_BYTES))
     }
 
-    /// See [`Opinion::hash`](crate::wire::Opinion::hash).
-    pub async fn hash(&self, run: Arc<Run>, question: GetOpinion) -> Result<Option<Digest>> {
+    /// See [`Opinion::vote`](crate::wire::Opinion::vote).
+    pub async fn vote(&self, run: Arc<Run>, question: GetOpinion) -> Result<Option<Vote<Digest>>> {
         let key = Digest::of_value(&question);
         let forming = async move {
             let ended = || error!(Unavailable, "job {} has ended here", question.run.stage.job);

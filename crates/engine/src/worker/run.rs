@@ -1,7 +1,16 @@
 //! One attempt at one stage of a job, on one node: it takes tasks, and reports what came of them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{BrickId, Counters, Result, ShardId, panics};
 use tokio::{
@@ -27,20 +36,23 @@ pub struct Run {
     own_bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
     /// Notified by each assignment, which renews the run's lease.
     assigned: Notify,
+    /// Whether a coordinator has sent its setup. A spare witness has only what authors have lent it.
+    is_set_up: AtomicBool,
 }
 
 impl Run {
-    pub fn new(services: &Services, id: RunId, setup: Setup) -> Result<Self> {
-        let mut spec: Spec = postcard::from_bytes(&setup.spec)?;
+    pub fn new(services: &Services, id: RunId, sent_spec: Bytes) -> Result<Self> {
+        let mut spec: Spec = postcard::from_bytes(&sent_spec)?;
         let placement = std::mem::take(&mut spec.placement);
-        let local = services.local.clone();
-        let context = Arc::new(Context::new(local, id, &spec, placement, setup.manifests));
+        let (local, replicator) = (services.local.clone(), services.replicator.clone());
+        let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement, replicator));
         Ok(Self {
             maker: Maker::new(services, context.clone(), spec)?,
             copier: Copier::new(context.clone(), services.replicator.clone()),
             context,
             own_bricks: OnceCell::new(),
             assigned: Notify::new(),
+            is_set_up: false.into(),
         })
     }
 
@@ -49,10 +61,33 @@ impl Run {
     }
 
     /// Takes over what a newer setup of the same run says about where shards are.
-    pub fn take_routes_of(&self, newer: &Self) {
-        assert_eq!(self.context.id, newer.context.id);
-        self.context.routes.replace_with(&newer.context.routes);
-        self.context.sources.extend_with(&newer.context.sources);
+    pub fn take_routes_of(&self, newer: &Setup) -> Result<()> {
+        self.context.routes.replace_with(postcard::from_bytes::<Spec>(&newer.spec)?.placement);
+        Ok(())
+    }
+
+    pub fn add_sources(&self, setup: Setup) {
+        self.context.sources.add(setup.manifests);
+    }
+
+    pub fn note_set_up(&self) {
+        self.is_set_up.store(true, SeqCst);
+    }
+
+    pub fn is_set_up(&self) -> bool {
+        self.is_set_up.load(SeqCst)
+    }
+
+    /// Waits for a witness's work. That renews the lease of a run which no coordinator knows of.
+    pub async fn outlive<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        while !self.is_set_up() {
+            self.assigned.notify_one();
+            if let Ok(done) = timeout(timeouts::RUN_LEASE / 2, &mut work).await {
+                return done;
+            }
+        }
+        work.await
     }
 
     /// Starts each task that is new, or that failed under a lower attempt number.
@@ -70,6 +105,10 @@ impl Run {
         let sealing = async {
             let sealed = match task {
                 ShardTask::Compute | ShardTask::Generate => self.make_shard(shard).await,
+                ShardTask::Borrow(loan) => {
+                    self.maker.take_loan(shard.index, loan);
+                    self.make_shard(shard).await
+                }
                 ShardTask::Gather(manifest) => self.copier.collect_upload(shard, &manifest).await,
                 ShardTask::Copy { sealed, from } => {
                     self.copier.copy_shard(shard, sealed, &from).await
@@ -100,7 +139,8 @@ impl Run {
         let at_once = self.context.local.workers().cores() + 3;
         self.maker.order(&mut bricks, at_once);
         let make = |brick| self.maker.make(shard, brick).boxed();
-        seal(&self.context, shard, bricks, at_once, make).await
+        let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
+        Ok(Sealed { rests_on_kept_work: self.maker.rests_on_kept_work(&sealed), ..sealed })
     }
 
     async fn list_bricks(
@@ -129,8 +169,9 @@ impl Run {
         self.context.resources.exchange_account().take()
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.context.progress.is_busy()
+    /// Whether it is still writing, or may have borrowed bricks.
+    pub fn may_leave_files(&self) -> bool {
+        self.context.progress.is_busy() || self.context.sources.has_lenders()
     }
 
     /// Returns once no coordinator has asked about this run for as long as its lease.

@@ -31,6 +31,7 @@ impl Runs {
 
     /// Finds a run for another worker, whose assignment may have arrived before this node's.
     pub async fn wait_for(&self, id: RunId) -> Result<Arc<Run>> {
+        self.services.local.catalog.ensure_not_stalled()?;
         let mut table = self.table.subscribe();
         let arrival = table.wait_for(|table| table.contains_key(&id));
         match timeout(timeouts::ASSIGNMENT_WAIT, arrival).await {
@@ -41,15 +42,29 @@ impl Runs {
         }
     }
 
-    /// Starts a run, and stops earlier attempts at its job. If it is running already, the setup
-    /// comes from a new coordinator, which may know of newer replicas.
+    /// Takes a coordinator's setup. If the run is under way, that may know of newer replicas.
     pub fn start(self: &Arc<Self>, id: RunId, setup: Setup) -> Result<Arc<Run>> {
-        let new = Arc::new(Run::new(&self.services, id, setup)?);
+        if let Some(run) = self.get(id) {
+            run.take_routes_of(&setup)?;
+        }
+        let run = self.join(id, setup)?;
+        run.note_set_up();
+        Ok(run)
+    }
+
+    /// Tells a run of more shards. A run that is new here is started, and stops earlier attempts at its job.
+    pub fn join(self: &Arc<Self>, id: RunId, setup: Setup) -> Result<Arc<Run>> {
+        if let Some(run) = self.get(id) {
+            run.add_sources(setup);
+            return Ok(run);
+        }
+        let new = Arc::new(Run::new(&self.services, id, setup.spec.clone())?);
         let mut run = new.clone();
-        self.table
-            .send_modify(|table| run = table.entry(id).or_insert_with(|| new.clone()).clone());
+        self.table.send_modify(|table| {
+            run = table.entry(id).or_insert_with(|| new.clone()).clone();
+            run.add_sources(setup);
+        });
         if !Arc::ptr_eq(&run, &new) {
-            run.take_routes_of(&new);
             return Ok(run);
         }
         self.stop(|other| other.stage.job == id.stage.job && other.attempt < id.attempt);
@@ -64,18 +79,17 @@ impl Runs {
     }
 
     pub fn release(&self, call: &Release) {
-        let was_busy = self.stop(|id| id.stage.job == call.job);
-        if was_busy || call.has_leftovers {
+        if self.stop(|id| id.stage.job == call.job) || call.has_leftovers {
             self.services.replicator.expect_leftovers();
         }
     }
 
-    /// Stops some runs, and says whether any was still working.
+    /// Stops some runs, and says whether any may leave files behind.
     fn stop(&self, which: impl Fn(&RunId) -> bool) -> bool {
         let mut stopped = Vec::new();
         self.table.send_modify(|table| stopped.extend(table.extract_if(.., |id, _| which(id))));
         stopped.iter().for_each(|(_, run)| run.stop());
         self.services.memo.retain(|(id, _)| !which(id));
-        stopped.iter().any(|(_, run)| run.is_busy())
+        stopped.iter().any(|(_, run)| run.may_leave_files())
     }
 }

@@ -13,6 +13,7 @@ mod moves;
 mod open;
 mod panics;
 mod patience;
+mod quorum;
 mod repairs;
 mod retries;
 mod rot;

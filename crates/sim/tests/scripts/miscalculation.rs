@@ -239,17 +239,22 @@ impl Handler for Reticent {
     }
 }
 
-#[test]
-fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
+/// A cluster, and a switch that holds back every report to a coordinator.
+pub fn reticent(setup: Setup) -> (Cluster, impl Fn(bool)) {
     let is_holding = Arc::new(AtomicBool::new(false));
     let flag = is_holding.clone();
     let wrap = move |engine| Arc::new(Reticent(engine, flag.clone())) as Arc<dyn Handler>;
-    let cluster = Cluster::with_handler(few_bricks(0), wrap);
+    (Cluster::with_handler(setup, wrap), move |is_on| is_holding.store(is_on, Relaxed))
+}
+
+#[test]
+fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
+    let (cluster, hold_reports) = reticent(few_bricks(0));
     play(&cluster, async |client, source| {
         let culprit = spoil_once(&cluster, "total", 0);
         client.always_reuse();
         // With no report the coordinator draws no balance, so nobody notices the wrong total.
-        is_holding.store(true, Relaxed);
+        hold_reports(true);
         let job = client.derive(&source, &cumsum(), "b").await.unwrap();
         cluster.until(|| culprit().is_some()).await;
         cluster.sleep(SECOND / 10).await;
@@ -257,7 +262,7 @@ fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
         assert_eq!((cancelled.state, cancelled.scrutiny.epoch), (JobState::Cancelled, 0));
         // The coordinator must see the cancellation before the reports, or it would still draw the balance.
         cluster.sleep(SECOND).await;
-        is_holding.store(false, Relaxed);
+        hold_reports(false);
         cluster.sleep(SECOND).await;
         let (_, job) = derive(client, &source, &last_days()).await;
         assert_eq!(job.stats.counts["disagreements"], 1);

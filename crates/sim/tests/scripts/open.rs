@@ -1,51 +1,9 @@
 //! Known issues. Each test shows one, and is expected to fail.
 
-use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_sim::{Cluster, Setup};
 use serde_json::json;
 
-use crate::{
-    SECOND, committed, cumsum, derive, miscalculation::spoil_once, play, rot::bricks,
-    stages::unfinished_share,
-};
-
-#[test]
-#[should_panic(expected = "wrong cells")]
-fn two_nodes_that_err_alike_commit_nothing_wrong() {
-    let mut setup = Setup::new(0);
-    setup.settings.brick_bytes = Some(1 << 20);
-    let cluster = Cluster::new(setup);
-    play(&cluster, async |client, source| {
-        let holds = |machine: &&Machine| !bricks(machine, source.cells).is_empty();
-        for replica in cluster.machines.iter().filter(holds).take(2) {
-            replica.on_computed(|what, bytes| bytes[0] ^= u8::from(what == "cells"));
-        }
-        derive(client, &source, &cumsum()).await;
-    });
-}
-
-/// Two such disks count as lost within seconds, which excuses their votes.
-#[test]
-#[should_panic(expected = "wrong cells")]
-fn a_wrong_replica_commits_nothing_beside_two_whose_writes_fail() {
-    let mut setup = Setup::new(0);
-    setup.settings.brick_bytes = Some(1 << 20);
-    let cluster = Cluster::new(setup);
-    play(&cluster, async |client, source| {
-        let holds = |machine: &&Machine| !bricks(machine, source.cells).is_empty();
-        let replicas: Vec<_> = cluster.machines.iter().filter(holds).collect();
-        replicas[0].on_computed(|what, bytes| bytes[0] ^= u8::from(what == "cells"));
-        let set = |write| {
-            let faults = || DiskFaults { write, ..DiskFaults::default() };
-            replicas[1..].iter().for_each(|machine| machine.drive().set_faults(faults()));
-        };
-        set(1.0);
-        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
-        cluster.sleep(10 * SECOND).await;
-        set(0.0);
-        committed(client, job).await;
-    });
-}
+use crate::{cumsum, derive, miscalculation::spoil_once, play, stages::unfinished_share};
 
 #[test]
 #[should_panic(expected = "nothing was reused")]

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use halocline_catalog::Member;
 use halocline_core::{Digest, NodeId};
 
-use super::{Halt, Tally, is_copy};
+use super::{Attempt, Halt, Shard, Tally, WorkerState, is_copy};
 use crate::{
-    crosscheck::vote::Decision,
-    wire::{Sealed, ShardTask},
+    crosscheck::vote::{Decision, QUORUM},
+    wire::{Sealed, ShardTask, Vote},
 };
 
 /// All that replicas must agree on about a shard.
@@ -24,6 +23,10 @@ pub struct Outline {
 impl Outline {
     pub fn of(sealed: &Sealed) -> Self {
         Self { manifest: sealed.manifest, balance: sealed.balance }
+    }
+
+    pub fn vote(sealed: &Sealed) -> Vote<Self> {
+        Vote { value: Self::of(sealed), rests_on_kept_work: sealed.rests_on_kept_work }
     }
 }
 
@@ -58,10 +61,9 @@ impl Tally {
     }
 
     /// Notes which nodes the catalog has missed.
-    pub(super) fn note_missed(&mut self, members: &[Member]) {
+    pub(super) fn note_missed(&mut self) {
         for (id, node) in &mut self.nodes {
-            let is_heard = |member: &Member| member.peer.id == *id && member.alive;
-            node.is_missed = !members.iter().any(is_heard);
+            node.is_missed = !self.members.iter().any(|it| it.peer.id == *id && it.alive);
         }
         self.open.clone().into_iter().for_each(|index| self.count_votes(index));
     }
@@ -74,7 +76,7 @@ impl Tally {
             ShardTask::Gather(manifest) => {
                 Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 })
             }
-            _ => shard.ballot.decide(&self.suspects, self.expects_vote(index)),
+            _ => self.decide(index),
         };
         self.shard(index).decision = decision;
         self.recount(index);
@@ -88,17 +90,47 @@ impl Tally {
         })
     }
 
-    /// Whether some node still owes the shard a vote. Only one that counts as lost is excused: a
-    /// full disk or a failed task is no loss. Nor is the coordinator's own failure to reach it,
-    /// since the coordinator may be the node that is cut off.
-    fn expects_vote(&self, index: u32) -> bool {
-        let shard = &self.shards[&index];
-        shard.attempts.iter().any(|(id, attempt)| {
-            let node = &self.nodes[id];
-            let is_in_trouble = node.is_down || attempt.failure.is_some();
-            let is_gone = is_in_trouble && (node.is_missed || shard.cut_off.contains(id));
-            let is_excused = is_gone || node.lost_sources.contains(&index);
-            !is_copy(&attempt.task) && !shard.ballot.has_voted(*id) && !is_excused
-        })
+    fn decide(&self, index: u32) -> Decision<Outline> {
+        let (Shard { ballot, decision, .. }, lost) = (&self.shards[&index], self.lost(index));
+        // The return of a node that counted as lost undoes no decision, unless it then dissents.
+        if matches!(*decision, Decision::Agreed(it) if ballot.dissenters(it).is_empty()) {
+            return *decision;
+        }
+        if let Some(outline) = ballot.winner(lost) {
+            return Decision::Agreed(outline);
+        }
+        let owing = || self.non_voters(index).filter(|(node, it)| !self.is_lost(index, node, it));
+        let wants_more = ballot.votes_wanted(lost) > 0;
+        if wants_more && (owing().any(|(_, it)| it.is_working()) || self.has_untried_node(index)) {
+            return Decision::Pending;
+        }
+        // A node may lack the source only because it is new to the shard, so that is the last excuse.
+        let (lacking, failing): (Vec<_>, Vec<_>) =
+            owing().partition(|(node, _)| node.lost_sources.contains(&index));
+        match ballot.close(lost + lacking.len(), self.members.len()) {
+            Decision::Tied if wants_more && !failing.is_empty() => Decision::Pending,
+            decision => decision,
+        }
+    }
+
+    /// The nodes that were asked to make a shard, and have not voted on it.
+    fn non_voters(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Attempt)> {
+        let Shard { attempts, ballot, .. } = &self.shards[&index];
+        let owing =
+            attempts.iter().filter(|(id, it)| !is_copy(&it.task) && !ballot.has_voted(**id));
+        owing.map(|(id, attempt)| (&self.nodes[id], attempt))
+    }
+
+    /// A disk that is full or takes no writes is no loss, and nor is a failed task. Nor is the
+    /// coordinator's own failure to reach a node, since it may be the one that is cut off.
+    fn is_lost(&self, index: u32, node: &WorkerState, attempt: &Attempt) -> bool {
+        let is_cut_off = self.shards[&index].cut_off.contains(&node.peer.id);
+        node.is_down && node.is_missed || is_cut_off && (node.is_down || attempt.failure.is_some())
+    }
+
+    /// How many votes a shard is excused. A cluster that keeps one copy computes nothing twice.
+    pub(super) fn lost(&self, index: u32) -> usize {
+        let lost = self.non_voters(index).filter(|(node, it)| self.is_lost(index, node, it));
+        if self.copies == 1 { QUORUM - 1 } else { lost.count() }
     }
 }

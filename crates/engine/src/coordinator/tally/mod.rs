@@ -10,10 +10,11 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use halocline_catalog::Receipt;
+use halocline_catalog::{Member, Receipt};
 use halocline_core::{BrickId, Counter, Error, Layout, NodeId, Peer, Region, ReplicaSet};
 use tokio::time::Instant;
 
@@ -21,7 +22,7 @@ use self::ballot::Outline;
 use super::shards::ShardPlan;
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{AttemptNumber, Report, Sealed, ShardTask, Suspects, TaskState},
+    wire::{AttemptNumber, Loan, Report, Sealed, ShardTask, Suspects, TaskState},
 };
 
 /// A shard with all its receipts.
@@ -72,6 +73,7 @@ struct Shard {
     /// See [`ShardPlan::cut_off`].
     cut_off: BTreeSet<NodeId>,
     first_task: ShardTask,
+    loan: Loan,
     attempts: BTreeMap<NodeId, Attempt>,
     /// What each node that computed it found, and the result of that vote.
     ballot: Ballot<Outline>,
@@ -103,6 +105,7 @@ struct WorkerState {
 
 pub struct Tally {
     copies: usize,
+    members: Arc<Vec<Member>>,
     suspects: Suspects,
     attempt_number: AttemptNumber,
     shards: BTreeMap<u32, Shard>,
@@ -117,6 +120,7 @@ impl Tally {
     /// Gives each shard's task to its makers. New attempts are numbered on from `attempt_number`.
     pub fn new(
         copies: usize,
+        members: Arc<Vec<Member>>,
         suspects: Suspects,
         attempt_number: AttemptNumber,
         plans: Vec<ShardPlan>,
@@ -124,6 +128,7 @@ impl Tally {
     ) -> Self {
         let mut tally = Self {
             copies,
+            members,
             suspects,
             attempt_number,
             shards: BTreeMap::new(),
@@ -132,11 +137,12 @@ impl Tally {
             started: now,
             last_progress: now,
         };
-        for ShardPlan { index, replicas, makers, cut_off, task } in plans {
+        for ShardPlan { index, replicas, makers, cut_off, task, loan } in plans {
             let shard = Shard {
                 replicas,
                 cut_off,
                 first_task: task.clone(),
+                loan,
                 attempts: BTreeMap::new(),
                 ballot: Ballot::default(),
                 decision: Decision::Pending,
@@ -181,7 +187,8 @@ impl Tally {
         self.attempt_number.1 += 1;
         let (attempt_number, node) = (self.attempt_number, self.node(peer));
         node.shards.insert(index);
-        node.copies_asked += u32::from(is_copy(&task));
+        node.copies_asked +=
+            u32::from(matches!(task, ShardTask::Copy { .. } | ShardTask::Borrow(_)));
         let attempts = &mut self.shard(index).attempts;
         let earlier =
             attempts.remove(&peer.id).filter(|earlier| is_copy(&earlier.task) == is_copy(&task));
@@ -240,7 +247,7 @@ impl Tally {
         node.lost_sources.clone_from(&report.lost_sources);
         let (elapsed, mut refusal) = (now - self.started, None);
         for index in node.shards.clone() {
-            let shard = self.shard(index);
+            let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
             let attempt =
                 shard.attempts.get_mut(&id).expect("the node has an attempt at its shard");
             let state = report
@@ -252,7 +259,7 @@ impl Tally {
                 TaskState::Sealed(sealed) => {
                     shard.quickest.get_or_insert(elapsed);
                     if !is_copy(&attempt.task) {
-                        shard.ballot.cast(id, Outline::of(sealed));
+                        shard.ballot.cast(id, Outline::vote(sealed), &self.suspects);
                     }
                 }
                 TaskState::Failed { error, .. } if !error.is_retryable() => {

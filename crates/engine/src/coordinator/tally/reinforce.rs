@@ -1,6 +1,6 @@
-//! Whom to ask when a shard is short of receipts, and when to give up.
+//! Whom to ask when a shard is short of votes or receipts, and when to give up.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem::discriminant, sync::Arc};
 
 use halocline_catalog::{Member, Racks};
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, error};
@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::{Attempt, Halt, Shard, Tally, Unfinished, WorkerState, is_copy};
 use crate::{
+    crosscheck::vote::Decision,
     timeouts,
     wire::{ShardTask, TaskState},
 };
@@ -15,15 +16,26 @@ use crate::{
 /// Nodes tried for one shard, besides its replicas.
 const SUBSTITUTES: usize = 8;
 
+impl Shard {
+    fn has_room(&self) -> bool {
+        self.attempts.len() < self.replicas.all().len() + SUBSTITUTES
+    }
+}
+
 impl Tally {
     /// Finds nodes for shards that are short of them. Gives the nodes whose tasks have changed.
-    pub fn reinforce(&mut self, members: &[Member], now: Instant) -> Result<BTreeSet<Peer>, Halt> {
-        self.note_missed(members);
+    pub fn reinforce(
+        &mut self,
+        members: Arc<Vec<Member>>,
+        now: Instant,
+    ) -> Result<BTreeSet<Peer>, Halt> {
+        self.members = members.clone();
+        self.note_missed();
         let is_first_try = |attempt: &Attempt| attempt.is_working() && attempt.failure.is_none();
         if self.open_attempts().any(is_first_try) {
             self.last_progress = now;
         }
-        let changed = self.staff(self.open.clone(), members, now);
+        let changed = self.staff(self.open.clone(), &members, now);
         // A retry may need as long as a first try, so those that are under way are left to end.
         let has_ended = !self.open_attempts().any(Attempt::is_working);
         if has_ended && self.stands_still(now) && !self.open.is_empty() {
@@ -63,11 +75,16 @@ impl Tally {
         changed
     }
 
-    fn next_task(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, ShardTask)> {
+    /// What one more node should do about a shard, if anything.
+    fn wanted_task(&self, index: u32, now: Instant) -> Option<ShardTask> {
         let shard = &self.shards[&index];
+        let votes = shard.ballot.voters().len();
+        let is_short_of_votes = shard.decision == Decision::Pending && votes > 0;
         let is_slow = |node: &WorkerState, attempt: &Attempt| {
-            // A copy takes as long as its shard is large, however quickly the shard was linked.
-            let (since, allowance) = if is_copy(&attempt.task) {
+            // A copy takes as long as its shard is large, however quickly the shard was linked. So
+            // may the others' work, if only one replica has been quick.
+            let may_take_long = attempt.task != shard.first_task || is_short_of_votes && votes == 1;
+            let (since, allowance) = if may_take_long && !node.is_missed {
                 (
                     node.progressed.map_or(attempt.since, |it| it.max(attempt.since)),
                     4 * timeouts::SLOW_TASK,
@@ -81,18 +98,32 @@ impl Tally {
             .live(index)
             .filter(|(node, attempt)| attempt.is_working() && !is_slow(node, attempt))
             .count();
-        let from: Vec<Peer> = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
-        let task = match self.holders(index).next() {
+        match self.holders(index).next() {
             Some((_, sealed)) if self.receipts(index).count() + hopeful < self.copies => {
-                ShardTask::Copy { sealed: sealed.clone(), from }
+                let from = self.holders(index).map(|(node, _)| node.peer.clone()).collect();
+                Some(ShardTask::Copy { sealed: sealed.clone(), from })
             }
-            // Only a replica can make the first copy of what has a source.
-            None if hopeful == 0 => shard.first_task.clone(),
-            _ => return None,
-        };
-        let is_for_anyone = is_copy(&task) || task == ShardTask::Generate;
-        let has_room =
-            is_for_anyone && shard.attempts.len() < shard.replicas.all().len() + SUBSTITUTES;
+            None if is_short_of_votes => {
+                let is_wanted = hopeful < shard.ballot.votes_wanted(self.lost(index));
+                is_wanted.then(|| ShardTask::Borrow(shard.loan.clone()))
+            }
+            // Only a replica makes the first copy of what has a source.
+            None if hopeful == 0 => Some(shard.first_task.clone()),
+            _ => None,
+        }
+    }
+
+    /// Whether some node that has had nothing to do with a shard may yet be given it.
+    pub(super) fn has_untried_node(&self, index: u32) -> bool {
+        let shard = &self.shards[&index];
+        let is_untried = |Member { peer, .. }: &Member| !shard.attempts.contains_key(&peer.id);
+        shard.has_room() && self.members.iter().any(|it| it.takes_data() && is_untried(it))
+    }
+
+    fn next_task(&self, index: u32, members: &[Member], now: Instant) -> Option<(Peer, ShardTask)> {
+        let (shard, task) = (&self.shards[&index], self.wanted_task(index, now)?);
+        let is_for_anyone = task != shard.first_task || task == ShardTask::Generate;
+        let has_room = is_for_anyone && shard.has_room();
         let outsiders = members.iter().filter(|member| {
             member.takes_data() && (has_room || shard.attempts.contains_key(&member.peer.id))
         });
@@ -112,7 +143,7 @@ impl Tally {
                     ..
                 }) => {
                     let is_repeat =
-                        is_copy(tried) == is_copy(&task) || error.kind == ErrorKind::Full;
+                        discriminant(tried) == discriminant(&task) || error.kind == ErrorKind::Full;
                     let is_due = now - *since >= timeouts::TASK_RETRY && !self.stands_still(now);
                     (!is_repeat || is_due).then_some(is_repeat)?
                 }

@@ -11,7 +11,7 @@ fn peer(id: u64) -> Peer {
 }
 
 /// The catalog's view, in which these nodes are missed.
-fn members(missed: &[u64]) -> Vec<Member> {
+fn members(missed: &[u64]) -> Arc<Vec<Member>> {
     let member = |id| Member {
         peer: peer(id),
         alive: !missed.contains(&id),
@@ -19,7 +19,7 @@ fn members(missed: &[u64]) -> Vec<Member> {
         rack: None,
         sanction: None,
     };
-    (0..5).map(member).collect()
+    Arc::new((0..5).map(member).collect())
 }
 
 fn tally(start: Instant) -> Tally {
@@ -31,8 +31,9 @@ fn tally(start: Instant) -> Tally {
         makers,
         cut_off: BTreeSet::new(),
         task: ShardTask::Compute,
+        loan: Loan::new(),
     };
-    Tally::new(3, Suspects::new(), (1, 0), vec![plan], start)
+    Tally::new(3, members(&[]), Suspects::new(), (1, 0), vec![plan], start)
 }
 
 impl Tally {
@@ -58,8 +59,12 @@ impl Tally {
 
     /// The nodes that are given a new task.
     fn staffed(&mut self, missed: &[u64], after: Duration) -> Vec<u64> {
-        let changed = self.reinforce(&members(missed), self.started + after).ok().unwrap();
+        let changed = self.reinforce(members(missed), self.started + after).ok().unwrap();
         changed.iter().map(|peer| peer.id.0).collect()
+    }
+
+    fn is_agreed(&self) -> bool {
+        matches!(self.shards[&0].decision, Decision::Agreed(_))
     }
 
     fn holders_at_end(&self) -> Option<Vec<u64>> {
@@ -79,52 +84,59 @@ fn a_stage_ends_with_the_third_receipt() {
 }
 
 #[test]
-fn an_outvoted_replica_is_replaced_by_a_substitute() {
-    let mut tally = tally(Instant::now());
-    tally.seal(0, "wrong");
-    tally.seal(1, "right");
-    assert!(tally.staffed(&[], Duration::ZERO).is_empty());
-    tally.seal(2, "right");
-    let [substitute @ 3..=4] = tally.staffed(&[], Duration::ZERO)[..] else { panic!() };
-    tally.seal(substitute, "right");
-    assert_eq!(tally.holders_at_end(), Some(vec![1, 2, substitute]));
-    assert_eq!(tally.outvoted(), [NodeId(0)].into());
+fn further_nodes_settle_a_dispute_and_replace_its_losers() {
+    for (second, losers) in [("right", 1), ("wrong", 2)] {
+        let mut tally = tally(Instant::now());
+        (0..).zip(["wrong", second, "right"]).for_each(|(id, cells)| tally.seal(id, cells));
+        for _ in 0..losers {
+            assert!(!tally.is_agreed());
+            let [further @ 3..=4] = tally.staffed(&[], Duration::ZERO)[..] else { panic!() };
+            tally.seal(further, "right");
+        }
+        assert!(tally.holders_at_end().unwrap().iter().all(|&id| id >= losers));
+        assert_eq!(tally.outvoted(), (0..losers).map(NodeId).collect());
+    }
 }
 
 #[test]
-fn one_replicas_word_is_copied_only_once_the_catalog_misses_the_other_two() {
+fn one_replicas_word_is_taken_only_once_the_catalog_misses_the_other_two() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "unconfirmed");
     assert!(tally.staffed(&[], 2 * SLOW_TASK).is_empty());
     tally.lose(NodeId(1));
     tally.lose(NodeId(2));
-    assert!(tally.staffed(&[1], 2 * SLOW_TASK).is_empty());
-    assert_eq!(tally.staffed(&[1, 2], 2 * SLOW_TASK), [3, 4]);
+    tally.staffed(&[1], 2 * SLOW_TASK);
+    assert!(!tally.is_agreed());
+    tally.staffed(&[1, 2], 2 * SLOW_TASK);
+    assert!(tally.is_agreed());
 }
 
 #[test]
-fn two_replicas_that_differ_are_a_tie_once_the_third_has_lost_its_source() {
+fn two_replicas_that_differ_are_a_tie_once_no_other_node_can_vote() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "one");
     tally.seal(1, "another");
-    assert_eq!(tally.holders_at_end(), None);
     tally.lose_source(2);
+    assert_eq!(tally.holders_at_end(), None);
+    tally.staffed(&[3, 4], Duration::ZERO);
     assert!(matches!(tally.finished(), Err(Halt::Tied(_))));
 }
 
 #[test]
-fn a_failed_task_excuses_no_vote_unless_its_source_is_lost() {
+fn a_failed_task_excuses_no_vote_even_if_the_catalog_misses_its_node() {
     for error in [error!(Full, "full"), error!(Unavailable, "a sync"), error!(Corrupt, "a halo")] {
         let mut tally = tally(Instant::now());
         tally.seal(0, "unconfirmed");
         for id in [1, 2] {
             tally.hear(id, TaskState::Failed { error: error.clone(), unfinished: Vec::new() });
         }
-        assert!(tally.staffed(&[], Duration::ZERO).is_empty(), "{error}");
-        tally.lose_source(1);
-        assert!(tally.staffed(&[], Duration::ZERO).is_empty(), "{error}");
-        tally.lose_source(2);
-        assert_eq!(tally.staffed(&[], Duration::ZERO).len(), 2);
+        let asked = tally.staffed(&[1, 2], Duration::ZERO);
+        assert_eq!(asked.len(), 2, "{error}");
+        for id in asked {
+            assert!(!tally.is_agreed(), "{error}");
+            tally.seal(id, "unconfirmed");
+        }
+        assert!(tally.holders_at_end().is_some());
     }
 }
 
@@ -136,10 +148,12 @@ fn a_replica_that_answers_and_fails_is_excused_if_others_cannot_reach_it() {
         let error = error!(Unavailable, "no other node answers");
         tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
     }
-    assert!(tally.staffed(&[1], Duration::ZERO).is_empty());
-    assert!(tally.has_failed_to_vote(NodeId(2)));
-    tally.shard(0).cut_off = [NodeId(2)].into();
-    assert_eq!(tally.staffed(&[1], Duration::ZERO).len(), 2);
+    for id in [1, 2].map(NodeId) {
+        assert!(!tally.is_agreed() && tally.has_failed_to_vote(id));
+        tally.shard(0).cut_off.insert(id);
+        tally.staffed(&[], Duration::ZERO);
+    }
+    assert!(tally.is_agreed());
 }
 
 #[test]
@@ -148,9 +162,11 @@ fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
     tally.seal(0, "unconfirmed");
     tally.attempt_number.0 = 9;
     [1, 2].into_iter().for_each(|id| tally.lose(NodeId(id)));
-    assert!(tally.staffed(&[], 2 * SLOW_TASK).is_empty());
+    tally.staffed(&[], 2 * SLOW_TASK);
+    assert!(!tally.is_agreed());
     tally.shard(0).cut_off = [NodeId(1), NodeId(2)].into();
-    assert_eq!(tally.staffed(&[], 2 * SLOW_TASK), [3, 4]);
+    tally.staffed(&[], 2 * SLOW_TASK);
+    assert!(tally.is_agreed());
 }
 
 #[test]
@@ -162,7 +178,7 @@ fn a_stage_outlasts_a_long_retry_and_fails_with_it() {
     let [retried] = tally.staffed(&[], TASK_RETRY)[..] else { panic!() };
     assert!(tally.staffed(&[], 100 * STAGE_STUCK).is_empty());
     tally.hear(retried, failed());
-    let end = tally.reinforce(&members(&[]), tally.started + 101 * STAGE_STUCK);
+    let end = tally.reinforce(members(&[]), tally.started + 101 * STAGE_STUCK);
     assert!(matches!(end, Err(Halt::Stuck { .. })));
 }
 

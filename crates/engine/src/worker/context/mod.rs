@@ -5,13 +5,17 @@ mod resources;
 mod routes;
 mod sources;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use bytes::Bytes;
-use halocline_core::{Counter, Placement, Result, Stored, ensure};
+use halocline_core::{Counter, Digest, Placement, Result, ensure};
 use halocline_platform::Stopwatch;
 use tokio_util::sync::CancellationToken;
 
+use self::sources::Borrower;
 pub use self::{
     progress::{Made, Origin, RunProgress},
     resources::Resources,
@@ -20,8 +24,10 @@ pub use self::{
 };
 use super::plan::StagePlan;
 use crate::{
+    crosscheck::Author,
     local::LocalNode,
-    wire::{RunId, SourceShard, Spec},
+    replicator::Replicator,
+    wire::{RunId, Setup, Spec, Subject, Vote},
 };
 
 pub struct Context {
@@ -34,29 +40,47 @@ pub struct Context {
     pub progress: RunProgress,
     /// Cancelled when the run is stopped.
     pub stop: CancellationToken,
+    /// Its [`Spec`], as it was sent.
+    sent_spec: Bytes,
+    /// Whether it has taken up a stored checkpoint, or a stored total that no witness has checked.
+    has_resumed: AtomicBool,
 }
 
 impl Context {
     pub fn new(
         local: LocalNode,
         id: RunId,
-        spec: &Spec,
+        (spec, sent_spec): (&Spec, Bytes),
         placement: Placement,
-        manifests: BTreeMap<(Stored, u32), SourceShard>,
+        replicator: Replicator,
     ) -> Self {
         let plan =
             StagePlan::new(spec.stage.clone(), spec.layout.clone(), spec.lineage, spec.epoch);
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
+        let resources = Resources::new(local.clone(), id, spec, nodes, &stopwatch);
+        let account = resources.output_account().clone();
+        let borrower = Borrower { replicator, job: id.stage.job, account };
         Self {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
-            sources: Sources::new(&local, &plan, nodes, &spec.reads, manifests),
-            resources: Resources::new(local.clone(), id, spec, nodes, &stopwatch),
+            sources: Sources::new(&local, &plan, nodes, &spec.reads, borrower),
+            has_resumed: false.into(),
+            sent_spec,
+            resources,
             progress: RunProgress::new(stopwatch),
             stop: CancellationToken::new(),
             plan: Arc::new(plan),
             local,
             id,
         }
+    }
+
+    /// Notes that the run's votes [rest on kept work](Vote::rests_on_kept_work) from now on.
+    pub fn note_resumed(&self) {
+        self.has_resumed.store(true, SeqCst);
+    }
+
+    pub fn has_resumed(&self) -> bool {
+        self.has_resumed.load(SeqCst)
     }
 
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.
@@ -83,5 +107,20 @@ impl Context {
     pub fn computed(&self, what: &'static str, mut bytes: Vec<u8>) -> Bytes {
         self.local.platform.host.computed(what, &mut bytes);
         bytes.into()
+    }
+}
+
+impl Author for Context {
+    fn loan(&self, subject: &Subject) -> Setup {
+        let shard = subject.brick().map(|brick| self.plan.layout().shard_of(brick));
+        let manifests = shard.into_iter().flat_map(|index| {
+            let loan = self.sources.loan(index, self.routes.replica_set(index).all());
+            loan.into_iter().map(move |(array, source)| ((array, index), source))
+        });
+        Setup { spec: self.sent_spec.clone(), manifests: manifests.collect() }
+    }
+
+    fn vote(&self, value: Digest) -> Vote<Digest> {
+        Vote { value, rests_on_kept_work: self.has_resumed() }
     }
 }

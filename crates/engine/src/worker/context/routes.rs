@@ -19,8 +19,8 @@ impl Routes {
         Self { local, layout, placement: Mutex::new(placement) }
     }
 
-    pub fn replace_with(&self, newer: &Self) {
-        *self.placement.lock() = std::mem::take(&mut newer.placement.lock());
+    pub fn replace_with(&self, newer: Placement) {
+        *self.placement.lock() = newer;
     }
 
     pub fn replica_set(&self, shard: u32) -> ReplicaSet {

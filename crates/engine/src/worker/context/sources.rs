@@ -1,16 +1,24 @@
 //! The bricks on this node's disk that a stage reads on its own grid.
+//!
+//! A node that is asked to vote on a shard whose source it lacks *borrows* the bricks that it turns
+//! out to need. They are in a folder of the job's own, and so go when the job ends.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{
-    BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
+    BrickId, Digest, JobId, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
 };
 use halocline_platform::Account;
 use halocline_store::{Brick, Entry, Manifest, Store};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{self, OnceCell};
 
-use crate::{local::LocalNode, replicator::Replicator, wire::SourceShard, worker::plan::StagePlan};
+use crate::{
+    local::LocalNode,
+    replicator::Replicator,
+    wire::{Loan, SourceShard},
+    worker::plan::StagePlan,
+};
 
 /// A brick on this node's disk.
 #[derive(Clone, Copy)]
@@ -19,62 +27,52 @@ pub struct StoredBrick {
     pub entry: Entry,
 }
 
-/// A shard's manifest, which is read from this node's disk when first needed.
+/// The stage whose folders hold a job's borrowed bricks. No job has so many, so it is never kept.
+const BORROWED: u32 = u32::MAX;
+
+/// What one run needs to borrow bricks.
+pub struct Borrower {
+    pub replicator: Replicator,
+    pub job: JobId,
+    pub account: Account,
+}
+
+/// A shard's manifest, which is read or fetched when first needed.
 pub struct LazyManifest {
     shard: ShardId,
     hash: Digest,
     /// See [`SourceShard::lenders`].
-    lenders: Vec<Peer>,
+    lenders: Mutex<Vec<Peer>>,
     manifest: OnceCell<Manifest>,
+    /// Held while a brick is borrowed, so that two passes do not both copy it.
+    borrowing: sync::Mutex<()>,
 }
 
 impl LazyManifest {
     /// The manifest of a shard that this node holds.
     pub fn new(shard: ShardId, hash: Digest) -> Self {
-        Self { shard, hash, lenders: Vec::new(), manifest: OnceCell::new() }
+        let (lenders, manifest, borrowing) = Default::default();
+        Self { shard, hash, lenders, manifest, borrowing }
     }
 
-    async fn get(&self, store: &Store) -> Result<&Manifest> {
-        let Self { shard, hash, .. } = *self;
-        if !self.lenders.is_empty() {
-            let lacking = || error!(Unavailable, "this node lacks an earlier stage's cells");
-            return self.manifest.get().ok_or_else(lacking);
+    /// Lets this node borrow from these nodes whatever it lacks of the shard.
+    pub fn borrow_from(&self, lenders: Vec<Peer>) {
+        if !lenders.is_empty() {
+            *self.lenders.lock() = lenders;
         }
-        let read = || store.blocking(move |store| store.manifest(shard, hash));
-        self.manifest.get_or_try_init(read).await
     }
 
-    pub async fn find(&self, store: &Store, brick: BrickId) -> Result<StoredBrick> {
-        Ok(StoredBrick { shard: self.shard, entry: self.get(store).await?.entry(brick)? })
-    }
-
-    /// Whether this node should hold the shard, and knows some of it to be damaged or missing.
-    pub async fn is_lost(&self, store: &Store) -> bool {
-        let is_whole = |it: &Manifest| it.0.values().all(|&entry| store.has(self.shard, entry));
-        self.lenders.is_empty() && !self.get(store).await.is_ok_and(is_whole)
-    }
-
-    /// Copies the shard here, once, unless this node is one of its holders.
-    async fn borrow(&self, replicator: &Replicator, account: &Account) -> Result<()> {
-        let Self { shard, hash, lenders, .. } = self;
-        if lenders.is_empty() {
-            return Ok(());
-        }
-        let copy = || async {
-            let manifest = replicator.fetch_manifest(*shard, *hash, lenders, account).await?;
-            for &entry in manifest.0.values() {
-                replicator.fetch_brick(*shard, entry, lenders, account).await?;
-            }
-            Ok(manifest)
-        };
-        self.manifest.get_or_try_init(copy).await.map(drop)
+    fn lenders(&self) -> Option<Vec<Peer>> {
+        Some(self.lenders.lock().clone()).filter(|lenders| !lenders.is_empty())
     }
 }
 
 pub struct Sources {
     store: Store,
     layout: Arc<Layout>,
-    arrays: Vec<Stored>,
+    /// The stage that made each array.
+    arrays: BTreeMap<Stored, StageId>,
+    borrower: Borrower,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
@@ -88,54 +86,119 @@ impl Sources {
         plan: &StagePlan,
         nodes: usize,
         stages: &BTreeMap<Stored, StageId>,
-        shards: BTreeMap<(Stored, u32), SourceShard>,
+        borrower: Borrower,
     ) -> Self {
-        let manifests = shards.into_iter().filter_map(|((array, index), source)| {
-            let held = LazyManifest::new(stages.get(&array)?.shard(index), source.manifest);
-            Some(((array, index), Arc::new(LazyManifest { lenders: source.lenders, ..held })))
-        });
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
         Self {
             store: local.store.clone(),
             layout: plan.layout().clone(),
-            arrays: stages.keys().copied().collect(),
-            manifests: Mutex::new(manifests.collect()),
+            arrays: stages.clone(),
+            borrower,
+            manifests: Mutex::default(),
             bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.max(1) as u64,
         }
     }
 
-    pub fn extend_with(&self, newer: &Self) {
-        self.manifests.lock().append(&mut newer.manifests.lock());
+    /// Notes more shards that this node holds or may borrow.
+    pub fn add(&self, shards: impl IntoIterator<Item = ((Stored, u32), SourceShard)>) {
+        let mut manifests = self.manifests.lock();
+        for ((array, index), SourceShard { manifest: hash, lenders }) in shards {
+            let Some(stage) = self.arrays.get(&array) else { continue };
+            let known = manifests.remove(&(array, index)).filter(|known| known.hash == hash);
+            let manifest =
+                known.unwrap_or_else(|| LazyManifest::new(stage.shard(index), hash).into());
+            manifest.borrow_from(lenders);
+            manifests.insert((array, index), manifest);
+        }
     }
 
+    pub fn has_lenders(&self) -> bool {
+        self.manifests.lock().values().any(|manifest| manifest.lenders().is_some())
+    }
+
+    /// Where another node can borrow the sources of a shard that has these replicas.
+    pub fn loan(&self, index: u32, replicas: &[Peer]) -> Loan {
+        let lend = |(array, it): (Stored, Arc<LazyManifest>)| {
+            let lenders = it.lenders().unwrap_or_else(|| replicas.to_vec());
+            (array, SourceShard { manifest: it.hash, lenders })
+        };
+        self.at(index).into_iter().map(lend).collect()
+    }
+
+    /// Finds a brick of a source. It must be [fetched](Self::fetch) before it is opened.
     pub async fn find(&self, array: Stored, brick: BrickId) -> Result<StoredBrick> {
+        self.find_in(&*self.manifest(array, brick)?, brick).await
+    }
+
+    /// Finds a brick of a source, and borrows it if need be.
+    pub async fn fetch(&self, array: Stored, brick: BrickId) -> Result<StoredBrick> {
+        self.fetch_in(&*self.manifest(array, brick)?, brick).await
+    }
+
+    /// The same for a brick of any shard.
+    pub async fn fetch_in(&self, source: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
+        let found @ StoredBrick { shard: home, entry } = self.find_in(source, brick).await?;
+        let is_lacking = || home != source.shard && !self.store.has(home, entry);
+        if let Some(lenders) = source.lenders().filter(|_| is_lacking()) {
+            let Borrower { replicator, account, .. } = &self.borrower;
+            let _turn = source.borrowing.lock().await;
+            if is_lacking() {
+                Box::pin(replicator.borrow_brick((source.shard, home), entry, &lenders, account))
+                    .await?;
+            }
+        }
+        Ok(found)
+    }
+
+    fn manifest(&self, array: Stored, brick: BrickId) -> Result<Arc<LazyManifest>> {
         let manifest = self.manifests.lock().get(&(array, self.layout.shard_of(brick))).cloned();
-        let lacking = || error!(Unavailable, "this node does not keep brick {brick}");
-        manifest.ok_or_else(lacking)?.find(&self.store, brick).await
+        manifest.ok_or_else(|| error!(Unavailable, "this node does not keep brick {brick}"))
+    }
+
+    async fn find_in(&self, source: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
+        let (shard, entry) = (source.shard, self.read(source).await?.entry(brick)?);
+        if source.lenders().is_none() || self.store.has(shard, entry) {
+            return Ok(StoredBrick { shard, entry });
+        }
+        let borrowed = StageId { job: self.borrower.job, index: BORROWED };
+        Ok(StoredBrick { shard: borrowed.shard(shard.index), entry })
+    }
+
+    async fn read<'a>(&self, source: &'a LazyManifest) -> Result<&'a Manifest> {
+        let LazyManifest { shard, hash, .. } = *source;
+        let Borrower { replicator, account, .. } = &self.borrower;
+        let read = || async {
+            match source.lenders() {
+                Some(from) => {
+                    Box::pin(replicator.fetch_manifest(shard, hash, &from, account)).await
+                }
+                None => self.store.blocking(move |store| store.manifest(shard, hash)).await,
+            }
+        };
+        source.manifest.get_or_try_init(read).await
     }
 
     /// Every array's shard with this number.
-    fn at(&self, index: u32) -> Vec<Arc<LazyManifest>> {
+    fn at(&self, index: u32) -> Vec<(Stored, Arc<LazyManifest>)> {
         let manifests = self.manifests.lock();
-        self.arrays.iter().filter_map(|&array| manifests.get(&(array, index)).cloned()).collect()
+        let of_array = |&array| Some((array, manifests.get(&(array, index))?.clone()));
+        self.arrays.keys().filter_map(of_array).collect()
+    }
+
+    /// Whether this node should hold a shard, and knows some of it to be damaged or missing.
+    pub async fn is_lost(&self, source: &LazyManifest) -> bool {
+        let is_whole = |it: &Manifest| it.0.values().all(|&it| self.store.has(source.shard, it));
+        source.lenders().is_none() && !self.read(source).await.is_ok_and(is_whole)
     }
 
     /// Whether this node's own copy of some source's shard is damaged or missing.
     pub async fn has_lost(&self, index: u32) -> bool {
-        for manifest in self.at(index) {
-            if manifest.is_lost(&self.store).await {
+        for (_, manifest) in self.at(index) {
+            if self.is_lost(&manifest).await {
                 return true;
             }
         }
         false
-    }
-
-    /// Copies the earlier stages' shards with this number that other nodes made in this one's place.
-    pub async fn borrow(&self, index: u32, from: &Replicator, account: &Account) -> Result<()> {
-        for manifest in self.at(index) {
-            manifest.borrow(from, account).await?;
-        }
-        Ok(())
     }
 
     /// Opens a brick. It blocks.

@@ -14,7 +14,7 @@ use super::{
     tables::DiskTiles,
 };
 use crate::{
-    wire::{HaloTimes, Partial},
+    wire::HaloTimes,
     worker::{
         inputs::{BrickFingerprints, Carry, Halo, HaloCells, Opened, Part, Supplied},
         reuse::StoredTotals,
@@ -49,7 +49,7 @@ impl Launched {
             for checkpoint in scan.checkpoints.drain(..) {
                 let prefixes = self.fingerprints.prefixes(scan.operator);
                 let key = checkpoints::key(prefixes.expect("the scan is along time"), &checkpoint);
-                self.totals.store(key, &Partial::of(checkpoint.lanes), None);
+                self.totals.store_checkpoint(key, checkpoint.lanes);
             }
         }
         scans
@@ -143,6 +143,9 @@ impl Launch<'_> {
         let first_needed = tiling.touching(&demand.cells).0[time_axis].start - slabs.start;
         start.resume =
             checkpoints::latest(&self.exchange.totals, &prefixes[..first_needed as usize]).await;
+        if start.resume.tiles > 0 {
+            self.exchange.context.note_resumed();
+        }
         if is_output {
             let end = cells.0[time_axis].end;
             let is_domain_end = plan.operator(operator).domain.0[time_axis].end == end;

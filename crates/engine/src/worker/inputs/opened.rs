@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::Result;
+use halocline_core::{Action, Result};
 use halocline_platform::Account;
 use halocline_store::Brick;
 
@@ -14,6 +14,18 @@ pub struct Opened {
     /// By the operator that reads them.
     pub bricks: BTreeMap<usize, Brick>,
     pub fingerprints: BrickFingerprints,
+}
+
+impl BrickInputs {
+    /// Borrows those of the stored bricks that this node lacks, if it may.
+    pub async fn fetched(mut self, sources: &Sources) -> Result<Self> {
+        for (&operator, part) in &mut self.parts {
+            if let Action::Read(array) = self.plan.operator(operator).action {
+                part.supplied = Supplied::Stored(sources.fetch(array, self.brick).await?);
+            }
+        }
+        Ok(self)
+    }
 }
 
 impl Opened {
@@ -32,7 +44,7 @@ impl Opened {
 
     /// Opens the inputs of a pass that other bricks wait for.
     pub async fn for_summary(inputs: BrickInputs, context: &Arc<Context>) -> Result<Self> {
-        let shared = context.clone();
+        let (inputs, shared) = (inputs.fetched(&context.sources).await?, context.clone());
         let open = move || Self::new(inputs, &shared.sources, shared.resources.exchange_account());
         context.local.store.blocking(move |_| open()).await
     }

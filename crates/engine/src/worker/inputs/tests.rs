@@ -79,32 +79,32 @@ fn a_generated_brick_has_its_fixed_keys_in_the_first_epoch_only() {
         |epoch| StagePlan::new(stage.clone(), layout.clone(), lineage.number() as u64, epoch);
     assert_eq!(plan(0).lineage_key(BrickId(0)), 0xecd9_d9f1_ef82_fbfc);
     assert_ne!(plan(1).generated_key(BrickId(0)), plan(0).generated_key(BrickId(0)));
-    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "d5564289ddbde46cb397fe782748ad2c");
+    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "615b7560121e099598cbe21da3b2b420");
 }
 
 #[test]
 fn scans_and_stencils_have_their_fixed_keys() {
     assert_eq!(source(0).hash().to_string(), "5f671647393248c5911b65c19d7ce142");
     let along_time = [
-        "eca2ae7a6837827f8897d7fce3a69ce5",
-        "89122105836521b900bbb6c3d1a7f4aa",
-        "d46851645b098818a253334576fbbe17",
+        "005ca3024bf9c6c74afad748d9f08329",
+        "74d03f6712e56d757ccc45cc8e604b5f",
+        "9186666420d5bfaf72ca45d67de17814",
     ];
     assert_eq!(spelled(&cumsum(&source(0), 0, Carry::default())), along_time);
 
     let along_x = [
-        "b114284d50371bd30fc1c5ee39e107e2",
-        "2469efc7d1668a4cb6b933c0875b2cf4",
-        "90515676441ed7736a8cd87e41eca05d",
+        "72c62a320c7881284e113131d3d17c1f",
+        "3b26a8bf33f0dd0735ab4e038b099d90",
+        "b87545c81a2cd84476d3e659320b791a",
     ];
     let scan = cumsum(&source(0), 2, Carry { dependants: 1, ..Carry::default() });
     assert_eq!(spelled(&scan), along_x);
-    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "7bd330ecf94709cbbbb9a5041c9bc702");
+    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "df51445f776b25c3d96c8eaa61e59cb1");
 
     let smoothed = [
-        "ae3ee8d123aba4af480a0913aa656989",
-        "ec6d71859749e7a70de777650be7faa6",
-        "905aff21b11b68447667a7281fa62bac",
+        "1d2ddc00dfd8655f350c621bb10193e9",
+        "7b8382f6077d0c367683a2c3ad8feea7",
+        "fa3adcf21aa184518ac88573e6364d59",
     ];
     assert_eq!(spelled(&smooth(&source(0), &source(1))), smoothed);
 }

@@ -44,7 +44,7 @@ impl BrickPlan {
         if let Some(placed) = reuse.link(shard, key).await {
             return Ok(Self::Link(placed));
         }
-        let shared = context.clone();
+        let (inputs, shared) = (inputs.fetched(&context.sources).await?, context.clone());
         let opening = context.local.store.blocking(move |store| {
             let account = shared.resources.output_account();
             let opened = Opened::new(inputs, &shared.sources, account)?;

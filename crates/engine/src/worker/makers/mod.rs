@@ -25,11 +25,11 @@ use super::{
 };
 use crate::{
     Outside,
-    crosscheck::CrossCheck,
+    crosscheck::{Author, CrossCheck},
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
-    wire::{Spec, Subject},
+    wire::{Loan, Sealed, Spec, Subject, Vote},
 };
 
 /// The parts of the node that makers are built from. All runs share them.
@@ -45,7 +45,6 @@ pub struct Services {
 /// Makes the bricks of one run.
 pub struct Maker {
     context: Arc<Context>,
-    replicator: Replicator,
     kind: Kind,
 }
 
@@ -62,7 +61,8 @@ impl Maker {
     pub fn new(services: &Services, context: Arc<Context>, spec: Spec) -> Result<Self> {
         let (local, account) = (&services.local, context.resources.exchange_account().clone());
         let (catalog, peers) = (local.catalog.clone(), local.peers.clone());
-        let crosscheck = CrossCheck::new(context.id, spec.policy, catalog, peers, account);
+        let crosscheck =
+            CrossCheck::new(context.id, context.clone(), spec.policy, catalog, peers, account);
         // A node that has miscalculated may have stored wrong work.
         let may_reuse = spec.reuse && !crosscheck.is_suspect();
         let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), may_reuse));
@@ -93,7 +93,7 @@ impl Maker {
             }
             Op::Upload => Kind::Upload,
         };
-        Ok(Self { context, replicator: services.replicator.clone(), kind })
+        Ok(Self { context, kind })
     }
 
     /// Puts a shard's bricks in the order in which to start them, if `at_once` are made at a time.
@@ -123,8 +123,6 @@ impl Maker {
     }
 
     async fn make_anew(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
-        let Context { sources, resources, .. } = &*self.context;
-        sources.borrow(shard.index, &self.replicator, resources.output_account()).await?;
         match &self.kind {
             Kind::Formula(maker) => maker.make(shard, brick).await,
             Kind::Generate(maker) => maker.make(shard, brick).await,
@@ -134,8 +132,21 @@ impl Maker {
         }
     }
 
-    /// Whether this node's copy of what a shard is made from is damaged or missing. That counts as
-    /// the loss of a node, and so is the one failure that excuses it from a vote.
+    /// Lets this node borrow what it lacks of all that a shard is made from.
+    pub fn take_loan(&self, index: u32, loan: Loan) {
+        self.context.sources.add(loan.into_iter().map(|(array, it)| ((array, index), it)));
+        if let Kind::Patch(maker) = &self.kind {
+            maker.borrow_base(index);
+        }
+    }
+
+    /// See [`Vote::rests_on_kept_work`]. A vote has confirmed all that an import or a patch reuses.
+    pub fn rests_on_kept_work(&self, shard: &Sealed) -> bool {
+        let computes = matches!(self.kind, Kind::Formula(_) | Kind::Generate(_));
+        self.context.has_resumed() || computes && !shard.reused.is_empty()
+    }
+
+    /// Whether this node's copy of what a shard is made from is damaged or missing.
     async fn has_lost_source(&self, index: u32) -> bool {
         self.context.sources.has_lost(index).await
             || matches!(&self.kind, Kind::Patch(maker) if maker.has_lost_base(index).await)
@@ -155,17 +166,19 @@ impl Maker {
         }
     }
 
-    /// Computes again what another node is about to give out, and gives its hash. None if this node
-    /// has lost the source.
-    pub async fn witness(&self, subject: Subject) -> Result<Option<Digest>> {
-        let shard = subject.brick().map(|brick| self.context.plan.layout().shard_of(brick));
+    /// Computes again what another node is about to give out, and votes on its hash. None if this
+    /// node has lost the source. It is no loss if a node lacks it that is only arriving, or has left.
+    pub async fn witness(&self, subject: Subject) -> Result<Option<Vote<Digest>>> {
+        let Context { local, plan, routes, .. } = &*self.context;
+        let shard = subject.brick().map(|brick| plan.layout().shard_of(brick));
+        let shard = shard.filter(|&it| routes.replica_set(it).members().contains(local.me()));
         let hash = match subject {
             Subject::Imported(cells) => self.importer()?.witness(cells).await,
             _ => self.exchange()?.witness(subject).await,
         };
         match (hash, shard) {
             (Err(_), Some(shard)) if self.has_lost_source(shard).await => Ok(None),
-            (hash, _) => hash.map(Some),
+            (hash, _) => hash.map(|hash| Some(self.context.vote(hash))),
         }
     }
 }

@@ -92,7 +92,7 @@ impl PatchMaker {
         let blank = || Splice::new(plan.layout().tiling(&cells), plan.layout().time_axis, size);
         match PatchPlan::of(&cells, &self.written, &self.base.schema.region, layout) {
             PatchPlan::LinkNew => {
-                let new = sources.find(Program::NEW_CELLS, brick).await?;
+                let new = sources.fetch(Program::NEW_CELLS, brick).await?;
                 // This same job wrote the brick, so it does not count as earlier work.
                 let stored = self.link(new, shard).await?;
                 Ok(Made::new(new.entry, Size { stored, shared: 0 }, Origin::New))
@@ -126,7 +126,7 @@ impl PatchMaker {
     ) -> Result<Made> {
         let Context { plan, sources, resources, .. } = &*self.context;
         if splice.tiling.region.meets(&self.written) {
-            splice.stored.push(self.open(sources.find(Program::NEW_CELLS, brick).await?).await?);
+            splice.stored.push(self.open(sources.fetch(Program::NEW_CELLS, brick).await?).await?);
         }
         // A patched brick has no cache key, so no job looks it up by what it was made from.
         let key = plan.brick_key(brick, Digest::default());
@@ -151,10 +151,10 @@ impl PatchMaker {
     /// One of the base's bricks, once it has been read and found sound, or else copied afresh from
     /// the other replicas. The new version must not begin with fewer good copies than it cites.
     async fn base_brick(&self, brick: BrickId) -> Result<StoredBrick> {
-        let Context { local, routes, resources, .. } = &*self.context;
+        let Context { routes, sources, resources, .. } = &*self.context;
         let index = self.base.layout.shard_of(brick);
         let lacking = || error!(Corrupt, "the version lacks shard {index}");
-        let old = self.manifests.get(&index).ok_or_else(lacking)?.find(&local.store, brick).await?;
+        let old = sources.fetch_in(self.manifests.get(&index).ok_or_else(lacking)?, brick).await?;
         if self.context.check(old).await.is_err() {
             let (replicas, account) = (routes.replica_set(index), resources.output_account());
             self.replicator.fetch_brick(old.shard, old.entry, replicas.all(), account).await?;
@@ -163,11 +163,18 @@ impl PatchMaker {
         Ok(old)
     }
 
+    /// Lets this node borrow what it lacks of the base's shard.
+    pub fn borrow_base(&self, index: u32) {
+        if let Some(manifest) = self.manifests.get(&index) {
+            manifest.borrow_from(self.context.routes.replica_set(index).all().to_vec());
+        }
+    }
+
     /// Whether this node's copy of the base's shard is needed, and is damaged or missing.
     pub async fn has_lost_base(&self, index: u32) -> bool {
-        let Context { local, plan, .. } = &*self.context;
+        let Context { plan, sources, .. } = &*self.context;
         match self.manifests.get(&index).filter(|_| self.base.layout == **plan.layout()) {
-            Some(manifest) => manifest.is_lost(&local.store).await,
+            Some(manifest) => sources.is_lost(manifest).await,
             None => false,
         }
     }

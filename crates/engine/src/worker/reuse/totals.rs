@@ -64,6 +64,12 @@ impl StoredTotals {
         self.0.context.local.workers().io(read).await
     }
 
+    /// Stores the state of a scan's lanes. No other node checks it.
+    pub fn store_checkpoint(&self, key: Digest, lanes: Vec<Bytes>) {
+        let lanes = lanes.into_iter().map(|it| self.0.context.computed("checkpoint", it.into()));
+        self.store(key, &Partial::of(lanes.collect()), None);
+    }
+
     /// Stores a value in the background, and then gives up the lock. Its hash follows its lanes, so
     /// that one which has changed since it was made is never read back.
     pub fn store(&self, key: Digest, total: &Partial, lock: Option<KeyLock>) {

@@ -1,0 +1,174 @@
+//! Asking witnesses until a vote on one node's value has a winner, or nobody is left to ask.
+
+use std::{collections::VecDeque, future::pending, pin::pin, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, select_all},
+    stream::FuturesUnordered,
+};
+use halocline_catalog::Catalog;
+use halocline_core::{Counter, Digest, Error, NodeId, Peer, Result, error};
+use halocline_platform::Account;
+use tokio::time::{Instant, sleep};
+
+use super::vote::{Ballot, Decision};
+use crate::{
+    local::Peers,
+    timeouts,
+    wire::{Suspects, Vote},
+};
+
+/// The nodes that one question may be put to.
+pub trait Panel: Sync {
+    /// Those that have all that it takes, in order of preference.
+    fn witnesses(&self) -> Vec<Peer>;
+
+    /// Those to turn to if the others do not settle it. Their answers cost far more.
+    fn spares(&self) -> Vec<Peer> {
+        Vec::new()
+    }
+
+    /// One node's vote. None if that node counts as lost.
+    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>>;
+}
+
+/// One vote that this node holds.
+pub struct Canvass<'a> {
+    pub catalog: &'a Catalog,
+    pub peers: &'a Peers,
+    pub account: &'a Account,
+    pub suspects: &'a Suspects,
+    pub panel: &'a dyn Panel,
+    /// How long a witness may take before another is asked too.
+    pub max_wait: Duration,
+}
+
+/// What came of a vote.
+pub struct Outcome {
+    pub ballot: Ballot<Digest>,
+    /// None if it was tied.
+    pub agreed: Option<Digest>,
+}
+
+impl Canvass<'_> {
+    /// Works out this node's value and vote, while the first witnesses work out theirs.
+    /// This node's own failure is the better message, so a witness's never cuts it short.
+    pub async fn hold<T>(
+        &self,
+        own: impl Future<Output = Result<(T, Vote<Digest>)>>,
+    ) -> Result<(T, Outcome)> {
+        let (mut own, mut value, started) = (pin!(own), None, Instant::now());
+        let (mut witnesses, mut spares) = (VecDeque::from(self.witnesses()), None);
+        let (mut ballot, mut lost, mut failure) = (Ballot::default(), 0, None);
+        // A node that is overdue is no longer awaited, though its answer still counts.
+        let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
+        let mut patience = None;
+        loop {
+            let winner = ballot.winner(lost);
+            let wanted = ballot.votes_wanted(lost).saturating_sub(value.is_none().into());
+            while winner.is_none() && awaited.len() < wanted {
+                let is_spare = witnesses.is_empty();
+                let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
+                let Some(node) = witnesses.pop_front().or_else(spare) else { break };
+                asked.push(self.hear(node.clone(), is_spare));
+                awaited.push(node);
+            }
+            let is_over = winner.is_some() || wanted == 0 || asked.is_empty();
+            if let Some(value) = value.take_if(|_| is_over) {
+                let agreed =
+                    if winner.is_some() { winner } else { self.close(&ballot, lost, failure)? };
+                return Ok((value, Outcome { ballot, agreed }));
+            }
+            tokio::select! {
+                biased;
+                Some((node, answer)) = asked.next() => {
+                    awaited.retain(|peer| peer.id != node);
+                    match answer {
+                        Ok(Some(vote)) => ballot.cast(node, vote, self.suspects),
+                        Ok(None) => lost += 1,
+                        Err(cause) => drop(failure.get_or_insert(cause)),
+                    }
+                }
+                own = &mut own, if value.is_none() => {
+                    let (own, vote) = own?;
+                    ballot.cast(self.catalog.me().id, vote, self.suspects);
+                    (value, patience) = (Some(own), Some(self.max_wait + 4 * started.elapsed()));
+                }
+                silent = self.overdue(&awaited, !witnesses.is_empty(), patience) => {
+                    self.account.add(Counter::Hedges, 1);
+                    awaited.retain(|peer| silent.is_some_and(|node| node != peer.id));
+                    patience = patience.map(|it| if witnesses.is_empty() { 2 * it } else { it });
+                }
+            }
+        }
+    }
+
+    fn witnesses(&self) -> Vec<Peer> {
+        let mut witnesses = self.panel.witnesses();
+        witnesses.retain(|peer| peer != self.catalog.me());
+        witnesses.sort_by_cached_key(|peer| {
+            let is_silent = self.peers.is_silent(peer, timeouts::HEDGE_SILENCE);
+            (is_silent, self.suspects.contains_key(&peer.id))
+        });
+        witnesses
+    }
+
+    async fn hear(&self, node: Peer, is_spare: bool) -> (NodeId, Result<Option<Vote<Digest>>>) {
+        tokio::select! {
+            biased;
+            () = self.until_missed(&node) => (node.id, Ok(None)),
+            answer = self.panel.ask(node.clone(), is_spare) => (node.id, answer),
+        }
+    }
+
+    /// The leader's word is not enough, since it also misses a node whose heartbeat is merely late,
+    /// or whose disk takes no writes.
+    async fn until_missed(&self, node: &Peer) {
+        loop {
+            while self.catalog.hears(node.id) {
+                sleep(timeouts::WITNESS_POLL).await;
+            }
+            self.peers.silence_unless_known(node, timeouts::HEDGE_SILENCE).await;
+            if !self.catalog.hears(node.id) {
+                return;
+            }
+        }
+    }
+
+    /// Ends when another node should be asked: in place of the silent one that it gives, or else of
+    /// all. A spare is asked only after this node's `patience`, which it has once its own work is done.
+    async fn overdue(
+        &self,
+        awaited: &[Peer],
+        has_witnesses_left: bool,
+        patience: Option<Duration>,
+    ) -> Option<NodeId> {
+        let wait = if has_witnesses_left { Some(self.max_wait) } else { patience };
+        let Some(wait) = wait.filter(|_| !awaited.is_empty()) else { return pending().await };
+        let silence = |peer| self.peers.silence(peer, timeouts::HEDGE_SILENCE).boxed();
+        let silence = select_all(Vec::from_iter(awaited.iter().map(silence)));
+        tokio::select! {
+            biased;
+            ((), place, _) = silence, if has_witnesses_left => Some(awaited[place].id),
+            () = sleep(wait) => None,
+        }
+    }
+
+    /// A node that has failed to answer may do so next time, so its failure is no tie.
+    fn close(
+        &self,
+        ballot: &Ballot<Digest>,
+        lost: usize,
+        failure: Option<Error>,
+    ) -> Result<Option<Digest>> {
+        match (ballot.close(lost, self.catalog.members().len()), failure) {
+            (Decision::Agreed(hash), _) => Ok(Some(hash)),
+            (_, Some(failure)) => Err(failure),
+            (Decision::Tied, None) => Ok(None),
+            (Decision::Pending, None) => {
+                Err(error!(Unavailable, "too few nodes can check node {}", self.catalog.me().addr))
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Two faults at once, of which one or both are nodes that miscalculate.
+
+use halocline_catalog::{JobState, Version};
+use halocline_platform::sim::{DiskFaults, Machine};
+use halocline_reference::Array;
+use halocline_sim::{Cluster, Setup, suspects};
+use serde_json::json;
+
+use crate::{SECOND, chain, committed, cumsum, derive, noise, play, rot::bricks};
+
+/// Five nodes, and bricks of this size.
+fn five_nodes(seed: u64, brick_bytes: u64) -> Cluster {
+    let mut setup = Setup { nodes: 5, dead_after: 600 * SECOND, ..Setup::new(seed) };
+    setup.settings.brick_bytes = Some(brick_bytes);
+    Cluster::new(setup)
+}
+
+/// The nodes that hold an array of one shard.
+fn replicas(cluster: &Cluster, version: &Version) -> [usize; 3] {
+    let holds = |&node: &usize| !bricks(&cluster.machines[node], version.cells).is_empty();
+    Vec::from_iter((0..cluster.machines.len()).filter(holds)).try_into().unwrap()
+}
+
+/// Every machine that this is done to makes the same mistake.
+fn spoil(machine: &Machine, kind: &'static str) {
+    machine.on_computed(move |what, bytes| bytes[0] ^= u8::from(what == kind) << 4);
+}
+
+#[test]
+fn two_replicas_that_err_alike_are_outvoted_by_further_nodes() {
+    let cluster = five_nodes(0, 1 << 20);
+    play(&cluster, async |client, source| {
+        let wrong = &replicas(&cluster, &source)[..2];
+        wrong.iter().for_each(|&node| spoil(&cluster.machines[node], "cells"));
+        derive(client, &source, &cumsum()).await;
+        assert_eq!(Vec::from_iter(suspects(client).await.into_keys()), wrong);
+    });
+}
+
+#[test]
+fn two_nodes_that_err_alike_give_out_no_wrong_value() {
+    let sum = json!([{"op": "sum", "dims": ["time"]}]);
+    let cases = [("total", cumsum()), ("sum", cumsum()), ("results", sum), ("halo", chain())];
+    for (kind, steps) in cases.into_iter().chain([("import", cumsum())]) {
+        let mut named = 0;
+        for first in 0..5 {
+            let (cluster, wrong) = (five_nodes(0, 256), [first, (first + 1) % 5]);
+            play(&cluster, async |client, source| {
+                wrong.iter().for_each(|&node| spoil(&cluster.machines[node], kind));
+                match kind {
+                    "import" => {
+                        committed(client, client.import("c", noise(5), &[8, 8]).await).await
+                    }
+                    _ => derive(client, &source, &steps).await,
+                };
+                let suspects = suspects(client).await;
+                assert!(suspects.keys().all(|it| wrong.contains(it)), "{kind}: {suspects:?}");
+                named += suspects.len();
+            });
+        }
+        assert!(named > 0, "no node that was wrong in a {kind} was ever asked for one");
+    }
+}
+
+/// The leader counts such nodes as silent within seconds, though they still answer.
+#[test]
+fn a_wrong_replica_commits_nothing_beside_two_whose_writes_fail() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let [wrong, failing @ ..] = replicas(&cluster, &source).map(|it| &cluster.machines[it]);
+        spoil(wrong, "cells");
+        let set = |write| {
+            let faults = || DiskFaults { write, ..DiskFaults::default() };
+            failing.iter().for_each(|machine| machine.drive().set_faults(faults()));
+        };
+        set(1.0);
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        set(0.0);
+        committed(client, job).await;
+    });
+}
+
+#[test]
+fn wrong_bricks_of_a_cancelled_job_do_not_win_once_the_third_replica_is_down() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(1 << 20);
+    let (cluster, hold_reports) = crate::miscalculation::reticent(setup);
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let [sound, wrong @ ..] = replicas(&cluster, &source);
+        let wrong = wrong.map(|node| &cluster.machines[node]);
+        wrong.iter().for_each(|machine| spoil(machine, "cells"));
+        hold_reports(true);
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        let output = halocline_core::StageId { job: job.id, index: 0 };
+        cluster.until(|| wrong.iter().all(|machine| !bricks(machine, output).is_empty())).await;
+        assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
+        cluster.sleep(SECOND).await;
+        hold_reports(false);
+
+        wrong.iter().for_each(|machine| machine.on_computed(|_, _| {}));
+        cluster.machines[sound].crash();
+        cluster.sleep(5 * SECOND).await;
+        derive(client, &source, &cumsum()).await;
+        cluster.boot(sound);
+    });
+}
+
+#[test]
+fn wrong_checkpoints_do_not_win_once_the_third_replica_is_down() {
+    let last_day = json!({"op": "isel", "ranges": {"time": {"start": 255, "stop": 256}}});
+    let sum = json!({"op": "sum", "dims": ["y"]});
+    // The checkpoint goes into a brick in the first plan, and into a total in the second.
+    for steps in [json!([cumsum()[0], last_day]), json!([cumsum()[0], last_day, sum])] {
+        let cluster = five_nodes(0, 1 << 20);
+        play(&cluster, async |client, _| {
+            client.always_reuse();
+            let cells = (0..256 * 8).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
+            let long = Array::from_bytes(&["time", "y"], "float64", &[256, 8], &[4, 8], cells);
+            let (source, _) = committed(client, client.upload("c", long.unwrap()).await).await;
+            let [sound, wrong @ ..] = replicas(&cluster, &source);
+            for node in wrong {
+                cluster.machines[node].on_computed(|what, bytes| {
+                    if what == "checkpoint" {
+                        let middle = bytes.len() / 2;
+                        bytes[middle..][..8].iter_mut().for_each(|byte| *byte ^= 1);
+                    }
+                });
+            }
+            derive(client, &source, &cumsum()).await;
+
+            wrong.iter().for_each(|&node| cluster.machines[node].on_computed(|_, _| {}));
+            cluster.machines[sound].crash();
+            cluster.sleep(5 * SECOND).await;
+            let (_, job) = derive(client, &source, &steps).await;
+            assert!(job.stats.counts["disagreements"] > 0, "no checkpoint was used");
+            cluster.boot(sound);
+        });
+    }
+}
+
+#[test]
+fn stalled_disks_cost_a_job_only_seconds() {
+    let mean = json!([{"op": "mean", "dims": ["time"]}]);
+    for (stalled, steps) in [(1, chain()), (1, mean.clone()), (2, chain()), (2, mean)] {
+        let cluster = Cluster::new(Setup { dead_after: 600 * SECOND, ..Setup::new(0) });
+        play(&cluster, async |client, source| {
+            let set = |is| cluster.machines[7 - stalled..].iter().for_each(|it| it.set_stalled(is));
+            set(true);
+            // The first job starts before the nodes have noticed, and the second after.
+            for _ in 0..2 {
+                let job = cluster.within(90 * SECOND, derive(client, &source, &steps)).await;
+                assert!(job.is_some(), "{steps} hangs beside {stalled} stalled disks");
+                cluster.sleep(25 * SECOND).await;
+            }
+            set(false);
+        });
+    }
+}
