@@ -15,3 +15,8 @@ FUSE, where each mount may number files in its own way. A file is synced as it i
 
 **Cost.** A dead writer's file must be copied first. No import from before the upgrade is reused. NetCDF-3 and Zarr have no such flag, so an unfinished one
 still imports.
+
+**What has no fix.** A NetCDF-3 file that is half written and synced is, byte for byte, the file that its writer would leave by closing it then. The same holds
+for a Zarr store between two chunks. Both are sound files with missing cells, and must import. `test_lookalikes.py` shows that they are equal, and
+`test_open_files.py` keeps the refusal that cannot be had. The writer may be on another machine, so its descriptors are no help. Where an unfinished write does
+leave a trace, it is refused: see [drafts of chunks](draft-of-a-chunk.md) and [uncounted records](import-dropped-steps.md).

@@ -12,4 +12,15 @@ refused, and names are composed.
 
 **Tests.** `test_odd_inputs.py`, `test_netcdf4.py`, `test_large_grids.py`, `test_stores.py` and `test_restores.py`.
 
-**Cost.** A Blosc chunk is always decompressed whole. A variable with over 512 KiB of short attributes of its own is still refused (`test_open_files.py`).
+**Cost.** A Blosc chunk is always decompressed whole.
+
+## A variable with over 512 KiB of short attributes
+
+**Cause.** Such a heap has a second level of blocks, whose offsets the library counts from the wrong place. It reads a dataset's attributes as it opens it, so
+they could not be passed over as a group's are.
+
+**Fix.** `read/heaps.rs` reads the heap, checks its checksums, and shows it to the library as a heap of one level.
+
+**Test.** `test_hdf5_layouts.py`, which also damages the last attribute.
+
+**Cost.** Such heaps are held while their file is open, up to 64 MiB, which is the limit on an array's labels.

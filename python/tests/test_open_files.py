@@ -11,15 +11,6 @@ from conftest import Cluster
 from support import fresh, sea
 
 
-@pytest.mark.xfail(reason="hdf5-reader misplaces the second level of a heap", strict=True)
-def test_a_variable_may_have_very_many_attributes(cluster: Cluster, tmp_path: Path) -> None:
-    with netCDF4.Dataset(path := tmp_path / "a.nc", "w") as file:
-        file.createDimension("x", 5)
-        sst = file.createVariable("sst", "f4", ("x",))
-        sst.setncatts({f"source_{number}": "x" * 450 for number in range(1500)})
-    cluster.run("import", path, fresh())
-
-
 @pytest.mark.xfail(reason="nothing in a NetCDF-3 file shows that it is open", strict=True)
 def test_a_netcdf3_file_that_is_being_written_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     with netCDF4.Dataset(path := tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC") as file:

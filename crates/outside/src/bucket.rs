@@ -189,7 +189,9 @@ impl Files for Bucket {
         let files = found.objects.iter().map(|object| (&object.location, false));
         let all = found.common_prefixes.iter().map(|key| (key, true)).chain(files);
         Ok(all
-            .filter_map(|(key, is_folder)| Some(Entry { name: below(&folder, key)?, is_folder }))
+            .filter_map(|(key, is_folder)| {
+                Some(Entry { name: below(&folder, key)?, is_folder, is_lost: false })
+            })
             .collect())
     }
 

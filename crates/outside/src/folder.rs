@@ -78,10 +78,17 @@ impl Files for Folder {
         let entry = |entry: io::Result<cap_std::fs::DirEntry>| {
             let (kind, name) = entry.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
             // A link that leads out must be refused when it is followed, and not passed over.
-            let may_be_folder =
-                || self.enter(&folder.join(&name)).map_or(true, |(root, path)| root.is_dir(path));
-            let is_folder = kind.is_dir() || !kind.is_file() && may_be_folder();
-            Ok(Entry { name: name.into(), is_folder })
+            let follow = || match self.enter(&folder.join(&name)) {
+                Ok((root, path)) => root.metadata(path).ok().map(|found| found.is_dir()),
+                Err(_) => self.root.join(&folder).join(&name).exists().then_some(true),
+            };
+            let found =
+                if kind.is_dir() || kind.is_file() { Some(kind.is_dir()) } else { follow() };
+            Ok(Entry {
+                name: name.into(),
+                is_folder: found == Some(true),
+                is_lost: found.is_none(),
+            })
         };
         if_there(root.read_dir(&folder))?.into_iter().flatten().map(entry).collect()
     }

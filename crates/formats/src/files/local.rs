@@ -31,7 +31,11 @@ impl Files for LocalFiles {
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
         let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
         let entry = |entry: io::Result<fs::DirEntry>| {
-            entry.map(|it| Entry { name: it.file_name().into(), is_folder: it.path().is_dir() })
+            let entry = entry?;
+            let (name, found) = (entry.file_name().into(), fs::metadata(entry.path()));
+            // A plain file that has gone since the listing was no folder.
+            let is_lost = found.is_err() && !entry.file_type().is_ok_and(|it| it.is_file());
+            Ok(Entry { name, is_folder: found.is_ok_and(|it| it.is_dir()), is_lost })
         };
         if_there(fs::read_dir(folder))?.into_iter().flatten().map(entry).collect()
     }

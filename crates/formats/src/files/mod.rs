@@ -52,6 +52,8 @@ pub struct Entry {
     pub name: PathBuf,
     /// Whether it leads to a folder.
     pub is_folder: bool,
+    /// Whether it is a link that leads nowhere, or cannot be looked at, and so may be anything.
+    pub is_lost: bool,
 }
 
 /// An open file.
@@ -78,6 +80,12 @@ pub fn changed() -> io::Error {
     )
 }
 
+/// The error for an entry that [is lost](Entry::is_lost).
+fn lost(path: &Path) -> io::Error {
+    let path = path.display();
+    io::Error::other(format!("{path} is a link that leads nowhere, or cannot be looked at"))
+}
+
 /// Refuses a path or a pattern that is longer than any file's.
 pub fn check_path(path: &Path) -> io::Result<()> {
     let bytes = path.as_os_str().len();
@@ -89,13 +97,16 @@ pub fn check_path(path: &Path) -> io::Result<()> {
 pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
     let (mut found, mut unseen, mut room) = (Vec::new(), vec![folder.to_owned()], WALK_FILES);
     while let Some(folder) = unseen.pop() {
-        for Entry { name, is_folder } in files.list(&folder)? {
+        for Entry { name, is_folder, is_lost } in files.list(&folder)? {
             let too_many = || io::Error::other(format!("it has over {WALK_FILES} files"));
             room = room.checked_sub(1).ok_or_else(too_many)?;
-            let path = folder.join(name);
+            let path = folder.join(&name);
+            let is_chunk = || name.to_string_lossy().chars().all(|it| "c.0123456789".contains(it));
             if is_folder {
                 unseen.push(path);
-            } else if let Some(file) = files.open(&path)? {
+            } else if is_lost && is_chunk() {
+                return Err(lost(&path));
+            } else if !is_lost && let Some(file) = files.open(&path)? {
                 found.push((path, file.stamp()));
             }
         }

@@ -27,6 +27,9 @@ use crate::{
 const FIRST_READ_BYTES: u64 = 64 << 10;
 /// An export's header is a little longer than its labels.
 const HEADER_BYTES: u64 = 4 * limits::LABEL_BYTES as u64;
+/// A sound file that was built in memory may end with the rest of its buffer. That is too often a
+/// whole number of records, by chance, if they are shorter than this.
+const TELLING_RECORD_BYTES: u64 = 1 << 10;
 
 struct Classic {
     file: Arc<NcFile>,
@@ -65,6 +68,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let end = end_of_cells(root)?;
     netcdf::check_length(file.size(), end)?;
     let front = front(&*file, &parsed, root)?;
+    check_records(&*file, root)?;
     if root.attributes.is_empty() && root.dimensions.iter().all(|dim| !dim.is_unlimited) {
         trailer::check_not_lost(file.size(), end.next_multiple_of(4)).map_err(damaged)?;
     }
@@ -111,6 +115,32 @@ fn end_of_cells(root: &NcGroup) -> Result<u64> {
         };
         Ok(length.max(variable.data_offset.saturating_add(bytes)))
     })
+}
+
+/// Refuses a file whose length shows records that would go unread. A writer counts its records in
+/// the header only as it syncs or closes the file, and a stream has no count.
+fn check_records(file: &dyn Blob, root: &NcGroup) -> Result<()> {
+    let records = root.variables.iter().filter(|it| it.is_record_var);
+    let Some(first) = records.min_by_key(|it| it.data_offset) else { return Ok(()) };
+    let (stride, count) =
+        (compute_record_stride(&root.variables).map_err(damaged)?, first.shape()[0]);
+    let end = first.data_offset.saturating_add(stride.saturating_mul(count));
+    let rest = file.size().saturating_sub(end);
+    // Up to three bytes are padding.
+    if rest < 4 {
+        return Ok(());
+    }
+    let is_stream = file.read(4, 4).map_err(|cause| fault(&cause))? == [u8::MAX; 4][..];
+    ensure!(!is_stream, Corrupt, "it is cut short: it ends within record {count}");
+    ensure!(
+        stride < TELLING_RECORD_BYTES || !rest.is_multiple_of(stride),
+        Invalid,
+        "it holds {} records and its header counts {count}, so a program is still writing it, or \
+         died before closing it; import again once it is at rest, or, to take the counted records, \
+         import a copy made by nccopy",
+        count + rest / stride
+    );
+    Ok(())
 }
 
 /// All that comes before the first variable. It refuses variables that lie over the header or each
@@ -163,7 +193,7 @@ impl File for Classic {
             self.bytes.read(stored.data_offset + index * stride, grid::bytes(record, 1) as usize)
         };
         let records: Result<Vec<_>, _> = (0..grid::bytes(records, 1)).map(read).collect();
-        Ok(netcdf::texts(variable, &records.map_err(damaged)?.concat()))
+        netcdf::texts(variable, &records.map_err(damaged)?.concat())
     }
 }
 

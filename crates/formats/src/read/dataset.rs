@@ -1,11 +1,14 @@
 //! What NetCDF files and Zarr stores have in common.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use halocline_core::{Attrs, DType, Error, Result, error};
 
 use super::stored::Stored;
-use crate::cf::{Declared, Decoder, Ranges};
+use crate::{
+    cf::{Declared, Decoder, Ranges},
+    files::Stamp,
+};
 
 /// A file's variables, in all its groups.
 pub struct Dataset {
@@ -29,6 +32,11 @@ pub trait File {
     fn records(&self, _: &Variable) -> Option<Attrs> {
         None
     }
+    /// Refuses a variable that shows an unfinished write. `files` are those in its folder, if it has
+    /// one.
+    fn check_finished(&self, _: &Variable, _files: &[(PathBuf, Stamp)]) -> Result<()> {
+        Ok(())
+    }
     /// Reads all of a variable of [`Content::Text`].
     fn text(&self, variable: &Variable) -> Result<Vec<String>>;
 }
@@ -45,6 +53,8 @@ pub struct Variable {
     pub attr_types: BTreeMap<String, DType>,
     /// Whether its `_FillValue` is only a library's default, which real cells may equal.
     pub is_fill_presumed: bool,
+    /// The paths of HDF5's scales on its axes, which may lie in any group.
+    pub scales: Vec<String>,
 }
 
 /// What a variable's cells are.

@@ -18,6 +18,7 @@ use super::{
     codecs::{self, Decompress},
     damaged,
     dataset::{Content, Variable},
+    edges::Cells,
     halves::{Half, is_half},
     misread,
     stored::{Fetch, Stored, bytes_of},
@@ -45,37 +46,68 @@ pub fn options() -> NcOpenOptions {
 /// Opens a variable's cells.
 pub fn numbers(
     hdf5: &Hdf5File,
-    cells: &Dataset,
+    (cells, padded): (&Dataset, Cells),
     variable: &Variable,
     dtype: DType,
 ) -> Result<Stored> {
     misread::refuse(hdf5, cells)?;
     chunk_index::check(hdf5, cells)?;
     let unwritten = Unwritten::find(hdf5, cells, variable, dtype)?;
-    // A variable may be shorter than an unlimited dimension that others have grown.
-    let cells = cells.clone().with_padded_shape(&variable.shape).map_err(damaged)?;
     let chunks: Option<Vec<u64>> =
         cells.chunks().map(|sides| sides.into_iter().map(u64::from).collect());
     // An earlier filter may have added a checksum or a header, or failed to compress.
     let inflated = chunks.as_ref().map(|chunks| grid::bytes(chunks, dtype.size()) as usize);
     let inflated = inflated.map_or(usize::MAX, |bytes| bytes.saturating_add(bytes / 64 + 1024));
-    let read_region = move |region: &Region| {
-        let slices =
-            region.0.iter().map(|r| SliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
-        let slice = SliceInfo { selections: slices.collect() };
+    let read_region = move |cells: &Dataset, region: &Region| {
+        let slice = slice(region);
         if is_half(cells.dtype()) {
             let halves = cells.read_slice(&slice).map_err(damaged)?;
             return Ok(bytes_of(halves.into_iter().map(|Half(x)| x).collect()));
         }
-        with_type!(dtype, T => read::<T>(&cells, &slice).map_err(damaged))
+        with_type!(dtype, T => read::<T>(cells, &slice).map_err(damaged))
     };
     let fetch: Fetch = Box::new(move |region| {
         INFLATED_BYTES.set(inflated);
-        let cells = read_region(region);
+        let cells = padded.read(region, dtype.size(), read_region);
         INFLATED_BYTES.set(usize::MAX);
         Ok(unwritten.fill(region, cells?))
     });
     Stored::new(&variable.shape, dtype.size(), chunks, fetch)
+}
+
+fn slice(region: &Region) -> SliceInfo {
+    let slices =
+        region.0.iter().map(|r| SliceInfoElem::Slice { start: r.start, end: r.end, step: 1 });
+    SliceInfo { selections: slices.collect() }
+}
+
+/// All of a dataset's cells of `size` bytes, as they are stored.
+pub fn raw_bytes(cells: &Cells, size: usize) -> Result<Bytes> {
+    if !cells.has_unfiltered_edges() {
+        return cells.filtered.read_raw_bytes().map(Into::into).map_err(damaged);
+    }
+    cells.read(&Region::of_shape(cells.filtered.shape()), size, |cells, part| {
+        let raw = cells.read_slice(&slice(part)).map_err(damaged)?;
+        Ok(raw.into_iter().flat_map(|Raw(bytes)| bytes).collect())
+    })
+}
+
+/// A cell of any type.
+#[derive(Clone)]
+struct Raw(Vec<u8>);
+
+impl H5Type for Raw {
+    fn hdf5_type() -> Datatype {
+        u8::hdf5_type()
+    }
+
+    fn from_bytes(bytes: &[u8], _: &Datatype) -> Result<Self, Error> {
+        Ok(Self(bytes.to_vec()))
+    }
+
+    fn element_size(dtype: &Datatype) -> usize {
+        hdf5_reader::dtype_element_size(dtype).unwrap_or(0)
+    }
 }
 
 fn read<T: H5Type + Pod>(cells: &Dataset, slice: &SliceInfo) -> Result<Bytes, Error> {
@@ -154,8 +186,8 @@ fn filters() -> FilterRegistry {
     registry.register(
         LZF,
         Box::new(move |filter, bytes, _| {
-            // Its third setting is a chunk's bytes, to which a checksum may have been added.
-            let size = filter.client_data.get(2).map_or(0, |&size| size as usize + 4);
+            // Its third setting is a chunk's bytes, to which an earlier filter may have added some.
+            let size = filter.client_data.get(2).map_or(0, |&size| size as usize + 32);
             codecs::lzf(bytes, size).map_err(failed)
         }),
     );

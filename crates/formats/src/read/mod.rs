@@ -6,10 +6,13 @@ mod codecs;
 mod consolidated;
 mod coords;
 mod dataset;
+mod drafts;
+mod edges;
 mod exported;
 mod filters;
 mod halves;
 mod hdf5;
+mod heaps;
 mod left_out;
 mod misread;
 mod netcdf;
@@ -19,6 +22,7 @@ mod scales;
 mod shelf;
 mod store;
 mod stored;
+mod text;
 mod unwritten;
 mod zarr;
 mod zarr_metadata;
@@ -48,7 +52,7 @@ use crate::{
 };
 
 /// Raised whenever the same file comes to give other cells, so that no earlier import is reused.
-const DECODING_VERSION: u32 = 3;
+const DECODING_VERSION: u32 = 4;
 
 /// All of a variable but its cells.
 pub struct Description {
@@ -118,7 +122,14 @@ impl Description {
             let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
             left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
             let pins = match file {
-                Some(file) => vec![(root.clone(), file.stamp())],
+                Some(file) => {
+                    for array in
+                        roles::coordinates(&dataset, variable)?.into_iter().chain([variable])
+                    {
+                        dataset.file.check_finished(array, &[]).map_err(about(array))?;
+                    }
+                    vec![(root.clone(), file.stamp())]
+                }
                 None => pin_store(&watched, &root, &dataset, variable)?,
             };
             let name = match dataset.file.records(variable) {
@@ -174,13 +185,15 @@ fn pin_store(
     dataset: &Dataset,
     variable: &Variable,
 ) -> Result<Vec<(PathBuf, Stamp)>> {
-    let arrays = roles::coordinates(dataset, variable)?.into_iter().chain([variable]);
-    let folders: Vec<_> = arrays.map(|array| root.join(&array.path)).collect();
-    let pin = || {
-        let pins = files.walk(&root.join(&variable.path))?;
-        files.check_unchanged(&folders).map(|()| pins)
-    };
-    pin().map_err(|cause| fault(&cause))
+    let (mut folders, mut pins) = (Vec::new(), Vec::new());
+    // The variable is last, so its files are the ones that are kept.
+    for array in roles::coordinates(dataset, variable)?.into_iter().chain([variable]) {
+        let folder = root.join(&array.path);
+        pins = files.walk(&folder).map_err(|cause| fault(&cause))?;
+        dataset.file.check_finished(array, &pins).map_err(about(array))?;
+        folders.push(folder);
+    }
+    files.check_unchanged(&folders).map(|()| pins).map_err(|cause| fault(&cause))
 }
 
 /// The variables of a file, or else those of a folder that are in `scope`.

@@ -11,7 +11,7 @@ use super::{
     classic,
     dataset::{Content, Dataset, Variable},
     hdf5::{float, one_or_many},
-    netcdf4,
+    netcdf4, text,
 };
 use crate::{files::Blob, grid};
 
@@ -82,11 +82,10 @@ pub fn join_characters(variables: &mut [Variable], is_characters: impl Fn(&Varia
 }
 
 /// A variable's texts, from its characters.
-pub fn texts(variable: &Variable, characters: &[u8]) -> Vec<String> {
+pub fn texts(variable: &Variable, characters: &[u8]) -> Result<Vec<String>> {
     let count = grid::bytes(&variable.shape, 1) as usize;
     let width = characters.len() / count.max(1);
-    let text = |index| String::from_utf8_lossy(&characters[index * width..][..width]);
-    (0..count).map(|index| text(index).trim_end_matches('\0').to_owned()).collect()
+    text::decode(&variable.attrs, (0..count).map(|index| &characters[index * width..][..width]))
 }
 
 /// The attributes of a group.
@@ -108,6 +107,7 @@ pub fn variable(
         shape: dims.iter().map(|dim| dim.size).collect(),
         content: content(dtype),
         is_fill_presumed: false,
+        scales: Vec::new(),
         attr_types: attrs.iter().filter_map(|(name, (_, t))| Some((name.clone(), (*t)?))).collect(),
         attrs: attrs.into_iter().map(|(name, (value, _))| (name, value)).collect(),
     }

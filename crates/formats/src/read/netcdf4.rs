@@ -7,18 +7,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{Attrs, DType, Result, ensure, error};
 use hdf5_reader::{
-    Hdf5File,
+    Datatype, Hdf5File,
     btree_v2::{BTreeV2Header, BTreeV2Record, collect_btree_v2_records_storage},
     checksum::jenkins_lookup3,
     error::Error,
     group::Group,
-    messages::HdfMessage,
+    messages::{HdfMessage, datatype::StringSize},
     superblock::Superblock,
 };
 use netcdf_reader::{
     NcDimension,
     NcMetadataMode::Lossy,
-    NcType,
+    NcOpenOptions, NcType,
     nc4::{
         attributes::{extract_group_attributes, extract_variable_attributes},
         types::hdf5_to_nc_type,
@@ -28,8 +28,8 @@ use netcdf_reader::{
 use super::{
     damaged,
     dataset::{Content, Dataset, File, Variable, child},
-    halves, hdf5,
-    netcdf::{self, Contents},
+    edges::Cells,
+    halves, hdf5, heaps, netcdf,
     scales::{self, Member, Scales},
     stored::Stored,
 };
@@ -40,6 +40,7 @@ const MOST_PATHS: usize = 200_000;
 const MOST_DEPTH: usize = 64;
 
 struct Netcdf4 {
+    file: Arc<dyn Blob>,
     hdf5: Hdf5File,
     /// By the paths of their variables.
     cells: BTreeMap<String, hdf5_reader::Dataset>,
@@ -47,8 +48,7 @@ struct Netcdf4 {
 
 /// Opens a file, unless it is cut short or is still being written.
 pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
-    let (size, storage) = (file.size(), Arc::new(Contents(file)));
-    let hdf5 = Hdf5File::from_storage_with_options(storage, hdf5::options().into());
+    let hdf5 = heaps::open(file.clone(), hdf5::options().into());
     let hdf5 = hdf5.map_err(|cause| match cause {
         Error::InvalidMagic => {
             error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one")
@@ -61,7 +61,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         "a program still has it open for writing, or died before closing it; import again once it \
          is at rest, or, to take what a dead writer left, import a copy made by nccopy"
     );
-    netcdf::check_length(size, hdf5.superblock().eof_address)?;
+    netcdf::check_length(file.size(), hdf5.superblock().eof_address)?;
 
     let (groups, members) = walk(&hdf5)?;
     let scales = Scales::new(&members);
@@ -70,7 +70,9 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         let Some(name) = scales::variable_name(member) else { continue };
         let path = child(&member.group, name);
         match scales.dimensions(member).and_then(|dims| variable(&path, &dims, &member.cells)) {
-            Ok(variable) => variables.push(variable),
+            Ok(variable) => {
+                variables.push(Variable { scales: scales.attached(member), ..variable })
+            }
             Err(cause) => drop(unreadable.insert(path.clone(), cause)),
         }
         cells.insert(path, member.cells.clone());
@@ -81,7 +83,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         variables,
         groups: groups.into_iter().map(attrs).collect::<Result<_>>()?,
         damaged: unreadable,
-        file: Box::new(Netcdf4 { hdf5, cells }),
+        file: Box::new(Netcdf4 { file, hdf5, cells }),
     })
 }
 
@@ -116,8 +118,8 @@ fn walk(hdf5: &Hdf5File) -> Result<(Groups, Vec<Member>)> {
     Ok((groups, members))
 }
 
-/// A group's attributes. The library cannot read over 512 KiB of them, and only `coordinates` is
-/// needed, so a group that lacks that one does without the rest.
+/// A group's attributes. Only `coordinates` is needed, so a group that lacks that one does without
+/// the rest if they cannot be read.
 fn group_attrs(hdf5: &Hdf5File, group: &Group) -> Result<Attrs> {
     match extract_group_attributes(group, Lossy) {
         Ok(all) => Ok(netcdf::attrs(&all)),
@@ -159,9 +161,24 @@ fn variable(path: &str, dims: &[NcDimension], cells: &hdf5_reader::Dataset) -> R
     Ok(variable)
 }
 
+impl Netcdf4 {
+    /// A variable's dataset, padded to this shape.
+    fn padded(&self, variable: &Variable, shape: &[u64]) -> Result<Cells> {
+        let cells = &self.cells[&variable.path];
+        Cells::new(&self.hdf5, cells, shape, |filters| {
+            let options = NcOpenOptions { filter_registry: Some(filters), ..hdf5::options() };
+            let again = heaps::open(self.file.clone(), options.into()).map_err(damaged)?;
+            again
+                .dataset(&child(variable.group(), scales::last_name(cells.name())))
+                .map_err(damaged)
+        })
+    }
+}
+
 impl File for Netcdf4 {
     fn numbers(&self, variable: &Variable, dtype: DType) -> Result<Stored> {
-        hdf5::numbers(&self.hdf5, &self.cells[&variable.path], variable, dtype)
+        let cells = (&self.cells[&variable.path], self.padded(variable, &variable.shape)?);
+        hdf5::numbers(&self.hdf5, cells, variable, dtype)
     }
 
     fn has_default_fills(&self) -> bool {
@@ -177,12 +194,21 @@ impl File for Netcdf4 {
         super::chunk_index::check(&self.hdf5, cells)?;
         // Characters may have one more dimension than their texts do.
         let shape = [&variable.shape, &cells.shape()[variable.shape.len()..]].concat();
-        netcdf::check_text_size(&shape, cells.raw_element_size().map_err(damaged)?)?;
-        let cells = cells.clone().with_padded_shape(&shape).map_err(damaged)?;
-        match is_characters(&cells) {
-            true => Ok(netcdf::texts(variable, &cells.read_raw_bytes().map_err(damaged)?)),
-            false => cells.read_strings().map_err(damaged),
+        let size = cells.raw_element_size().map_err(damaged)?;
+        netcdf::check_text_size(&shape, size)?;
+        let padded = self.padded(variable, &shape)?;
+        if !is_characters(cells) && !padded.has_unfiltered_edges() {
+            return padded.filtered.read_strings().map_err(damaged);
         }
+        let bytes = hdf5::raw_bytes(&padded, size)?;
+        if matches!(cells.dtype(), Datatype::String { size: StringSize::Fixed(_), .. }) {
+            return netcdf::texts(variable, &bytes);
+        }
+        let text = |reference| {
+            let bytes = cells.resolve_vlen_reference_bytes(reference, 1).map_err(damaged)?;
+            String::from_utf8(bytes).map_err(damaged)
+        };
+        bytes.chunks_exact(size).map(text).collect()
     }
 }
 

@@ -1,8 +1,9 @@
 //! Which variables are data, and which are coordinates.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, slice};
 
 use halocline_core::{Attrs, Result, ensure, error};
+use serde_json::Value;
 
 use super::dataset::{Content, Dataset, Variable, child, is_within};
 use crate::cf::{self, DESCRIBERS};
@@ -72,16 +73,21 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
     let is_export = dataset.file.records(of).is_some();
     let is_seen =
         |group: &str| if is_export { group == of.group() } else { is_within(of.group(), group) };
+    // What it names itself may lie in any group.
+    let mut own = BTreeSet::from_iter(of.scales.iter().cloned());
+    own.extend(listed(&existing(dataset), of.group(), &of.attrs).filter(|_| !is_export));
     let is_needed = |path: &str| {
         let (group, name) = path.rsplit_once('/').unwrap_or(("", path));
-        is_seen(group) && (paths.contains(path) || of.dims.iter().any(|it| it == name))
+        own.contains(path)
+            || is_seen(group) && (paths.contains(path) || of.dims.iter().any(|it| it == name))
     };
     if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| is_needed(path)) {
         return Err(cause.clone());
     }
-    let visible = |v: &&Variable| paths.contains(&v.path) && is_seen(v.group());
+    let visible =
+        |v: &&Variable| own.contains(&v.path) || paths.contains(&v.path) && is_seen(v.group());
     let mut candidates: Vec<_> = dataset.variables.iter().filter(visible).collect();
-    candidates.sort_by_key(|v| std::cmp::Reverse(v.group().len()));
+    candidates.sort_by_key(|v| (!is_seen(v.group()), std::cmp::Reverse(v.group().len())));
     let mut coords: Vec<&Variable> = Vec::new();
     for coord in candidates {
         let length = |dim| Some(of.shape[of.dims.iter().position(|own| own == dim)?]);
@@ -104,12 +110,54 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
 }
 
 /// As in xarray, what any variable of a group calls a coordinate is one for all of them.
-fn coordinate_paths(dataset: &Dataset) -> BTreeSet<String> {
+pub fn coordinate_paths(dataset: &Dataset) -> BTreeSet<String> {
     let indexes = dataset.variables.iter().filter(|v| v.dims.iter().any(|dim| dim == v.name()));
     let groups = dataset.groups.iter().map(|(path, attrs)| (path.as_str(), attrs));
     let owners = groups.chain(dataset.variables.iter().map(|v| (v.group(), &v.attrs)));
-    let listed = owners.flat_map(|(group, attrs)| named(group, attrs, "coordinates"));
-    listed.chain(indexes.map(|v| v.path.clone())).collect()
+    let existing = existing(dataset);
+    let listed = owners.flat_map(|(group, attrs)| listed(&existing, group, attrs));
+    let scales = dataset.variables.iter().flat_map(|v| v.scales.iter().cloned());
+    listed.chain(scales).chain(indexes.map(|v| v.path.clone())).collect()
+}
+
+/// The path of every variable, whether or not it can be read.
+fn existing(dataset: &Dataset) -> BTreeSet<&String> {
+    dataset.variables.iter().map(|v| &v.path).chain(dataset.damaged.keys()).collect()
+}
+
+/// The paths in a `coordinates` attribute. Some writers make it a list, or put commas in it.
+fn listed(
+    existing: &BTreeSet<&String>,
+    group: &str,
+    attrs: &Attrs,
+) -> impl Iterator<Item = String> {
+    let value = attrs.get("coordinates").unwrap_or(&Value::Null);
+    let texts = value.as_array().map_or(slice::from_ref(value), Vec::as_slice);
+    let words = texts.iter().filter_map(Value::as_str).flat_map(str::split_whitespace);
+    words.flat_map(move |word| match resolve(existing, group, word) {
+        Some(path) => vec![path],
+        None => (word.split(',').filter(|name| !name.is_empty()))
+            .map(|name| resolve(existing, group, name).unwrap_or_else(|| child(group, name)))
+            .collect(),
+    })
+}
+
+/// The variable that a word means in a group. As CF has it, that is a path from the root or from
+/// the group, or else a name in the nearest group above that has it.
+fn resolve(existing: &BTreeSet<&String>, group: &str, word: &str) -> Option<String> {
+    let start = if word.starts_with('/') { "" } else { group };
+    let mut names = Vec::new();
+    for name in start.split('/').chain(word.split('/')) {
+        match name {
+            "" | "." => {}
+            ".." => drop(names.pop()?),
+            name => names.push(name),
+        }
+    }
+    while !existing.contains(&names.join("/")) {
+        names.remove(names.len().checked_sub(2).filter(|_| !word.contains('/'))?);
+    }
+    Some(names.join("/"))
 }
 
 /// The paths that an attribute lists.

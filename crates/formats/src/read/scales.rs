@@ -1,6 +1,6 @@
 //! The dimensions of NetCDF-4, which HDF5 keeps as datasets called scales.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use halocline_core::{Result, error};
 use hdf5_reader::{Dataset, reference::resolve_object_reference};
@@ -26,6 +26,8 @@ pub struct Scales<'a> {
     dims: HashMap<u64, NcDimension>,
     /// Each scale, and the number that NetCDF gave it.
     all: Vec<(&'a Member, Option<i32>)>,
+    /// The path of each scale, by its address.
+    paths: HashMap<u64, String>,
 }
 
 pub fn last_name(path: &str) -> &str {
@@ -49,7 +51,7 @@ fn text(cells: &Dataset, name: &str) -> String {
 
 impl<'a> Scales<'a> {
     pub fn new(members: &'a [Member]) -> Self {
-        let mut scales = Self { dims: HashMap::new(), all: Vec::new() };
+        let mut scales = Self { dims: HashMap::new(), all: Vec::new(), paths: HashMap::new() };
         for member @ Member { cells, .. } in members.iter().filter(|it| is_scale(&it.cells)) {
             scales.dims.entry(cells.address()).or_insert_with(|| NcDimension {
                 name: last_name(cells.name()).into(),
@@ -58,6 +60,8 @@ impl<'a> Scales<'a> {
             });
             let id = cells.attribute("_Netcdf4Dimid").and_then(|it| it.read_scalar());
             scales.all.push((member, id.ok()));
+            let path = || child(&member.group, last_name(cells.name()));
+            scales.paths.entry(cells.address()).or_insert_with(path);
         }
         // An unlimited dimension is as long as the longest variable along it.
         for member in members {
@@ -68,7 +72,31 @@ impl<'a> Scales<'a> {
                 }
             }
         }
+        scales.join_further_scales(members);
         scales
+    }
+
+    /// An axis may have several scales. The first names its dimension, and the others lie along
+    /// that, unless they name one themselves.
+    fn join_further_scales(&mut self, members: &[Member]) {
+        let axes: Vec<_> = members.iter().filter_map(|it| attached(&it.cells)).flatten().collect();
+        let mut settled: HashSet<_> = axes.iter().filter_map(|scales| scales.first()).collect();
+        for (first, others) in axes.iter().filter_map(|scales| scales.split_first()) {
+            for other in others {
+                if let (Some(dim), Some(own)) = (self.dims.get(first), self.dims.get(other))
+                    && dim.size == own.size
+                    && settled.insert(other)
+                {
+                    self.dims.insert(*other, dim.clone());
+                }
+            }
+        }
+    }
+
+    /// The paths of the scales on a dataset's axes.
+    pub fn attached(&self, member: &Member) -> Vec<String> {
+        let addresses = attached(&member.cells).into_iter().flatten().flatten();
+        addresses.filter_map(|address| self.paths.get(&address).cloned()).collect()
     }
 
     /// The dimensions of a dataset. Where no scale could be meant, they are named by their sizes.
@@ -101,20 +129,23 @@ impl<'a> Scales<'a> {
                 };
                 ids.iter().map(address).collect::<Option<_>>()?
             }
-            rank => {
-                // A reference is a count, an address and an index.
-                let entry_bytes = cells.vlen_reference_size();
-                let size = entry_bytes - 2 * size_of::<u32>();
-                let address = |entry| {
-                    let bytes = cells.resolve_vlen_reference_bytes(entry, size).ok()?;
-                    resolve_object_reference(&bytes, size as u8).ok()
-                };
-                let list = cells.attribute("DIMENSION_LIST").ok()?.raw_data;
-                list.chunks_exact(entry_bytes).take(rank).map(address).collect::<Option<_>>()?
-            }
+            _ => attached(cells)?.iter().map(|all| all.first().copied()).collect::<Option<_>>()?,
         };
         (addresses.len() == cells.ndim()).then_some(addresses)
     }
+}
+
+/// The addresses of the scales that a dataset lists for each of its axes.
+fn attached(cells: &Dataset) -> Option<Vec<Vec<u64>>> {
+    // A reference is a count, an address and an index.
+    let entry_bytes = cells.vlen_reference_size();
+    let size = entry_bytes - 2 * size_of::<u32>();
+    let addresses = |entry| {
+        let bytes = cells.resolve_vlen_reference_bytes(entry, size).ok()?;
+        bytes.chunks_exact(size).map(|it| resolve_object_reference(it, size as u8).ok()).collect()
+    };
+    let list = cells.attribute("DIMENSION_LIST").ok()?.raw_data;
+    list.chunks_exact(entry_bytes).take(cells.ndim()).map(addresses).collect()
 }
 
 /// Dimensions such as `dim_3` and `dim_3_2`, for a square of 3 by 3.

@@ -4,7 +4,7 @@
 //! every key they have read, and skip a zip's checksums. This one does none of that.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -21,7 +21,7 @@ use zip::{CompressionMethod, ZipArchive, result::ZipError};
 
 use super::{damaged, dataset::child, stored::CHUNK_BYTES};
 use crate::{
-    files::{Blob, Files},
+    files::{Blob, Entry, Files, Stamp},
     integrity::Manifest,
 };
 
@@ -98,20 +98,36 @@ impl Store {
         Ok(Self::Zip { archive, file, folders, verdicts: Mutex::default() })
     }
 
-    /// The names of the folders in a folder, sorted.
-    pub fn folders(&self, path: &str) -> io::Result<BTreeSet<String>> {
+    /// The names of the folders in a folder, sorted, and then those of its links that lead nowhere.
+    pub fn folders(&self, path: &str) -> io::Result<[BTreeSet<String>; 2]> {
         match self {
             Self::Folder(files, root) => {
-                let folders = files.list(&root.join(path))?.into_iter().filter(|it| it.is_folder);
-                Ok(folders.filter_map(|it| it.name.into_os_string().into_string().ok()).collect())
+                let entries = files.list(&root.join(path))?;
+                let names = |is_wanted: fn(&&Entry) -> bool| {
+                    let wanted = entries.iter().filter(is_wanted);
+                    wanted.filter_map(|it| it.name.to_str().map(Into::into)).collect()
+                };
+                Ok([names(|it| it.is_folder), names(|it| it.is_lost)])
             }
             Self::Zip { folders, .. } => {
                 let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
                 let below = folders.range(prefix.clone()..).map_while(|f| f.strip_prefix(&prefix));
-                Ok(below
-                    .filter(|name| !name.is_empty() && !name.contains('/'))
-                    .map(Into::into)
-                    .collect())
+                let names = below.filter(|name| !name.is_empty() && !name.contains('/'));
+                Ok([names.map(Into::into).collect(), BTreeSet::new()])
+            }
+        }
+    }
+
+    /// The keys below a folder, counted from it. `files` are those there, unless it is in a zip.
+    pub fn keys(&self, path: &str, files: &[(PathBuf, Stamp)]) -> HashSet<String> {
+        match self {
+            Self::Folder(_, root) => {
+                let folder = root.join(path);
+                files.iter().map(|(file, _)| within(&folder, file)).collect()
+            }
+            Self::Zip { archive, .. } => {
+                let names = archive.file_names().flatten();
+                names.map(|name| within(Path::new(path), Path::new(&*name))).collect()
             }
         }
     }

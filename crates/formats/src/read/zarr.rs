@@ -1,8 +1,8 @@
 //! Zarr v2 and v3 stores.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
-use halocline_core::{Attrs, DType, Region, Result, ensure, error, limits};
+use halocline_core::{Attrs, DType, Error, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 
@@ -11,14 +11,18 @@ use super::{
     consolidated::Consolidated,
     damaged,
     dataset::{Dataset, File, Variable, child, is_within},
+    drafts,
     exported::Exported,
     filters,
     halves::widen,
+    roles,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
-    zarr_metadata::{Node, node},
+    text,
+    zarr_metadata::{Node, node, read},
 };
 use crate::{
+    files::Stamp,
     grid,
     integrity::{self, Manifest},
 };
@@ -52,6 +56,7 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
     let (mut consolidated, mut exported) = (Consolidated::default(), Exported::default());
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let (mut unseen, mut damaged) = (vec![start.to_owned()], BTreeMap::new());
+    let (mut folders, mut dead_links) = (Vec::new(), Vec::new());
     while let Some(path) = unseen.pop() {
         ensure!(
             groups.len() < FOLDERS,
@@ -65,16 +70,18 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
                 metadata.insert(path, document);
             }
             Ok(Node::Group(attrs)) if is_within(&path, wanted) || is_within(wanted, &path) => {
-                let mut names =
+                let [mut names, links] =
                     store.folders(&path).map_err(|cause| error!(Invalid, "{path}/: {cause}"))?;
+                dead_links.extend(links.iter().map(|name| child(&path, name)));
                 names.extend(consolidated.folders(&path));
                 let paths = names.iter().rev().map(|name| (name, child(&path, name)));
                 let shown =
                     paths.filter(|(name, it)| !name.starts_with('.') || is_within(wanted, it));
                 unseen.extend(shown.map(|(_, path)| path));
+                folders.push(path.clone());
                 groups.insert(path, attrs);
             }
-            Ok(Node::Group(_)) => {}
+            Ok(Node::Group(_)) => folders.push(path),
         }
     }
     ensure!(
@@ -85,8 +92,39 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
     if let Scope::Around(_) = scope {
         exported.check(&variables, &mut damaged);
     }
-    let file = Zarr { store: Arc::new(store), metadata, manifests: exported.manifests };
-    Ok(Dataset { variables, groups, damaged, file: Box::new(file) })
+    let store = Arc::new(store);
+    let file = Zarr { store: store.clone(), metadata, manifests: exported.manifests };
+    let mut dataset = Dataset { variables, groups, damaged, file: Box::new(file) };
+    let lost = lost_coordinates(&store, &dataset, &folders, &dead_links)?;
+    dataset.damaged.extend(lost);
+    Ok(dataset)
+}
+
+/// The folders and links that are named as a coordinate is, and hold neither an array nor a group.
+fn lost_coordinates(
+    store: &Store,
+    dataset: &Dataset,
+    folders: &[String],
+    dead_links: &[String],
+) -> Result<Vec<(String, Error)>> {
+    let mut due = roles::coordinate_paths(dataset);
+    for variable in &dataset.variables {
+        due.extend(variable.dims.iter().map(|dim| child(variable.group(), dim)));
+    }
+    let mut lost = Vec::new();
+    for path in folders.iter().chain(dead_links).filter(|&path| due.contains(path)) {
+        let has = |name| Ok::<_, Error>(read(store, &child(path, name))?.is_some());
+        let has_arrays = dataset.variables.iter().any(|it| is_within(&it.path, path));
+        if dead_links.contains(path) || !(has_arrays || has("zarr.json")? || has(".zgroup")?) {
+            let cause = error!(
+                Corrupt,
+                "the coordinate {path:?} has no zarr.json or .zarray, or is a link that leads \
+                 nowhere; import a whole copy, or delete it to do without"
+            );
+            lost.push((path.clone(), cause));
+        }
+    }
+    Ok(lost)
 }
 
 impl Zarr {
@@ -135,6 +173,16 @@ impl File for Zarr {
         Some(self.manifests.get(&variable.path)?.records.clone())
     }
 
+    fn check_finished(&self, variable: &Variable, files: &[(PathBuf, Stamp)]) -> Result<()> {
+        let metadata = &self.metadata[&variable.path];
+        let sides = metadata.pointer("/chunk_grid/configuration/chunk_shape");
+        let sides = sides.unwrap_or(&metadata["chunks"]);
+        let count =
+            |(axis, len): (usize, &u64)| len.div_ceil(sides[axis].as_u64().unwrap_or(0).max(1));
+        let counts: Vec<_> = variable.shape.iter().enumerate().map(count).collect();
+        drafts::check(&self.store.keys(&variable.path, files), &counts)
+    }
+
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {
         let mut metadata = self.metadata[&variable.path].clone();
 
@@ -158,7 +206,12 @@ impl File for Zarr {
         }
         metadata["fill_value"] = json!(vec![0; width]);
         let bytes = self.stored(variable, metadata, width)?.read(&whole)?;
-        Ok(bytes.chunks_exact(width).map(|text| letter.decode(text)).collect())
+        match letter {
+            Letter::Bytes => text::decode(&variable.attrs, bytes.chunks_exact(width)),
+            Letter::Utf32(code) => {
+                Ok(bytes.chunks_exact(width).map(|it| utf32(it, code)).collect())
+            }
+        }
     }
 }
 
@@ -169,21 +222,14 @@ fn is_half(metadata: &Value) -> bool {
 /// How fixed-width text is stored.
 #[derive(Clone, Copy)]
 enum Letter {
-    Utf8,
+    Bytes,
     Utf32(fn([u8; 4]) -> u32),
 }
 
-impl Letter {
-    fn decode(self, padded: &[u8]) -> String {
-        let text: String = match self {
-            Self::Utf8 => String::from_utf8_lossy(padded).into(),
-            Self::Utf32(code) => {
-                let letters = padded.as_chunks().0.iter().map(|&bytes| char::from_u32(code(bytes)));
-                letters.map(|letter| letter.unwrap_or(char::REPLACEMENT_CHARACTER)).collect()
-            }
-        };
-        text.trim_end_matches('\0').to_owned()
-    }
+fn utf32(padded: &[u8], code: fn([u8; 4]) -> u32) -> String {
+    let letters = padded.as_chunks().0.iter().map(|&bytes| char::from_u32(code(bytes)));
+    let text: String = letters.map(|it| it.unwrap_or(char::REPLACEMENT_CHARACTER)).collect();
+    text.trim_end_matches('\0').to_owned()
 }
 
 /// The bytes in each text of an array, if they are fixed.
@@ -195,14 +241,14 @@ fn fixed_text(metadata: &Value) -> Option<(usize, Letter)> {
         return Some(match kind {
             "<U" => (4 * count, little),
             ">U" => (4 * count, big),
-            _ => (count, Letter::Utf8),
+            _ => (count, Letter::Bytes),
         });
     }
     let width = metadata["data_type"]["configuration"]["length_bytes"].as_u64()? as usize;
     let is_big = metadata["codecs"][0]["configuration"]["endian"] == "big";
     Some(match metadata["data_type"]["name"].as_str()? {
         "fixed_length_utf32" => (width, if is_big { big } else { little }),
-        _ => (width, Letter::Utf8),
+        _ => (width, Letter::Bytes),
     })
 }
 

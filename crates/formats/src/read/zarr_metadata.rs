@@ -55,7 +55,9 @@ pub fn node(
     consolidated.note(path, &copy.unwrap_or_default());
     let attrs = attrs.or_else(|| consolidated.attrs(path).cloned()).unwrap_or_default();
     let Some(metadata) = metadata.map(Value::Object) else { return Ok(Node::Group(attrs)) };
-    Ok(Node::Array(Box::new(variable(path, &metadata, attrs)?), metadata))
+    let variable = variable(path, &metadata, attrs)?;
+    consolidated.check_shape(path, &variable.shape)?;
+    Ok(Node::Array(Box::new(variable), metadata))
 }
 
 /// A file of metadata, if it is there.
@@ -115,6 +117,7 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
         attrs,
         attr_types: BTreeMap::new(),
         is_fill_presumed,
+        scales: Vec::new(),
     })
 }
 

@@ -3,6 +3,8 @@
 //! More programs read CDF-2 than CDF-5, which differs only in wider counts and more types. In both,
 //! the last variable may have any size.
 
+use std::collections::HashSet;
+
 use halocline_core::{Attrs, DType, Result, ensure};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use serde_json::Value;
@@ -87,6 +89,8 @@ pub struct Variable {
 /// The header of a file in which these variables follow it and a `gap` in order, each padded to four
 /// bytes.
 pub fn encode(dims: &[(String, u64)], variables: &[Variable], gap: usize) -> Result<Vec<u8>> {
+    check_distinct(dims.iter().map(|(name, _)| name))?;
+    check_distinct(variables.iter().map(|variable| &variable.name))?;
     let attributes = || variables.iter().flat_map(|variable| &variable.attributes);
     let mut kinds = variables.iter().map(|it| it.kind).chain(attributes().map(|it| it.kind));
     let is_wide =
@@ -97,6 +101,16 @@ pub fn encode(dims: &[(String, u64)], variables: &[Variable], gap: usize) -> Res
     };
     // Offsets have a fixed width, so the first pass finds the length.
     pass((pass(0)?.len() + gap) as u64)
+}
+
+/// Refuses names that are the same once [`composed`]. A reader would keep only one of them.
+fn check_distinct<'a>(names: impl Iterator<Item = &'a String>) -> Result<()> {
+    let mut seen = HashSet::new();
+    for name in names {
+        let is_new = seen.insert(composed(name));
+        ensure!(is_new, Invalid, "NetCDF cannot hold two spellings of {name:?}; export to Zarr");
+    }
+    Ok(())
 }
 
 /// A name with its accents joined to their letters. The NetCDF library finds no other.

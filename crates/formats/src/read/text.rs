@@ -1,0 +1,44 @@
+//! Texts that are stored as bytes, in the encoding that their `_Encoding` attribute names.
+
+use encoding_rs::Encoding;
+use halocline_core::{Attrs, Result, error};
+
+use crate::cf;
+
+/// Decodes texts that are padded with zeros. With no `_Encoding` they are UTF-8.
+pub fn decode<'a>(attrs: &Attrs, texts: impl Iterator<Item = &'a [u8]>) -> Result<Vec<String>> {
+    let name = cf::text(attrs, "_Encoding").unwrap_or("utf8");
+    let letters = name.to_lowercase().replace(['-', '_', ' '], "");
+    let encoding = Encoding::for_label_no_replacement(label(&letters).as_bytes())
+        .or_else(|| Encoding::for_label_no_replacement(name.replace('_', "-").as_bytes()));
+    let unknown = |_| error!(Invalid, "its _Encoding {name:?} is not supported; save it as UTF-8");
+    let decode = |bytes: &[u8]| {
+        let text = match (letters.as_str(), encoding) {
+            ("utf8" | "ascii" | "usascii", _) => String::from_utf8_lossy(bytes),
+            // The library takes these for Windows-1252, as browsers do.
+            ("latin" | "latin1" | "l1" | "iso88591", _) => encoding_rs::mem::decode_latin1(bytes),
+            (_, Some(encoding)) => encoding.decode(bytes).0,
+            (_, None) => str::from_utf8(bytes).map_err(unknown)?.into(),
+        };
+        Ok(text.trim_end_matches('\0').to_owned())
+    };
+    texts.map(decode).collect()
+}
+
+/// The library's name for one of Python's.
+fn label(letters: &str) -> &str {
+    match letters {
+        "latin7" | "l7" => "iso885913",
+        "latin8" | "l8" => "iso885914",
+        "latin9" => "iso885915",
+        "latin10" | "l10" | "iso885916" => "iso-8859-16",
+        "macroman" => "macintosh",
+        "cp932" | "shiftjis" => "sjis",
+        "cp936" => "gbk",
+        "cp949" | "euckr" => "euc-kr",
+        "cp950" => "big5",
+        "eucjp" => "euc-jp",
+        "utf8sig" => "utf8",
+        other => other,
+    }
+}
