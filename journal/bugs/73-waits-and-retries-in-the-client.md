@@ -10,9 +10,10 @@ region again.
 **Wrong at first.** Each `result()` started the append again under a new id, so two waiters appended twice. The tester of this fix showed it. The id now
 comes from the job that lost.
 
-**Still open.** With xarray before 2026.7, `open_dataset(NAME, engine="halocline", chunks={})` fails inside xarray, after the engine has returned. Only a patch
-to xarray or a higher floor would end that, and the floor would shut out users who never make the call.
+**The engine.** With xarray before 2026.7, `open_dataset(NAME, engine="halocline", chunks={})` failed inside xarray, which asks for the name's modification time after
+the engine has returned. When it first opens a name, the engine now wraps that private function to answer as later releases do. A higher floor would have shut out
+users who never make the call.
 
-**Test.** `test_once.py`.
+**Tests.** `test_once.py`, and `test_engine.py` with the oldest xarray.
 
 **Cost.** A call for data that is unavailable now fails after `timeout`, and no longer after about four seconds.

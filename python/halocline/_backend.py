@@ -2,11 +2,12 @@
 
 import os
 from collections.abc import Iterable, Mapping
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 import xarray as xr
-from xarray.backends import BackendEntrypoint
+from xarray.backends import BackendEntrypoint, api
 
 from ._dates import as_numbers
 from ._types import Variable
@@ -50,6 +51,7 @@ class Backend(BackendEntrypoint):
                 if place and cluster is not None:
                     raise Invalid(f"{given} names its cluster; leave out cluster=")
                 given = connect(place or cluster, token).open(name)
+                _allow_names()
             if not isinstance(given, Plan):
                 raise Invalid(f"give a halocline.Array or an array's name, not {given!r:.60}")
             array = given.to_xarray(decode_times=decode_times is not False)
@@ -81,6 +83,28 @@ class Backend(BackendEntrypoint):
         merged = merged if decode_coords else merged.reset_coords()
         dropped = [drop_variables] if isinstance(drop_variables, str) else drop_variables or []
         return merged.drop_vars(list(dropped), errors="ignore")
+
+
+@cache
+def _allow_names() -> None:
+    """Lets xarray before 2026.7 chunk what is not a file, as later releases do.
+
+    Once an engine has returned, xarray asks when the file was changed, and offers no hook.
+    """
+    ask = getattr(api, "_get_mtime", None)
+    if ask is None:
+        return
+
+    def ask_if_a_file(filename_or_obj: object) -> object:
+        try:
+            return ask(filename_or_obj)
+        except OSError:
+            return None
+
+    try:
+        ask(os.path.join(os.devnull, "name"))
+    except OSError:
+        vars(api)["_get_mtime"] = ask_if_a_file
 
 
 def _is_undated(coord: xr.DataArray) -> bool:
