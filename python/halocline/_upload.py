@@ -37,6 +37,8 @@ class Source:
     marks: "Marks | None" = None
     #: The type of the array that the cells are written to, if it exists.
     onto: np.dtype[Any] | None = None
+    #: The latest record of the job that was last asked to commit the cells.
+    finishing: Json | None = None
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -118,15 +120,24 @@ def upload(session: Session, name: str, source: Source) -> Json:
         # An upload that is never finished commits nothing. Cancelling only frees its space.
         _cancel(session, job)
         raise
+    source.finishing = started["job"]
+    source.finishing = ended = session.finish_upload(job, hashes)
+    return ended
+
+
+def note_outcome(session: Session, source: Source, interrupt: BaseException) -> None:
+    """Stops an upload whose commit was asked for before an interrupt, or says it is too late."""
+    if source.finishing is None:
+        return
+    job, state = source.finishing["id"], source.finishing["state"]
     try:
-        return session.finish_upload(job, hashes)
-    except HaloclineError:
-        raise
-    except BaseException as interrupt:
-        if (state := _cancel(session, job)) in ("committed", None):
+        if state == "running":
+            state = None  # A second Ctrl-C leaves it unknown.
+            state = _cancel(session, job)
+    finally:
+        if state in ("committed", None):
             outcome = "has committed" if state else "may have committed"
             interrupt.add_note(f"Job {job} {outcome}; see client.job({job}) before you repeat it.")
-        raise
 
 
 def _cancel(session: Session, job: int) -> str | None:

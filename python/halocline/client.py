@@ -5,7 +5,7 @@ import os
 import random
 import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -14,11 +14,11 @@ from ._access import AccessCalls
 from ._append import Region, aligned, edit, placing
 from ._builder import names
 from ._files import start_import
-from ._session import Session, request_id, route
+from ._session import Json, Session, request_id, route
 from ._space import Space, Ttl, ttl_text
-from ._upload import Chunks, Source, chunk_lengths, upload
+from ._upload import Chunks, Source, chunk_lengths, note_outcome, upload
 from .array import Array
-from .errors import Gone, Invalid, NotFound, Unauthenticated
+from .errors import Gone, HaloclineError, Invalid, NotFound, Unauthenticated
 from .job import Job
 from .plan import Plan
 
@@ -137,7 +137,7 @@ class Client(AccessCalls, Space):
         if isinstance(values, str | os.PathLike):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")
         # A stored array's name is not that of its variable.
-        values = values.to_xarray().rename(None) if isinstance(values, Plan) else values
+        values = values._labelled().rename(None) if isinstance(values, Plan) else values
         xarray = sys.modules.get("xarray")
         if xarray and isinstance(values, xarray.Dataset):
             raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
@@ -153,12 +153,23 @@ class Client(AccessCalls, Space):
         source.ttl, source.placing = ttl_text(ttl), {"overwrite": bool(overwrite)}
         if base is None:
             source.chunks = source.chunks if chunks is None else chunks
-            return Job(self._session, upload(self._session, name, source)).result()
+            return self._store(upload, name, source)
         if chunks is not None and chunk_lengths(chunks, base.dims, base.shape) != list(base.chunks):
             raise Invalid(f"{name} keeps its chunks, {base.chunks}; leave chunks out")
         source.placing |= placing(append_dim, region, dict(zip(base.dims, base.shape, strict=True)))
         source.placing["assume_same"], source.onto = bool(assume_same), base.dtype
-        return Job(self._session, edit(self._session, name, source)).result()
+        return self._store(edit, name, source)
+
+    def _store(
+        self, write: Callable[[Session, str, Source], Json], name: str, source: Source
+    ) -> Array:
+        try:
+            return Job(self._session, write(self._session, name, source)).result()
+        except HaloclineError:
+            raise
+        except BaseException as interrupt:
+            note_outcome(self._session, source, interrupt)
+            raise
 
     def import_files(
         self,

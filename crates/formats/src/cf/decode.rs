@@ -203,6 +203,11 @@ impl Decoder {
                 }
             }
         });
+        if masks_times && self.dtype == DType::Float64 {
+            // Like a fill, "not a time" is plainly missing, so it is not put down to the range.
+            let pairs = values.as_chunks_mut().0.iter_mut().zip(cells::<i64>(&stored));
+            pairs.filter(|it| it.1 == NOT_A_TIME).for_each(|(to, _)| *to = f64::NAN.to_le_bytes());
+        }
         Ok(Decoded { cells: values, has_invalid: true })
     }
 
