@@ -19,7 +19,7 @@ mod write;
 
 pub use cf::{
     DateParts, Frequency, Lacked, Meaning, Ticks, chain, dates, duration, is_time, is_time_name,
-    label, lacked, positions, time_step, times,
+    label, lacked, positions, same_but_for_nanoseconds, time_step, times,
 };
 pub use grid::default_chunks;
 pub use integrity::{FileSums, records::of as records};

@@ -156,11 +156,14 @@ impl Addition {
                 has.check_meaning(new, append_dim.as_deref())
                     .map_err(|cause| refuse(what, cause))?;
             }
-            let later_now = has.later_meanings(new);
+            let mut later_now = has.later_meanings(new);
             let (schema, mut labels, written) = match &append_dim {
                 Some(dim) => {
                     let (schema, mut labels, written) =
                         has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
+                    for part in [&own, &sent_labels] {
+                        later_now.note_rounding(&part.coords, &labels.coords);
+                    }
                     let extended =
                         labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
                     extended.for_each(|coord| halocline_core::drop_ranges(&mut coord.attrs));

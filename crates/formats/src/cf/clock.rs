@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use halocline_core::{Coord, CoordValues, Result};
 
-use super::{counts, counts_time, is_time, label, positions, text};
+use super::{Purpose, counts, counts_time, is_time, label, positions, text};
 use crate::series::gather;
 
 /// Names that mean time even where no attribute says so.
@@ -68,8 +68,15 @@ pub fn times(coords: &[Coord]) -> Vec<&Coord> {
 pub fn indexes<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
     match coords.iter().find(|coord| coord.name == dim && coord.dims.len() <= 1) {
         Some(own) => vec![own],
-        None => surest(coords.iter().filter(|coord| coord.dims == [dim] && holds_times(coord))),
+        None => times_along(coords, dim),
     }
+}
+
+/// The surest of the times along a dimension. When a file was made counts only for want of others.
+pub fn times_along<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
+    let times = coords.iter().filter(|coord| coord.dims == [dim] && holds_times(coord));
+    let own = surest(times.clone().filter(|it| Purpose::of(it) != Purpose::Making));
+    if own.is_empty() { surest(times) } else { own }
 }
 
 fn surest<'a>(coords: impl Iterator<Item = &'a Coord> + Clone) -> Vec<&'a Coord> {
@@ -105,7 +112,8 @@ pub fn lacked(own: &Coord, other: &Coord) -> Result<Option<Lacked>> {
     Ok(Some(Lacked { count: 1 + lacked.count(), all: due.len(), first: label(&own, first)? }))
 }
 
-fn without_gaps(coord: &Coord) -> Result<Coord> {
+/// The values that are not missing.
+pub fn without_gaps(coord: &Coord) -> Result<Coord> {
     let counts = counts(coord)?;
     let there: Vec<_> = (0..counts.len()).filter(|&step| counts[step].is_some()).collect();
     Ok(Coord { values: gather(&coord.values, &there), ..coord.clone() })

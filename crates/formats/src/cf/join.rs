@@ -3,7 +3,8 @@
 use halocline_core::{Coord, CoordValues, DType, Result, ensure, error};
 
 use super::{
-    Calendar, NOT_A_TIME, TimeUnits, counts, dates::calendar, is_time, text, written::write_date,
+    Calendar, NOT_A_TIME, TimeUnits, counts, dates::calendar, is_time, text, without_gaps,
+    written::write_date,
 };
 use crate::numbers::{cast, common_type};
 
@@ -105,7 +106,11 @@ pub fn chain(parts: &[&Coord]) -> Result<Coord, (usize, halocline_core::Error)> 
     let first = parts[0];
     let each = parts.iter().enumerate();
     if !parts.iter().all(|part| is_alike(part, first)) {
-        let times = each.map(|(i, part)| instants(part, first).map_err(|cause| (i, cause)));
+        let gapped = |part: &Coord| -> Result<Vec<_>> {
+            let mut present = instants(&without_gaps(part)?, first)?.into_iter();
+            Ok(counts(part)?.into_iter().map(|it| it.and_then(|_| present.next())).collect())
+        };
+        let times = each.map(|(i, part)| gapped(part).map_err(|cause| (i, cause)));
         let times = times.collect::<Result<Vec<_>, _>>()?.concat();
         return express(&times, first).map(|it| marked(it, parts)).map_err(|cause| (0, cause));
     }
@@ -174,21 +179,33 @@ fn marked(mut joined: Coord, parts: &[&Coord]) -> Coord {
 }
 
 /// Instants as a coordinate: in the units of `like` if they are exact there, or else in finer ones.
-fn express(instants: &[i128], like: &Coord) -> Result<Coord> {
+fn express(instants: &[Option<i128>], like: &Coord) -> Result<Coord> {
     let given = units(like).0.unwrap_or_default();
     let since = given.to_ascii_lowercase().find(" since ").map_or("", |at| &given[at..]);
     let finer = FINER_UNITS.map(|unit| (format!("{unit}{since}"), 1));
-    for (name, parts) in [(given.to_owned(), PARTS_OF_A_UNIT)].into_iter().chain(finer) {
+    // An int64 holds the nanoseconds of only 292 years.
+    let nearer = is_time(&like.attrs).then(|| ("nanoseconds since 1970-01-01".to_owned(), 1));
+    for (name, parts) in
+        [(given.to_owned(), PARTS_OF_A_UNIT)].into_iter().chain(finer).chain(nearer)
+    {
         let units = parse(&name, like)?;
         let (origin, step) = (units.instant(0, 0.0), units.instant(1, 0.0) - units.instant(0, 0.0));
-        let count = |instant: &i128| {
+        let count = |instant: &Option<i128>| {
+            let Some(instant) = instant else { return Some(None) };
             let scaled = instant.checked_sub(origin)?.checked_mul(parts)?;
-            (scaled % step == 0).then_some(scaled / step)
+            (scaled % step == 0).then_some(Some(scaled / step))
         };
         let Some(counts) = instants.iter().map(count).collect::<Option<Vec<_>>>() else { continue };
-        let whole =
-            |&count: &i128| i64::try_from(count / parts).ok().filter(|_| count % parts == 0);
-        let float = |&count: &i128| (count.abs() < 1 << 53).then(|| count as f64 / parts as f64);
+        let whole = |count: &Option<i128>| {
+            count.map_or(Some(NOT_A_TIME), |count| {
+                i64::try_from(count / parts).ok().filter(|_| count % parts == 0)
+            })
+        };
+        let float = |count: &Option<i128>| {
+            count.map_or(Some(f64::NAN), |count| {
+                (count.abs() < 1 << 53).then(|| count as f64 / parts as f64)
+            })
+        };
         let numbers = |dtype, bytes: &[u8]| CoordValues::Numbers(dtype, bytes.to_vec().into());
         let wholes = counts.iter().map(whole).collect::<Option<Vec<_>>>();
         let wholes = wholes.map(|xs| numbers(DType::Int64, bytemuck::cast_slice(&xs)));

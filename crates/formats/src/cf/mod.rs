@@ -9,6 +9,7 @@ mod marks;
 mod meaning;
 mod periods;
 mod portable;
+mod purpose;
 mod spans;
 mod ticks;
 mod time;
@@ -17,7 +18,10 @@ mod units;
 mod written;
 
 pub use calendar::Calendar;
-pub use clock::{Lacked, holds_times, indexes, is_declared_time, is_time_name, lacked, times};
+pub use clock::{
+    Lacked, holds_times, indexes, is_declared_time, is_time_name, lacked, times, times_along,
+    without_gaps,
+};
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
 pub use join::{Position, chain, counts_time, is_alike, label, positions};
@@ -25,7 +29,8 @@ pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::{portable, shield_missing_times, unshield};
-pub use spans::{first_repeat, spans};
+pub use purpose::{Purpose, is_record_name, lists_things};
+pub use spans::{Rounding, Span, first_repeat, same_but_for_nanoseconds, spans};
 pub use ticks::Ticks;
 pub use time::{TimeUnits, duration};
 pub use timeline::{NOT_A_TIME, Timeline, counts, with_missing_times};

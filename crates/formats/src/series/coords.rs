@@ -4,6 +4,7 @@ use halocline_core::{Coord, CoordValues, Labels, Result, Schema, drop_ranges, en
 
 use super::{
     Header, LaterMeanings, agree,
+    follow::repeats::{Part, Reissue, reissue},
     order::{self, misfit},
     room,
 };
@@ -55,15 +56,35 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
         coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
+    check_reissues(headers, &coords, dim)?;
     later_meanings(headers, &coords).write(&mut labels.attrs);
     labels.coords = coords;
     room::make_room(&mut labels, dim);
     Ok(labels)
 }
 
+/// Refuses a file that has another's times again, though its own coordinate on `dim` is new.
+fn check_reissues(headers: &[Header], coords: &[Coord], dim: &str) -> Result<()> {
+    let (axis, later) = (headers[0].schema.axis(dim)?, &LaterMeanings::default());
+    let steps = |header: &Header| header.schema.region.len(axis) as usize;
+    let parts =
+        Vec::from_iter(headers.iter().map(|it| Part { coords: &it.own, steps: steps(it), later }));
+    if parts.len() > 1
+        && let Some(Reissue { parts, label }) = reissue(&parts, coords, dim)?
+    {
+        let [first, second] = parts.map(|part| headers[part].path.display());
+        return Err(error!(
+            Invalid,
+            "{first} and {second} both have {label}; leave one of them out"
+        ));
+    }
+    Ok(())
+}
+
 /// The labels that later files have and the first lacks.
 fn later_meanings(headers: &[Header], coords: &[Coord]) -> LaterMeanings {
     let mut later = LaterMeanings::default();
+    headers.iter().for_each(|header| later.note_rounding(&header.own, coords));
     for header in &headers[1..] {
         later.note_variable(header.meaning.clone(), &headers[0].meaning);
         for (name, meaning) in order::coord_meanings(header) {

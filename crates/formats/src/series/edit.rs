@@ -8,7 +8,7 @@ use super::{
     LaterMeanings,
     agree::{self, same_values},
     coords::interleave,
-    follow,
+    follow::{self, repeats::Part},
     order::show,
     room,
 };
@@ -75,6 +75,8 @@ impl Labelled<'_> {
             }
         }
         later.complete(self.later);
+        later.take_rounding(self.later);
+        later.take_rounding(new.later);
         later
     }
 
@@ -157,7 +159,10 @@ impl Labelled<'_> {
         let (lost, kept): (Vec<_>, Vec<_>) = self.labels.coords.iter().partition(is_lost);
         lost.iter().for_each(|coord| room::note_left_out(&mut attrs, &coord.name));
         let coords: Vec<_> = kept.into_iter().map(extend).collect::<Result<_>>()?;
-        follow::check([&self.labels.coords, &new.labels.coords, &coords], dim, steps[0])?;
+        let parts = [(self, steps[0]), (new, steps[1])];
+        let parts =
+            parts.map(|(it, steps)| Part { coords: &it.labels.coords, steps, later: it.later });
+        follow::check(&parts, &coords, dim)?;
         let mut labels = Labels { attrs, coords };
         room::make_room(&mut labels, dim);
         Ok((schema, labels, written))
@@ -177,8 +182,8 @@ impl Labelled<'_> {
                 (Some(range), _) => range.clone(),
                 (None, Some((all, some))) if !same_values(all, some) => {
                     // Of several times, any that tells the steps apart will do.
-                    pairs.fold(find(all, some), |found, (all, some)| {
-                        found.or_else(|_| find(all, some))
+                    pairs.fold(find(all, some, self.later), |found, (all, some)| {
+                        found.or_else(|_| find(all, some, self.later))
                     })?
                 }
                 _ if gets == has => 0..has,
@@ -268,8 +273,14 @@ impl Labelled<'_> {
         );
         let agrees =
             if own.dims.is_empty() { agree::all_equal(due, own) } else { agree::fits(due, own) };
+        let was_rounded = || match (array.later.spans(due, due), cf::spans(own, due)) {
+            (Ok(due), Ok(own)) => {
+                due.len() == own.len() && due.iter().zip(own).all(|(due, own)| due.meets(own))
+            }
+            _ => false,
+        };
         ensure!(
-            agrees,
+            agrees || cf::counts_time(due) && was_rounded(),
             Invalid,
             "the new coordinate {name:?} has other values than the array's; \
              put the cells on the array's grid, or store them as another array"
@@ -279,7 +290,7 @@ impl Labelled<'_> {
 }
 
 /// Where the values of `some` stand, side by side, among `all`.
-fn find(all: &Coord, some: &Coord) -> Result<Range<u64>> {
+fn find(all: &Coord, some: &Coord, later: &LaterMeanings) -> Result<Range<u64>> {
     fn run<T>(all: &[T], some: &[T], same: impl Fn(&T, &T) -> bool) -> Option<Range<u64>> {
         let mut starts = (0..all.len()).filter(|&start| same(&all[start], &some[0]));
         let start = starts.next().filter(|_| starts.next().is_none())?;
@@ -291,7 +302,7 @@ fn find(all: &Coord, some: &Coord) -> Result<Range<u64>> {
         _ => {
             let blame = |cause| error!(Invalid, "cannot search coordinate {:?}: {cause}", all.name);
             let (all, some) =
-                (cf::spans(all, all).map_err(blame)?, cf::spans(some, all).map_err(blame)?);
+                (later.spans(all, all).map_err(blame)?, cf::spans(some, all).map_err(blame)?);
             run(&all, &some, |due, own| due.meets(*own))
         }
     };

@@ -1,77 +1,117 @@
 //! The rule that appended cells come after an array's own, so that none is stored twice.
 
+pub mod repeats;
+
 use std::collections::BTreeSet;
 
 use halocline_core::{Coord, CoordValues, Error, Result, error};
 
+use self::repeats::{Part, Reissue, keys, reissue, repeated_step, shown};
 use super::order::show;
-use crate::cf::{self, Position};
+use crate::cf::{self, Position, Purpose};
 
-/// Refuses to add cells along `dim` unless their labels carry on from the array's. The coordinates
-/// are the array's, those of the new cells, and those of both, of which the array has `steps`.
-pub fn check([old, new, joined]: [&[Coord]; 3], dim: &str, steps: usize) -> Result<()> {
-    // Joining widens a type, so only each side's own coordinate shows how it was rounded.
-    let sides = |joined: &Coord| {
-        let [old, new] = [old, new].map(|side| side.iter().find(|it| it.name == joined.name));
-        old.zip(new)
-    };
-    let check_unseen = |joined| sides(joined).map_or(Ok(()), |(old, new)| check_unseen(old, new));
-    let indexes = cf::indexes(joined, dim);
+/// Refuses to add cells along `dim` unless their labels carry on from the array's. The parts are
+/// the array and the new cells, and `joined` has the coordinates of both.
+pub fn check(parts: &[Part; 2], joined: &[Coord], dim: &str) -> Result<()> {
+    check_labels(parts, joined, dim)?;
+    let Some(Reissue { label, .. }) = reissue(parts, joined, dim)? else { return Ok(()) };
+    Err(error!(
+        Invalid,
+        "it already has {label}, so nothing was added; to replace that, use region auto without \
+         the labels that have changed, or if steps may share a time, tell them apart by a \
+         coordinate such as station, member or reference_time"
+    ))
+}
+
+fn check_labels(parts: &[Part; 2], joined: &[Coord], dim: &str) -> Result<()> {
+    let (indexes, steps) = (cf::indexes(joined, dim), parts[0].steps);
     if let [own] = indexes[..]
         && own.name == dim
         && !own.dims.is_empty()
     {
-        return check_unseen(own).and_then(|()| check_index(own, steps));
+        return check_unseen(parts, own).and_then(|()| check_index(own, steps));
     }
     let along: Vec<_> = joined.iter().filter(|coord| coord.dims == [dim]).collect();
+    let times = Vec::from_iter(joined.iter().filter(|it| cf::holds_times(it)));
+    check_unstamped(parts, &times, &along, dim)?;
     let is_clock = |time: &&Coord| {
         let has_run = cf::is_declared_time(time) && steps > 1 && is_ordered(time, steps);
         along.len() == 1 || has_run || cf::is_time_name(dim) && cf::is_time(&time.attrs)
     };
-    if !indexes.is_empty() && indexes.iter().all(is_clock) {
+    if !indexes.is_empty() && indexes.iter().all(is_clock) && !has_forecasts(parts, &along) {
         // A forecast's lead times tell its steps apart too.
         let leads = along.iter().filter(|it| cf::counts_time(it) && !cf::holds_times(it));
         let clocks: Vec<_> = indexes.iter().chain(leads).copied().collect();
-        if let Some(step) = repeated_step(&clocks, steps) {
+        if let Some(step) = repeated_step(parts, &clocks)? {
             return Err(repeated(clocks[0], step));
         }
         // Observations may share their times or come in no order, and are then held to nothing more.
         return check_any(clocks.iter().map(|time| match is_ordered(time, steps) {
-            true => check_unseen(time).and_then(|()| check_after(time, steps, dim)),
+            true => check_unseen(parts, time).and_then(|()| check_after(time, steps, dim)),
             false => Ok(()),
         }));
     }
-    // Members may share a start, and months a year, so a step is a repeat only in all its labels.
-    let step = repeated_step(&along, steps);
-    if let Some(&time) = indexes.first() {
-        return step.map_or(Ok(()), |step| Err(repeated(time, step)));
+    if let Some(&time) = indexes.first()
+        && let Some(step) = repeated_step(parts, &along)?
+    {
+        return Err(repeated(time, step));
     }
-    // With no time along the dimension alone, there may be one along several, or a scalar.
-    let times = joined.iter().filter(|it| cf::holds_times(it));
-    let times = times.filter(|it| match &it.dims[..] {
-        _ if step.is_none() && !along.is_empty() => false,
-        [] => cf::is_time_name(dim) && along.is_empty(),
+    if indexes.is_empty() { check_other_times(parts, &times, &along, dim) } else { Ok(()) }
+}
+
+/// As [`check_other_times`], without the labels that only say when or how the cells were made.
+fn check_unstamped(parts: &[Part; 2], times: &[&Coord], along: &[&Coord], dim: &str) -> Result<()> {
+    let is_stamp = |it: &&Coord| Purpose::of(it) == Purpose::Making;
+    let (stamps, along): (Vec<_>, Vec<_>) = along.iter().copied().partition(is_stamp);
+    if stamps.is_empty() || cf::lists_things(dim) || along.iter().any(|it| cf::holds_times(it)) {
+        return Ok(());
+    }
+    // Beside a scalar alone, the time at which each step was received may be all that dates it.
+    let dates_steps = |it: &&Coord| {
+        cf::holds_times(it) && parts[1].coord(&it.name).is_some_and(|own| !own.dims.is_empty())
+    };
+    let is_dated = stamps.iter().any(dates_steps) && !along.iter().any(|it| cf::counts_time(it));
+    let counts = |it: &&Coord| !(is_stamp(it) || is_dated && it.dims.is_empty());
+    check_other_times(parts, &Vec::from_iter(times.iter().copied().filter(counts)), &along, dim)
+}
+
+/// With no time along the dimension alone, there may be one along several, or a scalar.
+fn check_other_times(
+    parts: &[Part; 2],
+    times: &[&Coord],
+    along: &[&Coord],
+    dim: &str,
+) -> Result<()> {
+    if !along.is_empty() && repeated_step(parts, along)?.is_none() {
+        return Ok(());
+    }
+    let runs_in_time = along.iter().any(|it| cf::counts_time(it)) || cf::is_record_name(dim);
+    let times = times.iter().filter(|it| match &it.dims[..] {
+        [] => runs_in_time && !cf::lists_things(dim),
         dims => dims.iter().any(|own| own == dim),
     });
-    check_any(times.map(|time| match sides(time) {
-        Some((old, new)) if matches!(cf::lacked(new, old), Ok(None)) => Err(repeated(new, 0)),
-        _ => Ok(()),
+    check_any(times.map(|time| {
+        let Some(new) = parts[1].coord(&time.name) else { return Ok(()) };
+        let keys = keys(parts, time)?;
+        let seen = BTreeSet::from_iter(keys[0].iter().flatten());
+        let is_all_old = keys[1].iter().flatten().all(|key| seen.contains(key));
+        let first = keys[1].iter().position(Option::is_some).filter(|_| is_all_old);
+        let Some(cause) = first.map(|first| repeated(new, first)) else { return Ok(()) };
+        Err(match time.dims.is_empty() && along.is_empty() {
+            true => error!(Invalid, "{cause}; if these are other steps, give {dim:?} a coordinate"),
+            false => cause,
+        })
     }))
 }
 
-/// A step from `old` on that has all the labels of an earlier one. If those repeat each other
-/// already, it is a repeat only if every new step is.
-fn repeated_step(coords: &[&Coord], old: usize) -> Option<usize> {
-    let labels: Vec<Vec<&[u8]>> = (coords.iter())
-        .map(|coord| match &coord.values {
-            CoordValues::Text(names) => names.iter().map(String::as_bytes).collect(),
-            CoordValues::Numbers(dtype, bytes) => bytes.chunks_exact(dtype.size()).collect(),
-        })
-        .collect();
-    let row = |step: usize| Vec::from_iter(labels.iter().map(|all| all[step]));
-    let (new, seen) = (old..labels.first()?.len(), BTreeSet::from_iter((0..old).map(row)));
-    let repeats: Vec<_> = new.clone().filter(|&step| seen.contains(&row(step))).collect();
-    repeats.first().copied().filter(|_| seen.len() == old || repeats.len() == new.len())
+/// Whether the steps are those of several forecasts, whose valid times may then overlap.
+fn has_forecasts(parts: &[Part; 2], along: &[&Coord]) -> bool {
+    let mut starts = along.iter().filter(|it| Purpose::of(it) == Purpose::Run);
+    let is_shared = |keys: Vec<Vec<_>>| {
+        let runs = BTreeSet::from_iter(keys.concat()).len();
+        1 < runs && runs < parts[0].steps + parts[1].steps
+    };
+    along.len() > 1 && starts.any(|it| cf::holds_times(it) && keys(parts, it).is_ok_and(is_shared))
 }
 
 /// One of several times will do, since the start of a run stays while its valid time moves on.
@@ -80,10 +120,7 @@ fn check_any(verdicts: impl Iterator<Item = Result<()>>) -> Result<()> {
 }
 
 fn repeated(coord: &Coord, step: usize) -> Error {
-    let label = match &coord.values {
-        CoordValues::Text(names) => format!("{:?}", names[step]),
-        CoordValues::Numbers(..) => show(coord, step).unwrap_or_else(|_| "these times".into()),
-    };
+    let label = shown(coord, step);
     error!(
         Invalid,
         "it already has {label}, so nothing was added; to replace that, use region auto"
@@ -91,13 +128,14 @@ fn repeated(coord: &Coord, step: usize) -> Error {
 }
 
 /// Refuses a new label that is one of the old ones, or may have been before either was rounded.
-fn check_unseen(old: &Coord, new: &Coord) -> Result<()> {
+fn check_unseen(parts: &[Part; 2], joined: &Coord) -> Result<()> {
+    let [Some(old), Some(new)] = parts.map(|part| part.coord(&joined.name)) else { return Ok(()) };
     let step = match (&old.values, &new.values) {
         (CoordValues::Text(old), CoordValues::Text(new)) => {
             let old = BTreeSet::from_iter(old);
             new.iter().position(|name| old.contains(name))
         }
-        _ => cf::first_repeat(cf::spans(old, old)?, &cf::spans(new, old)?),
+        _ => cf::first_repeat(parts[0].later.spans(old, old)?, &parts[1].later.spans(new, old)?),
     };
     step.map_or(Ok(()), |step| Err(repeated(new, step)))
 }

@@ -130,6 +130,10 @@ impl Survey {
 fn time_dim(file: &Description) -> Result<String> {
     let dated = || file.labels.coords.iter().filter(|coord| cf::is_time(&coord.attrs));
     let indexes = dated().filter(|it| it.dims == [it.name.as_str()]).map(|it| &it.name);
+    // When a file was made is not when its cells are.
+    let is_own = |it: &&Coord| cf::Purpose::of(it) != cf::Purpose::Making;
+    let has_own = dated().any(|it| is_own(&it));
+    let dated = || dated().filter(|it| !has_own || is_own(it));
     let scalars = dated().filter(|it| it.dims.is_empty()).map(|it| &it.name);
     let mut others: Vec<_> =
         dated().filter(|it| it.dims.len() == 1).map(|it| &it.dims[0]).collect();

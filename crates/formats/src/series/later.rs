@@ -6,16 +6,19 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Attrs, Coord, Labels};
+use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::cf::Meaning;
+use crate::cf::{self, Meaning, Rounding, Span};
 
 /// The labels of a variable and of its coordinates that only later parts of an array had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaterMeanings {
     variable: Meaning,
     coords: BTreeMap<String, Meaning>,
+    /// The times that came as float32, of each coordinate that now has another type.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    rounded: BTreeMap<String, Rounding>,
 }
 
 impl LaterMeanings {
@@ -59,6 +62,36 @@ impl LaterMeanings {
         if news != Meaning::default() {
             self.coords.entry(coord.name.clone()).or_default().complete(&news);
         }
+    }
+
+    /// Records how a part's times were rounded, if the joined coordinate no longer shows that.
+    pub fn note_rounding(&mut self, part: &[Coord], joined: &[Coord]) {
+        for coord in joined {
+            if !matches!(coord.values, CoordValues::Numbers(DType::Float32, _))
+                && let Some(own) = part.iter().find(|own| own.name == coord.name)
+                && let Some(rounding) = Rounding::of(own, coord)
+            {
+                self.add_rounding(&coord.name, rounding);
+            }
+        }
+    }
+
+    /// Takes over what another record says of rounded times.
+    pub(super) fn take_rounding(&mut self, other: &Self) {
+        other.rounded.iter().for_each(|(name, &rounding)| self.add_rounding(name, rounding));
+    }
+
+    fn add_rounding(&mut self, name: &str, more: Rounding) {
+        self.rounded.entry(name.into()).and_modify(|it| *it = it.and(more)).or_insert(more);
+    }
+
+    /// As [`cf::spans`], with the uncertainty that each label came with.
+    pub(super) fn spans(&self, coord: &Coord, like: &Coord) -> Result<Vec<Span>> {
+        let mut spans = cf::spans(coord, like)?;
+        if let Some(rounding) = self.rounded.get(&coord.name) {
+            spans.iter_mut().for_each(|span| rounding.widen(span));
+        }
+        Ok(spans)
     }
 
     /// Takes each label that it lacks from an earlier record.
