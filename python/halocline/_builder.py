@@ -6,12 +6,14 @@ import math
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import DTypeLike
 
+from ._copied import copies
 from ._graph import Step
 from ._lacking import Familiar
 from ._session import Session
@@ -23,6 +25,8 @@ if TYPE_CHECKING:
     from .plan import Plan
 
 Operand: TypeAlias = "Plan | xr.DataArray | xr.Variable[Any, Any, Any] | np.generic | float"
+#: The arguments of steps that take one.
+OPERANDS = ("other", "cond", "value", "min", "max", "reset", "fill_value")
 
 
 class Builder(Familiar, ABC):
@@ -41,7 +45,20 @@ class Builder(Familiar, ABC):
         return cast("Plan", self)
 
     def _then(self, op: str, /, **arguments: object) -> Plan:
-        return self._plan(self._step.then(op, arguments))
+        numbers = [it for it in map(arguments.get, OPERANDS) if not isinstance(it, Step)]
+        return self._plan(self._step.then(op, arguments))._holding(numbers)
+
+    def _values(self, given: object) -> Plan:
+        """The plan that only carries some values of the user's."""
+        return self._plan(values(given))._holding([given])
+
+    def _holding(self, given: Iterable[object], dim: str | None = None) -> Plan:
+        """The same plan, whose last step holds these values of the user's, to select on `dim`."""
+        known = list(self._session.readings.values())
+        found = [copy for it in given if it is not None for copy in copies(known, it, dim)]
+        if not found:
+            return self._itself
+        return self._plan(replace(self._step, copies=(*self._step.copies, *found)))
 
     def _expecting(self, **facts: object) -> Plan:
         """The same plan. Once saved, it refuses to run unless its `dtype` or `sizes` are these."""
@@ -55,7 +72,7 @@ class Builder(Familiar, ABC):
             return value._step
         if isinstance(value, int | float) and not isinstance(value, np.generic):
             return value if isinstance(value, int) or math.isfinite(value) else str(value)
-        return None if value is None else values(value)
+        return None if value is None else self._values(value)._step
 
 
 def is_array_like(value: object) -> bool:

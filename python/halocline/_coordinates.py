@@ -7,7 +7,7 @@ Whatever is computed or copied from a coordinate is an ordinary DataArray.
 from __future__ import annotations
 
 import copy
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any, NoReturn
 
 import numpy as np
@@ -62,11 +62,16 @@ def coordinate(outline: xr.DataArray, name: Hashable) -> xr.DataArray:
 
 
 class Coordinates(DataArrayCoordinates[xr.DataArray]):
-    """All coordinates of an outline."""
+    """All coordinates of an outline. Each one that is taken is shown to `note`."""
 
-    __slots__ = ()
+    __slots__ = ("_note",)
+
+    def __init__(self, outline: xr.DataArray, note: Callable[[xr.DataArray], None]) -> None:
+        super().__init__(outline)
+        self._note = note
 
     def __getitem__(self, key: Hashable) -> xr.DataArray:
-        return coordinate(self._data, key)
+        self._note(found := coordinate(self._data, key))
+        return found
 
     __setitem__ = __delitem__ = update = _refuse

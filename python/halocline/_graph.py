@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 
 from ._session import Json
 from .errors import Invalid
+
+if TYPE_CHECKING:
+    from ._copied import Copy
 
 #: A longer description loses its start.
 LETTERS = 400
@@ -27,6 +31,8 @@ class Step:
     is_numbered: bool = False
     #: Whether it only checks what later steps rely on. Only a saved plan needs that.
     is_guard: bool = False
+    #: Those of its arguments that were taken from some array's times.
+    copies: tuple[Copy, ...] = ()
 
     @classmethod
     def open(cls, stored: Json, is_numbered: bool) -> Step:
@@ -62,6 +68,11 @@ class Step:
             else:
                 yield stack.pop()
 
+    def followed(self) -> set[tuple[str, int]]:
+        """The names and versions of the arrays that a saved plan reads anew at each run."""
+        opened = (it.stored for it in self.walk() if it.stored and not it.is_numbered)
+        return {(it["name"], it["version"]) for it in opened}
+
     def source(self) -> Step:
         """The stored array that it starts from, or else the first that it meets."""
         first = self.chain()[0]
@@ -71,12 +82,13 @@ class Step:
         return self.text
 
 
-def request(last: Step, follow: bool = False) -> Json:
+def request(last: Step, follow: bool = False, checks: Sequence[Step] = ()) -> Json:
     """The API's `source`, `version` and `steps`. Steps that are equal are listed once.
 
     With `follow`, an array that was opened by name alone has no version, and so is the current one.
+    `checks` are guards that are listed first, though `last` does not need them.
     """
-    steps = list(last.walk())
+    steps = list(dict.fromkeys(step for end in (*checks, last) for step in end.walk()))
     if follow:
         _check_followed(steps)
     forms: dict[Step, Json] = {}
@@ -103,16 +115,19 @@ def request(last: Step, follow: bool = False) -> Json:
         places.setdefault(step, len(listed))
         listed.append(form)
 
+    def turn_to(step: Step) -> None:
+        if step is not current:
+            add(step, {"op": "recall", "step": places[step]} if step in places else forms[step])
+
     # An array or some values are listed only when a step needs them.
     for step in (it for it in first.values() if it.subject):
         operands = {k: it for k, it in forms[step].items() if isinstance(it, Step)}
         for operand in operands.values():
             if operand not in places:
                 add(operand, forms[operand])
-        if (subject := same[step.subject]) is not current:
-            again = {"op": "recall", "step": places.get(subject)}
-            add(subject, again if subject in places else forms[subject])
+        turn_to(same[step.subject])
         add(step, forms[step] | {k: {"step": places[it]} for k, it in operands.items()})
+    turn_to(same[last])
     return {k: it for k, it in forms[source].items() if k != "op"} | {"steps": listed}
 
 

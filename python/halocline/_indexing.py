@@ -85,11 +85,15 @@ class Indexing(Builder):
     ) -> Plan:
         ranges = {dim: _select.pick(dim, selection, end) for dim, selection in indexers.items()}
         selected = self._then(op, ranges=ranges, **more)
+        for dim, at in indexers.items():
+            selected = selected._holding(
+                [at.start, at.stop] if isinstance(at, slice) else [at], dim
+            )
         if not drop:
             return selected
-        before = self._itself.coords
+        before, after = self._itself._outline.coords, selected._outline.coords
         return selected.drop_vars(
-            [name for name, it in selected.coords.items() if before[name].ndim and not it.ndim]
+            [str(name) for name, it in after.items() if before[name].ndim and not it.ndim]
         )
 
 

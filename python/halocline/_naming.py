@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
 
-from ._builder import Builder, names
+from ._builder import Builder, names, values
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -28,7 +28,8 @@ class Naming(Builder):
         """Sets attributes, as in `(sst - 273.15).assign_attrs(units="degC")`."""
         from ._labels import plain  # noqa: PLC0415 - xarray is slow to import.
 
-        return self._then("assign_attrs", attrs=plain({**(attrs or {}), **more}))
+        given = {**(attrs or {}), **more}
+        return self._then("assign_attrs", attrs=plain(given))._holding(given.values())
 
     def drop_attrs(self) -> Plan:
         """Drops the array's attributes. Its coordinates keep theirs."""
@@ -43,6 +44,7 @@ class Naming(Builder):
         # The labels that the array must have before its coordinates are replaced, and after.
         before: dict[str, Variable] = {}
         after: list[tuple[str, Variable]] = []
+        held: list[object] = []
         for name, given in {**(coords or {}), **more}.items():
             value = given(self) if callable(given) else given
             value = value.compute() if isinstance(value, Builder) else value
@@ -51,11 +53,12 @@ class Naming(Builder):
             if name in old.dims and coord.dims != (name,):
                 raise Invalid(f"the coordinate {name!r} must run along that dimension alone")
             new[name] = coord.variable
+            held.append(value if is_labelled or not coord.dims else coord.variable)
             if is_labelled and not coord.dims and value.name in old._outline.xindexes:
                 # It is one of today's labels, or a figure of them all.
-                before[value.name] = old[value.name].variable
+                before[value.name] = old._outline[value.name].variable
             for dim in map(str, coord.dims):
-                own = old[dim].variable if dim in old.coords else None
+                own = old._outline[dim].variable if dim in old.coords else None
                 theirs = value[dim].variable if is_labelled and dim in value.coords else None
                 # A value that was made from today's labels is of no use to a run that has others.
                 if own is not None and (callable(given) if theirs is None else own.equals(theirs)):
@@ -70,7 +73,7 @@ class Naming(Builder):
             plan = _meeting(plan.drop_vars(name, errors="ignore"), name, variable)
         for dim, index in after:
             plan = _meeting(plan, dim, index)
-        return plan
+        return plan._holding(held)
 
     def drop_vars(
         self, coords: str | Iterable[str], *, errors: Literal["raise", "ignore"] = "raise"
@@ -89,4 +92,4 @@ def _meeting(plan: Plan, name: str, coord: Variable) -> Plan:
 
     # A result has the coordinates of all its operands.
     carrier = xr.DataArray(np.ones(coord.shape, bool), {name: coord.copy()}, coord.dims)
-    return plan.where(carrier, plan)
+    return plan._then("where", cond=values(carrier), other=plan._step)

@@ -132,7 +132,7 @@ class GroupBy(Reductions, Operators):
         skipna: bool | None = None,
     ) -> Plan:
         """A running total that starts again with each group. See `Plan.cumsum`."""
-        dim = dim or str(self._subject[self._by.rpartition(".")[0] or self._by].dims[0])
+        dim = dim or str(self._subject._coord(self._by.rpartition(".")[0] or self._by).dims[0])
         return self._subject._cumsum(dim, missing, dtype, reverse, skipna, by=self._by)
 
     def fillna(self, value: Operand) -> Plan:

@@ -22,6 +22,7 @@ from .errors import Invalid
 
 if TYPE_CHECKING:
     from . import _rust
+    from ._copied import Reading
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -72,6 +73,8 @@ class Session:
         self._token = token
         self._timeout = timeout
         self._client: _rust.Client | None = None
+        #: The times that the user has been given, from the earliest.
+        self.readings: dict[object, Reading] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _shared, (tuple(sorted(self._connected().urls())), self._token, self._timeout)

@@ -16,6 +16,7 @@ from numpy.typing import DTypeLike, NDArray
 from . import _graph, _html, _read, _select
 from ._builder import Operand
 from ._conversion import check_not_for_xarray, check_small
+from ._copied import readings, remember
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
@@ -26,7 +27,7 @@ from ._integrals import Integrals
 from ._naming import Naming
 from ._patience import briefly
 from ._reductions import Dims, GroupBy, Reductions, listed
-from ._saving import replace_file, warn_of_fixed_times
+from ._saving import checks_of_times, replace_file, warn_of_fixed_times
 from ._scans import Scans
 from ._session import Json, _encode, request_id, route
 from ._space import Ttl, ttl_text
@@ -105,7 +106,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Its coordinates. `plan["lat"]`, `plan.lat` and `plan["time.month"]` give one."""
         from ._coordinates import Coordinates  # noqa: PLC0415 - xarray is slow to import.
 
-        return Coordinates(self._outline.copy(deep=False))
+        return Coordinates(self._outline.copy(deep=False), self._note_given)
 
     def groupby(self, group: str | xr.DataArray) -> GroupBy:
         """Groups cells by a part of their date: "time.month", or `plan.time.dt.dayofyear`."""
@@ -153,10 +154,10 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""
         if not self._operation:
             check_small(self.nbytes)
-            return self.to_xarray().load()
+            return self._labelled().load()
         job = self._submit()
         try:
-            result = job.result().to_xarray().load()
+            result = job.result()._labelled().load()
         finally:
             with suppress(HaloclineError), briefly():
                 job._discard()
@@ -192,11 +193,13 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Writes the plan as JSON, for `halocline run`.
 
         Each run reads the versions that are current then, except of arrays opened by number.
-        Labels are saved as they are now, so it warns of a time that was copied from such an array.
+        If the plan holds a value that was taken from such an array's times, a run is refused once
+        those have changed.
         """
         self._ask()
         warn_of_fixed_times(self)
-        replace_file(path, _encode(_graph.request(self._step, follow=True), indent=1) + b"\n")
+        request = _graph.request(self._step, follow=True, checks=checks_of_times(self))
+        replace_file(path, _encode(request, indent=1) + b"\n")
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""
@@ -214,8 +217,8 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
                 are best to read.
             decode_times: If False, times stay numbers.
         """
-        self._check_readable()
         array = self._labelled(decode_times)
+        self._note_given(array, outline=array)
         if isinstance(chunks, Mapping):
             chunks = array.encoding["preferred_chunks"] | dict(chunks)
         return array if chunks is None else array.chunk(chunks)
@@ -266,11 +269,8 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """A coordinate by name, or else `isel` with the dimensions in order."""
         if not isinstance(key, str):
             return self.isel(by_name(self.dims, key))
-        try:
-            return self.coords[key]
-        except KeyError:
-            known = ", ".join(map(str, self.coords)) or "none"
-            raise NotFound(f"no coordinate {key!r}; the array has {known}") from None
+        self._coord(key)
+        return self.coords[key]
 
     def __setitem__(self, key: object, value: object) -> None:
         self._refuse_change("coords" if isinstance(key, str) else "values")
@@ -319,6 +319,19 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
             return self._labelled()
         return outline(self._ask(labels="true", dates="true"))
 
+    def _coord(self, name: str) -> xr.DataArray:
+        """A coordinate for the client's own use."""
+        try:
+            return self._outline[name]
+        except KeyError:
+            known = ", ".join(map(str, self.coords)) or "none"
+            raise NotFound(f"no coordinate {name!r}; the array has {known}") from None
+
+    def _note_given(self, given: xr.DataArray, outline: xr.DataArray | None = None) -> None:
+        """Remembers that the user has these times, and may put values of them into a plan."""
+        for reading in readings(self._step, self._outline if outline is None else outline, given):
+            remember(self._session.readings, reading)
+
     def _ask(self, **query: object) -> Json:
         return dict(self._session.call("POST", route("plan", **query), _graph.request(self._step)))
 
@@ -335,6 +348,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     def _labelled(self, decode_times: bool = True) -> xr.DataArray:
         from ._lazy import data_array  # noqa: PLC0415 - xarray is slow to import.
 
+        self._check_readable()
         return data_array(self._session, self._source, self._key(), decode_times)
 
     def _key(self) -> _select.Key:
@@ -349,7 +363,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """The text, such as "time.month", that gives the same labels as a DataArray."""
         with suppress(AttributeError, NotFound, TypeError, ValueError):
             (dim,) = group.dims
-            if self[by := f"{dim}.{group.name}"].variable.equals(group.variable):
+            if self._coord(by := f"{dim}.{group.name}").variable.equals(group.variable):
                 return by
         raise Invalid('groupby takes a part of the array\'s own dates, such as "time.month"')
 

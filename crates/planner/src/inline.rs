@@ -77,7 +77,10 @@ pub fn cells(cells: &Cells, dtype: DType) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-fn coord(WrittenCoord { name, dims, dtype, data, text, attrs }: &WrittenCoord) -> Result<Coord> {
+/// A coordinate of the plan, whose values may not fit its dimensions.
+pub fn coord(
+    WrittenCoord { name, dims, dtype, data, text, attrs }: &WrittenCoord,
+) -> Result<Coord> {
     let values = match (dtype, data, text) {
         (Some(dtype), Some(data), None) => CoordValues::Numbers(*dtype, cells(data, *dtype)?),
         (None, None, Some(names)) => CoordValues::Text(names.clone()),

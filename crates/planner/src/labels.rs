@@ -10,7 +10,7 @@ use halocline_core::{
     Attrs, Coord, CoordValues, Labels, Region, Result, Schema, attrs_bytes, drop_ranges, ensure,
     error,
 };
-use halocline_formats::{Meaning, label, positions};
+use halocline_formats::{Meaning, label, positions, same_but_for_nanoseconds};
 
 use crate::{Source, types::Weak};
 
@@ -126,6 +126,9 @@ impl View {
         }
         let (first, second) = (positions(&a, &a)?, positions(&b, &a)?);
         let Some(i) = first.iter().zip(&second).position(|(a, b)| a != b) else { return Ok(()) };
+        if same_but_for_nanoseconds(&a, &b) {
+            return Ok(());
+        }
         let (a, b) = (label(&a, i)?, label(&b, i)?);
         ensure!(a != b, Invalid, "index {i} is near {a} in both, but rounded to different types");
         Err(error!(Invalid, "index {i} is {a} in one and {b} in the other"))
@@ -182,6 +185,22 @@ impl Described {
 
     pub fn coord(&self, name: &str) -> Option<Coord> {
         self.coords.iter().find(|view| view.coord.name == name).map(View::read)
+    }
+
+    /// Whether the last label of the coordinate with this scalar's name is the scalar's.
+    pub fn ends_with(&self, scalar: &Coord) -> bool {
+        let is_one = match &scalar.values {
+            CoordValues::Numbers(dtype, bytes) => bytes.len() == dtype.size(),
+            CoordValues::Text(names) => names.len() == 1,
+        };
+        let own = self.coords.iter().find(|view| view.coord.name == scalar.name);
+        own.filter(|own| is_one && scalar.dims.is_empty() && own.part.cells() > 0).is_some_and(
+            |own| {
+                let part = own.part.0.iter().map(|cells| cells.end - 1..cells.end).collect();
+                let last = View { part, dims: Vec::new(), ..own.clone() };
+                last.check_equal(&View::new(scalar.clone(), Region::default())).is_ok()
+            },
+        )
     }
 
     pub fn names(&self) -> impl Iterator<Item = String> {

@@ -108,11 +108,13 @@ pub enum Step {
     },
     Integrate(Integral),
     CumulativeIntegrate(Integral),
-    /// Changes nothing, and refuses an array of another type or with other lengths.
+    /// Changes nothing, and refuses an array of another type, or with other lengths or last labels.
     Expect {
         dtype: Option<DType>,
         #[serde(default)]
         sizes: BTreeMap<String, u64>,
+        #[serde(default)]
+        last: Vec<WrittenCoord>,
     },
     Stencil(Weights),
     Sum(Totals),

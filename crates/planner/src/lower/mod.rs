@@ -128,7 +128,11 @@ impl Lowering<'_> {
             }
             Step::Integrate(integral) => self.integrate(input, integral),
             Step::CumulativeIntegrate(integral) => self.cumulative_integrate(input, integral),
-            Step::Expect { dtype, sizes } => select::expect(input, *dtype, sizes),
+            Step::Expect { dtype, sizes, last } => {
+                last.iter()
+                    .try_for_each(|due| select::expect_last(&input, &inline::coord(due)?))?;
+                select::expect(input, *dtype, sizes)
+            }
             Step::Stencil(weights) => self.weights(input, weights),
             Step::Sum(totals) => self.reduce(input, Fold::Sum, totals),
             Step::Mean(totals) => self.reduce(input, Fold::Mean, totals),

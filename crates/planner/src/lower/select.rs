@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use halocline_core::{
-    DType, IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure,
+    Coord, DType, IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure,
 };
 
 use crate::value::Value;
@@ -51,6 +51,18 @@ pub fn expect(value: Value, dtype: Option<DType>, sizes: &BTreeMap<String, u64>)
         ensure!(own == due, Invalid, "the plan needs {dim:?} of length {due}, not {own}; {REMEDY}");
     }
     Ok(value)
+}
+
+/// Refuses an array whose coordinate no longer ends in the one label that `due` has.
+pub fn expect_last(value: &Value, due: &Coord) -> Result<()> {
+    let name = &due.name;
+    ensure!(
+        value.labels.ends_with(due),
+        Invalid,
+        "the plan holds values that were taken from the coordinate {name:?} when it was saved, and \
+         its labels now differ; make the plan again, and save it"
+    );
+    Ok(())
 }
 
 fn indices(dim: &str, pick: &Pick<i64, IndexRange>, len: u64) -> Result<Pick<u64, Range<u64>>> {

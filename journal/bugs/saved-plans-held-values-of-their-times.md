@@ -1,0 +1,18 @@
+# A saved plan kept values that the user had taken from the array's times
+
+**Found by** the clients' tester. After an append, plans with `t[-1].dt.year`, `t[-1] - t[0]` or the latest month ran with the old values.
+
+**Cause.** xarray computes those on the client, so they reached the plan as constants.
+
+**Fix.** The client remembers which times the user has been given. `_copied.py` judges each later operand, selection, coordinate and attribute by its name, labels and
+value, and `_typed.py` clears those that are constants of the calling code. A saved plan that has such a value starts with an `expect` step on the length and last
+label of the times that were read, so weights from a fixed year still run.
+
+**Rejected.** A subclass of DataArray could carry its origin, but fails `xarray.testing`'s comparisons and is lost in `int()`. A marking coordinate or attribute would
+show in results. Guarding every plan of a user who has looked at the times would refuse most sound ones.
+
+**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. `test_open_saved.py` shows it.
+
+**Tests.** `test_saved.py`.
+
+**Cost.** `expect` has a new field. A computed number that happens to equal a part of the last date is guarded too, and `save` says so.
