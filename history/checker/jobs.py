@@ -124,6 +124,12 @@ def _has_cause(ledger: Ledger, oracle: Oracle, starter: Call, job: Json) -> bool
         if any(commit.start <= ended for commit in later):
             return True
         since = min(since, source.start)
+    elif starter.op == "resubmit":
+        # It has no overwrite, so it spares cells from outside that are committed while it runs.
+        rivals = [c for key, c in ledger.commits.items() if key[0] == name and c.start <= ended]
+        has_archive = any(c.job["request"]["kind"] not in ("derive", "generate") for c in rivals)
+        if has_archive and any(commit.end >= since for commit in rivals):
+            return True
     return any(r.end >= since and r.start <= ended for r in ledger.removals[name])
 
 

@@ -2,6 +2,7 @@
 
 from base64 import b64encode
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -283,3 +284,31 @@ def test_a_resubmit_spares_only_an_archive_that_is_newer_than_its_job(
     site.run("resubmit", job.id)
     client.put(name, ARCHIVE, overwrite=True)
     assert "drop times" in site.run("resubmit", job.id, check=False).stderr
+
+
+def test_a_resubmit_spares_an_older_archive_if_its_job_had_no_overwrite(
+    site: Cluster, client: halocline.Client
+) -> None:
+    client.put(name := fresh(), ARCHIVE)
+    client.delete(name)
+    job = (client.put(fresh(), TONIGHT) + 1).submit(name)
+    job.result()
+    client.restore(name, 1)
+    assert "drop times" in site.run("resubmit", job.id, check=False).stderr
+
+
+@pytest.mark.parametrize("kind", ["generate", "derive"])
+def test_a_job_spares_an_archive_that_is_committed_while_it_runs(
+    client: halocline.Client, kind: str
+) -> None:
+    source, name = fresh(), fresh()
+    output = name if kind == "generate" else source
+    shape = {"dims": ["time", "lat", "lon"], "shape": [256, 256, 256]}
+    request = {"request_id": name, "output": output} | shape
+    job = client.job(client._session.call("POST", "/v1/generate", request)["id"])
+    if kind == "derive":
+        job = job.result(timeout=120).cumsum("time").submit(name)
+    client.put(name, sea(3, 2, 2), overwrite=True)
+    with suppress(halocline.JobFailed):
+        job.result(timeout=120)
+    assert client[name].shape == (3, 2, 2)

@@ -126,3 +126,27 @@ def test_a_folder_may_be_moved_in_two_passes(site: Site) -> None:
     (copy.rename(site.data(0)) / "moved").touch()
     site.start(0)
     assert site.nodes[0].poll() is None
+
+
+def test_an_incomplete_backup_takes_nothing_from_the_live_cluster(tmp_path: Path) -> None:
+    live, drill = Site(tmp_path / "live"), Site(tmp_path / "drill")
+    drill.keys = live.keys
+    try:
+        live.start(*range(5))
+        for index in range(12):
+            live.put(f"sst{index}")
+        live.stop()
+        for node in range(3):
+            shutil.copytree(
+                live.data(node), drill.data(node), ignore=shutil.ignore_patterns("*.*.*")
+            )
+        live.start(*range(5))
+        drill.put_back(*range(3))
+        drill.start(*range(3))
+        drill.restore()
+        for _ in range(16):
+            assert not any(drill.folder.glob("data*/shards/*/*")), "these were in no backup"
+            time.sleep(0.5)
+    finally:
+        live.stop()
+        drill.stop()

@@ -21,25 +21,15 @@ struct Description {
     origin: Origin,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<String>,
-    /// Whether the job read the name that it wrote, and that was an [archive](is_archive).
+    /// Whether the job read the name that it wrote, and that was an [archive](Version::is_archive).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     changes_archive: bool,
-}
-
-/// Whether a version's cells came from outside the cluster, so that no rerun brings them back. A
-/// change in place keeps that so, since the version that it was made from expires.
-pub fn is_archive(version: &Version) -> bool {
-    match serde_json::from_str(&version.description) {
-        Ok(Description { origin: Origin::Generate { .. }, .. }) => false,
-        Ok(Description { origin: Origin::Derive { .. }, changes_archive, .. }) => changes_archive,
-        _ => true,
-    }
 }
 
 /// The description of a job that writes `output`, with the history of the versions that it reads.
 pub fn description(origin: Origin, sources: &[Version], output: &str) -> String {
     let changes_archive = matches!(origin, Origin::Derive { .. })
-        && sources.iter().any(|source| source.name == output && is_archive(source));
+        && sources.iter().any(|source| source.name == output && source.is_archive());
     let mut earlier = Vec::new();
     for line in sources.iter().flat_map(lines) {
         if !earlier.contains(&line) {

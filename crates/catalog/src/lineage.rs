@@ -42,6 +42,11 @@ impl Lineage {
         self.beyond(other).iter().chain(other.beyond(self)).any(|branch| branch.is_restore)
     }
 
+    /// The id of the last restore, if there has been one.
+    pub fn last_restore(&self) -> Option<u64> {
+        self.0.iter().rfind(|branch| branch.is_restore).map(|branch| branch.id)
+    }
+
     /// The number by which messages name this history of a cluster.
     pub fn history_id(&self, cluster: u64) -> u64 {
         self.0.iter().fold(cluster, |id, it| Digest::of_value(&(id, it.id)).number() as u64)

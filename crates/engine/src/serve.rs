@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{NodeId, Result, ensure, panics};
+use halocline_core::{Result, ensure, panics};
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
@@ -30,11 +30,11 @@ impl Handler for Engine {
 
 impl Engine {
     async fn answer(&self, request: Bytes) -> Result<Bytes> {
-        let (addressee, message): (NodeId, Message) = postcard::from_bytes(&request)?;
+        let (addressee, message): (u64, Message) = postcard::from_bytes(&request)?;
         ensure!(
-            addressee == self.local.me().id,
+            addressee == self.local.catalog.call_sign(self.local.me().id),
             Unavailable,
-            "node {addressee} at {} has been replaced",
+            "the node at {} has been replaced",
             self.local.me().addr
         );
         match message {

@@ -78,7 +78,7 @@ pub async fn aim(
                 Work::Create { op, schema, labels }
             } else {
                 let replacing = overwrite::check(api, name, &schema, &labels).await?;
-                Work::Replace { op, schema, labels, replacing }
+                Work::Replace { work: Box::new(Work::Create { op, schema, labels }), replacing }
             };
             return Ok((origin, work));
         }

@@ -70,12 +70,7 @@ impl Order {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
-        let sources = match &work {
-            Work::Derive { sources, .. } => &sources[..],
-            Work::Edit(edit) => std::slice::from_ref(&edit.base),
-            Work::Create { .. } | Work::Replace { .. } => &[],
-        };
-        let description = history::description(origin, sources, &output);
+        let description = history::description(origin, work.sources(), &output);
         let request =
             Request { request_id, body, user, is_admin, output, description, reuse, ttl, work };
         api.engine.coordinator().submit(request).await
@@ -214,9 +209,9 @@ pub async fn resubmit(
     Query(wait): Query<Wait>,
     Payload(Resubmit { request_id, reuse }, _): Payload<Resubmit>,
 ) -> Reply<Json<Job>> {
-    let first = api.catalog().job(JobId(id)).await?;
-    first.check_user(&user)?;
-    let first = first.submission;
+    let earlier = api.catalog().job(JobId(id)).await?;
+    earlier.check_user(&user)?;
+    let first = earlier.submission.clone();
     let mut room = api.room.own.for_parsing(first.description.as_bytes()).await;
     let origin = present::origin(&first.description)?;
     let preparing = async {
@@ -241,7 +236,7 @@ pub async fn resubmit(
             }
         }
     };
-    let prepared = spare_archive(&api, Some(&first.output), Some(JobId(id)), preparing).await;
+    let prepared = spare_archive(&api, Some(&first.output), Some(&earlier), preparing).await;
     let body = Digest::of_value(&(id, reuse));
     let order = Order { user, request_id, body, output: first.output, reuse, ttl: first.ttl };
     let job = order.place(&api, prepared).await?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{Result, ShardId};
+use halocline_core::{NodeId, Result, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
@@ -47,6 +47,12 @@ impl Catalog {
         let nodes = self.0.node.restore().await?;
         self.wait_for_voters(nodes).await;
         Ok(())
+    }
+
+    /// The number by which a call names a node. It changes with each restore, since the cluster
+    /// that was backed up may still be running, with the same keys and the same ids.
+    pub fn call_sign(&self, node: NodeId) -> u64 {
+        self.0.node.link.call_sign(node)
     }
 
     /// Makes this voter's state differ from the others'.

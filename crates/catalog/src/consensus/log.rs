@@ -120,6 +120,12 @@ impl Log {
         contents.entries.values().next_back().map(|(entry, _)| entry.log_id).or(contents.purged)
     }
 
+    /// Whether it has neither a vote nor an entry, as a new log has, or one that was deleted.
+    pub fn is_blank(&self) -> bool {
+        let contents = self.contents.lock();
+        contents.vote.is_none() && contents.entries.is_empty()
+    }
+
     pub fn entries_from(&self, index: u64) -> Vec<Entry> {
         self.contents.lock().entries.range(index..).map(|(_, (entry, _))| entry.clone()).collect()
     }

@@ -11,6 +11,9 @@
 //!   [`timeouts::RESTART_GRACE`]. They move to a much later term, so that no election or append
 //!   that counted a forgotten promise can finish. The floor is the end of the newest of their logs.
 //!   If any node has seen a later commit than that, the voter waits, and logs the reason.
+//!
+//! A voter whose log is blank knows that it has forgotten everything. It counts as silent, and takes
+//! its floor only from a leader.
 
 use std::collections::BTreeMap;
 
@@ -74,12 +77,23 @@ impl Voter {
         self.floor_without_leader(survey, started.elapsed() >= timeouts::RESTART_GRACE).await
     }
 
+    pub(super) fn check_has_log(&self) -> Result<()> {
+        ensure!(
+            !self.log.is_blank(),
+            Unavailable,
+            "the catalog has no leader, and this node has no log of it; check that its voters are \
+             up, or if most have lost their logs, see `halocline recover --help`"
+        );
+        Ok(())
+    }
+
     async fn floor_without_leader(
         &self,
         mut first: Survey,
         grace_is_over: bool,
     ) -> Result<Option<Position>> {
         let (link, me) = (&self.link, self.link.me.id);
+        self.check_has_log()?;
         first.check(me, grace_is_over)?;
         let mut greetings = link.greet_all(link.addresses()).await;
         greetings.push(link.greeting());

@@ -111,9 +111,11 @@ impl Voter {
         let (log, writer) = Log::open(&link.platform).await?;
         let snapshot = machine.metadata().applied;
         let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));
-        // A recovery writes only the snapshot, and leaves the log of an earlier generation.
-        if let Some(snapshot) = snapshot
-            && generation_of(snapshot.leader_id.term) > voted_in(&log).unwrap_or(0)
+        let ended_in = log.last().map(|last| generation_of(last.leader_id.term));
+        // A recovery writes only the snapshot, and leaves the log of an earlier generation. A
+        // snapshot whose log was deleted must not be given a vote.
+        if let Some((snapshot, earlier)) = snapshot.zip(voted_in(&log).or(ended_in))
+            && generation_of(snapshot.leader_id.term) > earlier
         {
             log.restart_at(snapshot).await?;
         }
@@ -267,7 +269,10 @@ impl Voter {
             Message::MakeRoom { bytes } => {
                 encode(&self.log.make_room(bytes).await.map_err(Error::from)?)
             }
-            Message::Survey { fence } => encode(&self.report(fence).await?),
+            Message::Survey { fence } => {
+                self.check_has_log()?;
+                encode(&self.report(fence).await?)
+            }
         })
     }
 

@@ -132,7 +132,8 @@ impl Service {
                 let state = &self.voter.metadata().state;
                 let retired = state
                     .nodes()
-                    .filter(|(_, node)| node.retired && node.desired_state == DesiredState::Stay);
+                    .filter(|(_, node)| node.retired && node.desired_state == DesiredState::Stay)
+                    .filter(|&(id, _)| !state.is_left_out_of_restore(id));
                 let mut unclaimed: BTreeSet<_> = retired.map(|(_, node)| &node.addr).collect();
                 for (_, node) in state.active_nodes() {
                     unclaimed.remove(&node.addr);

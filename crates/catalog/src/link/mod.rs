@@ -352,6 +352,11 @@ impl Link {
         Some(Recipient { cluster, node })
     }
 
+    /// See [`Catalog::call_sign`](crate::Catalog::call_sign).
+    pub fn call_sign(&self, node: NodeId) -> u64 {
+        node.0 ^ self.standing.borrow().lineage.last_restore().unwrap_or(0)
+    }
+
     /// Whether a request that has arrived is meant for this node.
     pub fn accepts(&self, from: &Peer, to: Option<Recipient>, request: &Request) -> bool {
         let is_meant = to.is_some() && to == self.recipient(self.me.id, request);

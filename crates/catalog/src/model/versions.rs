@@ -34,6 +34,24 @@ pub struct Version {
     pub restored_from: Option<u64>,
 }
 
+impl Version {
+    /// Whether its cells came from outside the cluster, so that no rerun brings them back. A change
+    /// in place keeps that so, since the version that it was made from expires.
+    pub fn is_archive(&self) -> bool {
+        // The rest of a description is skipped unread, so voters do no float arithmetic here.
+        #[derive(Deserialize)]
+        struct Made {
+            kind: String,
+            #[serde(default)]
+            changes_archive: bool,
+        }
+        match serde_json::from_str::<Made>(&self.description) {
+            Ok(made) if made.kind == "generate" || made.kind == "derive" => made.changes_archive,
+            _ => true,
+        }
+    }
+}
+
 /// Stored labels. Outputs share their source's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LabelsRef {

@@ -61,7 +61,8 @@ impl Census {
         // They can never elect one if an earlier recovery has fenced them, or if all their logs
         // lack an entry that was committed.
         let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
-        !is_stuck && self.has_majority(newest, |voter| !self.is_held(voter))
+        let is_blank = |voter| self.findings[&voter].log.as_ref().is_some_and(|log| log.term == 0);
+        !is_stuck && self.has_majority(newest, |voter| !self.is_held(voter) && !is_blank(voter))
     }
 }
 
@@ -87,6 +88,23 @@ impl LocalNode {
                 Unavailable,
                 "this node has no part in the restore that the node at {} belongs to; send the \
                  command to that one",
+                from.addr
+            ));
+        }
+        // A copy would otherwise pass over these folders, and offer its own older catalog.
+        let is_passed_over = |Greeting { standing: other, .. }: &&Greeting| {
+            if other.lineage == lineage {
+                !is_put_back(hold) && is_put_back(other.hold)
+            } else {
+                other.lineage.descends_from(&lineage)
+                    && (other.hold.is_some() || !is_put_back(hold))
+            }
+        };
+        if let Some(Greeting { from, .. }) = hold.and(greetings.iter().find(is_passed_over)) {
+            return Err(error!(
+                Unavailable,
+                "this node's folder is a copy, and the node at {} has one that may be newer; send \
+                 the command to that node, or stop it if its folder is not wanted",
                 from.addr
             ));
         }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{JobId, NodeId, Result, StageId, ensure};
+use halocline_core::{JobId, NodeId, Op, Result, Stage, StageId, ensure};
 
 use super::{
     State,
@@ -95,6 +95,17 @@ impl State {
         let (Some(own), Some((number, entry))) = (submission.replacing, self.current(name)) else {
             return Ok(());
         };
+        // Computed and generated cells replace anything but an archive.
+        let is_from_outside = |stage: &Stage| matches!(stage.op, Op::Upload | Op::Import { .. });
+        if !submission.program.stages.iter().any(is_from_outside) {
+            ensure!(
+                own.version == Some(number) || !self.versions[&entry.cells].version.is_archive(),
+                Conflict,
+                "version {number} of {name:?} was committed while the job ran, and no job can \
+                 compute it again; submit this one again to have their times compared"
+            );
+            return Ok(());
+        }
         let maker = self.jobs.get(&entry.cells.job).and_then(|job| job.submission.replacing);
         ensure!(
             own.version == Some(number) || maker.is_some_and(|maker| maker.times == own.times),

@@ -181,6 +181,12 @@ impl State {
         self.is_recovered() && !self.recovered.inventoried.contains(&node)
     }
 
+    /// Whether a node has had no part in this catalog since it was restored. Its address may be
+    /// one of the cluster that was backed up.
+    pub fn is_left_out_of_restore(&self, node: NodeId) -> bool {
+        self.recovered.is_restore && self.owes_inventory(node)
+    }
+
     /// Makes a node a former replica of these shards' sets. Reads and repairs can then find its
     /// copies, and it keeps them until every member of the set is settled.
     pub(super) fn take_inventory(

@@ -157,3 +157,46 @@ async fn a_blackout_while_the_leader_is_drained_still_ends_in_an_election() {
     }
     assert!(held_alone, "the leader never held that entry alone");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_log_was_deleted_helps_elect_nobody() {
+    for seed in 0..4 {
+        let mut narrow = Narrow::new(seed, 5).await;
+        narrow.rig.cut_power(0..5);
+        narrow.rig.net.heal();
+        narrow.rig.delete_log(narrow.ranks[2]);
+        // By its second start, it has an empty log.
+        for _ in 0..2 {
+            narrow.rig.cut_power(0..5);
+            narrow.start(2..5).await;
+            sleep(seconds(30)).await;
+            let error = narrow.rig.node(narrow.ranks[4]).open("sst", None).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+        }
+        narrow.start([1]).await;
+        narrow.assert_kept().await;
+        narrow.start([0]).await;
+        narrow.rig.healthy().await;
+        narrow.rig.cut_power(0..5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_deleted_logs_are_fetched_again_and_three_need_a_recovery() {
+    let mut rig = Rig::founded(6, 5).await;
+    // From the third round on, a snapshot of a later generation is left beside each deleted log.
+    for deleted in [2, 3, 2, 3] {
+        let version = rig.create("sst", &[0, 1, 2]).await;
+        sleep(seconds(1)).await;
+        rig.cut_power(0..5);
+        (0..deleted).for_each(|at| rig.delete_log(at));
+        rig.start_all(0..5).await;
+        sleep(seconds(30)).await;
+        if deleted == 3 {
+            rig.node(0).recover(&[]).await.unwrap();
+        }
+        rig.healthy().await;
+        sleep(seconds(3)).await;
+        assert_eq!(rig.open(0, "sst").await, Ok(version));
+    }
+}

@@ -85,6 +85,15 @@ impl Rig {
         self.machines[at].drive().erase();
     }
 
+    /// Stops a node and deletes its log. The rest of its folder stays.
+    pub fn delete_log(&mut self, at: usize) {
+        self.crash(at);
+        let disk = self.machines[at].boot().disk;
+        disk.remove_file("catalog/log").unwrap();
+        disk.sync_dir("catalog").unwrap();
+        self.crash(at);
+    }
+
     /// Cuts these nodes off from all others.
     pub fn isolate(&self, nodes: &[usize]) {
         let side = |inside: bool| -> Vec<&str> {

@@ -52,19 +52,27 @@ pub enum Work {
         /// Its coordinates and attributes.
         labels: Labels,
     },
-    /// A new array that commits only if it drops none of its name's times.
+    /// An array that commits only if it drops none of its name's times.
     Replace {
-        /// [`Op::Upload`] or [`Op::Import`].
-        op: Op,
-        /// What it is.
-        schema: Schema,
-        /// Its coordinates and attributes.
-        labels: Labels,
+        /// What makes it.
+        work: Box<Work>,
         /// What it has been compared with.
         replacing: Replacing,
     },
     /// The next version of an array, which shares the cells that it does not change.
     Edit(Box<Edit>),
+}
+
+impl Work {
+    /// The versions that it reads.
+    pub fn sources(&self) -> &[Version] {
+        match self {
+            Self::Derive { sources, .. } => sources,
+            Self::Create { .. } => &[],
+            Self::Replace { work, .. } => work.sources(),
+            Self::Edit(edit) => std::slice::from_ref(&edit.base),
+        }
+    }
 }
 
 impl Coordinator {
@@ -90,9 +98,9 @@ impl Coordinator {
         let Request { request_id, body, user, is_admin, output, description, reuse, ttl, work } =
             request;
         check_name(&output)?;
-        let replacing = match &work {
-            Work::Replace { replacing, .. } => Some(*replacing),
-            _ => None,
+        let (work, replacing) = match work {
+            Work::Replace { work, replacing } => (*work, Some(replacing)),
+            work => (work, None),
         };
         let (input, program, layout, labels) = match work {
             Work::Derive { sources, program, labels } => {
@@ -108,13 +116,14 @@ impl Coordinator {
                 let sources = sources.into_iter().map(Source::from).collect();
                 (Input::Versions(sources), program, layout, labels)
             }
-            Work::Create { op, schema, labels } | Work::Replace { op, schema, labels, .. } => {
+            Work::Create { op, schema, labels } => {
                 let program = Program::create(op, schema.clone());
                 let (layout, placement) = self.place(&user, &program, None, reuse).await?;
                 let labels = self.store_labels(&user, &labels, &schema, &[]).await?;
                 (Input::Fresh(placement), program, layout, labels)
             }
             Work::Edit(edit) => self.plan_edit(&user, *edit, reuse).await?,
+            Work::Replace { .. } => unreachable!("a job is compared with one version"),
         };
         let submission = Submission {
             request_id,

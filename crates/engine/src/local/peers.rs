@@ -63,7 +63,8 @@ impl Peers {
         call: C,
         account: Option<&Account>,
     ) -> Result<C::Reply> {
-        let request = Bytes::from(postcard::to_stdvec(&(peer.id, Into::<Message>::into(call)))?);
+        let to = self.catalog.call_sign(peer.id);
+        let request = Bytes::from(postcard::to_stdvec(&(to, Into::<Message>::into(call)))?);
         let sent = request.len();
         let bytes = self.network.call(&peer.addr, channel, request).await?;
         if let Some(account) = account.filter(|_| peer.id != self.catalog.me().id) {

@@ -4,12 +4,12 @@
 //! back. Any other output is replaced freely, as a nightly job needs.
 
 use futures::join;
-use halocline_catalog::Version;
-use halocline_core::{Error, JobId, Result, Stage, Step, error};
+use halocline_catalog::{Job, Replacing, Version};
+use halocline_core::{Digest, Error, Result, Stage, Step, error};
 use halocline_engine::Work;
 
 use super::overwrite::{self, Loss};
-use crate::{Api, blocking, history::is_archive, model::Origin, present};
+use crate::{Api, blocking, model::Origin, present};
 
 /// Gives what `preparing` does, unless that job would lose times of an archive called `output`.
 /// With no `output`, as when the user gives `overwrite`, nothing is checked. A job that `repeats`
@@ -17,21 +17,35 @@ use crate::{Api, blocking, history::is_archive, model::Origin, present};
 pub async fn spare_archive(
     api: &Api,
     output: Option<&str>,
-    repeats: Option<JobId>,
+    repeats: Option<&Job>,
     preparing: impl Future<Output = Result<(Origin, Work)>>,
 ) -> Result<(Origin, Work)> {
     let Some(output) = output else { return preparing.await };
     // The name is looked up while the job is planned, so that a small job does not wait longer.
     let (prepared, current) = join!(preparing, overwrite::current(api, output));
     let (origin, work) = prepared?;
-    if let Some(current) = current?
-        && repeats.is_none_or(|first| current.cells.job > first)
-        && !reads(&origin, output)
-        && is_archive(&current)
+    if reads(&origin, output) {
+        return Ok((origin, work));
+    }
+    let current = current?;
+    let version = current.as_ref().map(|current| current.number);
+    if let Some(current) = current
+        && !repeats.is_some_and(|first| might_replace(first, &current))
+        && current.is_archive()
     {
         check(api, current, &work).await?;
     }
-    Ok((origin, work))
+    // No times have this hash, so an import is still held against this job's output.
+    let replacing = Replacing { version, times: Digest::default() };
+    Ok((origin, Work::Replace { work: Box::new(work), replacing }))
+}
+
+/// Whether a job had leave to replace this version.
+fn might_replace(job: &Job, version: &Version) -> bool {
+    match job.submission.replacing {
+        Some(compared) => compared.version == Some(version.number),
+        None => version.cells.job <= job.id,
+    }
 }
 
 /// Whether a job reads this name. One that also writes it is meant to change the array in place.

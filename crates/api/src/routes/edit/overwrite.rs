@@ -6,7 +6,7 @@ use halocline_catalog::{Replacing, Version};
 use halocline_core::{Coord, Digest, Error, ErrorKind, Labels, Result, Schema, error};
 use halocline_formats::{Lacked, is_time_name, lacked, times};
 
-use crate::{Api, blocking, history::is_archive, model::Origin, present};
+use crate::{Api, blocking, model::Origin, present};
 
 /// Refuses new cells that lack a time of the current version of `name`. Otherwise it gives what
 /// the catalog needs to hold the commit to this answer.
@@ -65,7 +65,7 @@ pub fn loss(
     // Cells with no labels at all, such as a NumPy array's, can be judged only by their shape too.
     // Where no rerun would bring the old cells back, any doubt refuses them.
     if *new == Labels::default() {
-        match is_archive(current) {
+        match current.is_archive() {
             true => guarded.retain(|old| !looks_whole(&shape, &array, &old.dims)),
             false => guarded.retain(|old| old.dims.iter().any(is_a_part)),
         }

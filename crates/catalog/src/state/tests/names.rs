@@ -1,7 +1,8 @@
 use halocline_core::{Digest, ErrorKind::*, NodeId};
 
-use super::{State, kind};
+use super::{State, failure, kind};
 use crate::{
+    Replacing, Submission,
     state::change,
     tests::fixtures::{committed, creation, derivation},
 };
@@ -74,4 +75,29 @@ fn labels_last_as_long_as_some_job_or_version_has_them() {
         state.pass_hours(2);
     }
     assert_eq!(kind(state.label_piece(hash)), Some(Gone));
+}
+
+#[test]
+fn a_job_that_was_compared_replaces_any_later_version_but_an_archive() {
+    for (description, is_archive) in [
+        (r#"{"kind":"upload"}"#, true),
+        (r#"{"kind":"derive","steps":[0.3],"changes_archive":true}"#, true),
+        (r#"{"kind":"derive","steps":[0.3]}"#, false),
+        (r#"{"kind":"generate","seed":1}"#, false),
+    ] {
+        let compared = |version| Some(Replacing { version, times: Digest::default() });
+        for replacing in [None, compared(None), compared(Some(1))] {
+            let mut state = State::with_nodes(3);
+            let job = state.start(Submission { replacing, ..creation("job", "a") }).unwrap();
+            let rival = Submission { description: description.into(), ..creation("rival", "a") };
+            let rival = state.start(rival).unwrap();
+            state.commit_on(&rival, &[[1, 2, 3]]);
+            let verdict = state.commit_on(&job, &[[1, 2, 3]]);
+            if is_archive && replacing == compared(None) {
+                assert_eq!(failure(verdict).kind, Conflict);
+            } else {
+                committed(verdict);
+            }
+        }
+    }
 }

@@ -294,3 +294,51 @@ async fn a_recovery_ignores_a_node_that_still_waits_for_an_earlier_restore() {
     node.recover(&node.plan_recovery().await.unwrap().silent_voters).await.unwrap();
     assert_eq!(rig.open(1, "fresh").await, Ok(fresh));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_on_spare_machines_does_not_call_an_emptied_live_machine_to_itself() {
+    let (mut rig, _) = Rig::with_spares(20, 3).await;
+    let put_back = rig.back_up().await;
+    let live = std::mem::replace(&mut rig.config.seeds, vec![rig.machines[5].addr().into()]);
+    (0..3).for_each(|at| put_back(&mut rig, at, 5 + at, Notice::Restored));
+    rig.start_all(5..8).await;
+    sleep(seconds(10)).await;
+    rig.node(5).end_restore().await.unwrap();
+
+    // The live nodes are slower to reach the new disk than the spares are.
+    rig.cut_power(0..4);
+    rig.erase(4);
+    rig.config.seeds = live;
+    rig.start_all([4]).await;
+    sleep(seconds(30)).await;
+    assert_eq!(rig.node(5).fresh_members().await.unwrap().len(), 3);
+    rig.cut_power(5..8);
+    rig.start_all(0..4).await;
+    rig.healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_older_of_two_mixed_backups_is_not_offered() {
+    use Notice::{Copied, Restored};
+    for (is_restored_between, older, newer) in
+        [(true, Restored, Restored), (true, Copied, Copied), (false, Copied, Restored)]
+    {
+        let (mut rig, _) = Rig::with_spares(21, 0).await;
+        let put_back_older = rig.back_up().await;
+        if is_restored_between {
+            rig.node(0).end_restore().await.unwrap();
+            rig.until_ready(0).await;
+        }
+        let sst = rig.create("sst", &[0, 1, 2]).await;
+        let put_back_newer = rig.back_up().await;
+        rig.cut_power(0..5);
+        put_back_older(&mut rig, 0, 0, older);
+        (1..3).for_each(|at| put_back_newer(&mut rig, at, at, newer));
+        rig.start_all(0..3).await;
+        assert_eq!(rig.node(0).plan_recovery().await.unwrap_err().kind, Unavailable);
+        let node = rig.node(1);
+        node.recover(&node.plan_recovery().await.unwrap().silent_voters).await.unwrap();
+        assert_eq!(rig.open(1, "sst").await, Ok(sst));
+        rig.cut_power(0..5);
+    }
+}
