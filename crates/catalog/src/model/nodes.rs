@@ -108,6 +108,8 @@ pub struct HeldSet {
     /// Its shards in every version that is readable or read by a running job, with the hashes of
     /// their manifests.
     pub shards: Vec<(ShardId, Digest)>,
+    /// The stored size of each of those shards, in the same order.
+    pub sizes: Vec<u64>,
 }
 
 /// The state of one replica in a replica set.

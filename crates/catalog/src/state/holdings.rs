@@ -48,27 +48,29 @@ impl State {
         let discarded =
             node.zip(inquiry.since).and_then(|(node, since)| node.discards.since(since));
         let only: Option<BTreeSet<_>> = discarded.map(|jobs| jobs.chain(asked()).collect());
-        let shards = |set: &ReplicaSetRecord| -> Vec<_> {
+        let shards = |set: &ReplicaSetRecord| -> (Vec<_>, Vec<_>) {
             let first = |job| StageId { job, index: 0 }.shard(0);
             let of = |&job: &JobId| set.shards.range(first(job)..first(JobId(job.0 + 1)));
             let found: Vec<_> = match &only {
                 Some(jobs) => jobs.iter().flat_map(of).collect(),
                 None => set.shards.iter().collect(),
             };
-            found.into_iter().map(|(&id, shard)| (id, shard.manifest)).collect()
+            found.into_iter().map(|(&id, shard)| ((id, shard.manifest), shard.bytes)).unzip()
         };
         let held = |&at: &ReplicaSetId| {
             let set = &self.sets[&at];
             let others = set.sources().filter(|&other| other != id);
             let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();
             others.sort_by_key(|peer| silent.contains(&peer.id));
+            let (shards, sizes) = shards(set);
             HeldSet {
                 id: at,
                 epoch: set.epoch,
                 replica_state: set.replicas[&id],
                 safe_copies: set.safe_copies(silent),
                 others,
-                shards: shards(set),
+                shards,
+                sizes,
             }
         };
         let mut sets: Vec<_> = node.iter().flat_map(|node| &node.sets).map(held).collect();

@@ -223,6 +223,7 @@ impl Replicator {
         state.suspect.retain(|shard| !alarms.contains(shard));
         state.suspect.extend(damaged);
         state.suspect.retain(|shard| present.contains(shard));
+        state.trust_newcomers(&holdings.sets, &present);
 
         // Tell the catalog first, so that the set counts as endangered until it is mended. The
         // catalog ignores a shard that has just gone, so each pass reports until the set is unsettled.

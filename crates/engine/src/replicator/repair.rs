@@ -5,9 +5,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
-use halocline_catalog::{HeldSet, ReplicaState};
+use futures::{StreamExt, future::ready, stream};
+use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
 use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
+use halocline_store::Manifest;
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -19,9 +20,55 @@ use crate::{local::errand, replicator::Replicator};
 
 /// Filling stops for a new snapshot after this long, so that it hears of sets in more danger.
 const REPAIR_SLICE: Duration = Duration::from_secs(3);
-/// Shards checked at once, and bricks copied at once. Repair leaves most memory to jobs.
-const SHARDS_AT_ONCE: usize = 8;
+/// The bricks of one shard that are copied at once.
 const COPIERS: usize = 3;
+/// Repair leaves most of the memory and the network to jobs.
+const LARGE: Width = Width { shards: 8, bricks: COPIERS };
+/// A small shard's time goes in waiting for syncs. Clients wait for many at once, so repair must
+/// too, or it would take longer than they took to write what it copies.
+const SMALL: Width = Width { shards: 24, bricks: 16 };
+const SMALL_SHARD_BYTES: u64 = 1 << 20;
+/// The most manifests that are held at a time.
+const BATCH_SHARDS: usize = 256;
+
+/// How many shards are checked, and bricks copied, at once.
+#[derive(Clone, Copy)]
+struct Width {
+    shards: usize,
+    bricks: usize,
+}
+
+/// A shard that this node is to keep, and has not seen whole.
+#[derive(Clone, Copy)]
+struct Lacking<'a> {
+    set: &'a HeldSet,
+    shard: ShardId,
+    /// Its manifest's.
+    hash: Digest,
+    bytes: u64,
+}
+
+/// Puts the shards that may share bricks or tiles in one lane, to be filled in turn.
+fn lanes<T>(oldest_first: Vec<(T, Manifest)>) -> Vec<Vec<(T, Manifest)>> {
+    let (mut lanes, mut lane_of) = (Vec::<Vec<_>>::new(), BTreeMap::<u64, usize>::new());
+    let kin = |manifest: &Manifest| {
+        let keys = manifest.0.values().flat_map(|it| [it.key.lineage_key, it.hash.number() as u64]);
+        Vec::from_iter(keys)
+    };
+    for (shard, manifest) in oldest_first {
+        let keys = kin(&manifest);
+        let mut met = BTreeSet::from_iter(keys.iter().filter_map(|key| lane_of.get(key).copied()));
+        let lane = met.pop_first().unwrap_or(lanes.len());
+        lanes.resize_with(lanes.len().max(lane + 1), Vec::new);
+        let joined = Vec::from_iter(met.into_iter().flat_map(|it| std::mem::take(&mut lanes[it])));
+        for (shard, manifest) in joined.into_iter().chain([(shard, manifest)]) {
+            lane_of.extend(kin(&manifest).into_iter().map(|key| (key, lane)));
+            lanes[lane].push((shard, manifest));
+        }
+    }
+    lanes.retain(|lane| !lane.is_empty());
+    lanes
+}
 
 /// What this process knows of its shards.
 #[derive(Default)]
@@ -30,8 +77,29 @@ pub struct RepairState {
     pub whole: BTreeSet<ShardId>,
     /// Found damaged. Where there is some there may be more, so every brick is to be read.
     pub suspect: BTreeSet<ShardId>,
+    /// For each set that is being filled, its epoch and the shards that it was first seen with.
+    owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
     sound: Sound,
     setbacks: Setbacks,
+}
+
+impl RepairState {
+    /// Counts as whole the shards that have joined a set since this node began to fill it. Each came
+    /// with this node's receipt. If they were all checked, clients could add them faster than that.
+    pub fn trust_newcomers(&mut self, sets: &[HeldSet], present: &BTreeSet<ShardId>) {
+        let mut before = std::mem::take(&mut self.owed);
+        for set in sets.iter().filter(|set| set.replica_state == ReplicaState::Filling) {
+            let shards = || set.shards.iter().map(|(shard, _)| *shard);
+            let owed = before.remove(&(set.id, set.epoch)).unwrap_or_else(|| shards().collect());
+            let is_sound =
+                |shard: &ShardId| present.contains(shard) && !self.suspect.contains(shard);
+            self.whole.extend(shards().filter(|shard| !owed.contains(shard) && is_sound(shard)));
+            // One that is not sound is repaired like any other, and may then be half there.
+            let owed =
+                shards().filter(|it| owed.contains(it) || !self.whole.contains(it)).collect();
+            self.owed.insert((set.id, set.epoch), owed);
+        }
+    }
 }
 
 /// What a spell of filling has left to do.
@@ -68,27 +136,33 @@ impl Replicator {
         state.setbacks.keep(&filling);
         let (mut deadline, mut filled) = (Instant::now() + REPAIR_SLICE, Vec::new());
         let (mut left, mut should_pass_on) = (Left::Nothing, false);
-        for set in &filling {
-            if !state.setbacks.is_due(set) {
-                left = left.max(Left::Setbacks);
-                continue;
-            }
+        for alike in filling.chunk_by(|a, b| a.safe_copies == b.safe_copies) {
+            let due =
+                Vec::from_iter(alike.iter().copied().filter(|set| state.setbacks.is_due(set)));
             let began = Instant::now();
-            match self.repair_set(set, state, deadline).await {
-                Ok(true) => filled.push((set.id, set.epoch)),
-                Ok(false) if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
-                Ok(false) => left = left.max(Left::Moves),
-                Err(error) => {
+            let failures = self.repair_alike(&due, state, deadline).await;
+            for set in &due {
+                if let Some(error) = failures.get(&set.id) {
                     tracing::warn!("repair will try again: {error}");
                     let is_lasting = state.setbacks.note(set, began);
                     should_pass_on |= is_lasting || error.kind == ErrorKind::Full;
-                    // A set whose holders are gone must not use up the time of the others.
-                    (left, deadline) = (left.max(Left::Setbacks), deadline + began.elapsed());
                     continue;
                 }
+                match set.shards.iter().all(|(shard, _)| state.whole.contains(shard)) {
+                    true => filled.push((set.id, set.epoch)),
+                    false if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
+                    false => left = left.max(Left::Moves),
+                }
+                if Instant::now() < deadline {
+                    state.setbacks.clear(set);
+                }
             }
-            if began < deadline {
-                state.setbacks.clear(set);
+            if due.len() < alike.len() || !failures.is_empty() {
+                left = left.max(Left::Setbacks);
+            }
+            // A set whose holders are gone must not use up the time of the others.
+            if !failures.is_empty() {
+                deadline += began.elapsed();
             }
         }
         let (has_filled, is_all_filled) = (!filled.is_empty(), filled.len() == filling.len());
@@ -106,62 +180,100 @@ impl Replicator {
         Ok(left)
     }
 
-    /// Copies whatever this node lacks of a set's shards. False if time ran out first.
-    async fn repair_set(
+    /// Copies whatever this node lacks of some sets that are in equal danger, until time runs out.
+    /// It gives the worst failure of each set that had any.
+    async fn repair_alike(
         &self,
-        set: &HeldSet,
+        sets: &[&HeldSet],
         state: &mut RepairState,
         deadline: Instant,
-    ) -> Result<bool> {
-        // Only shards of the same number can share bricks. They are filled in turn, oldest first.
-        let mut lanes = BTreeMap::<u32, Vec<_>>::new();
-        for &(shard, manifest) in
-            set.shards.iter().filter(|(shard, _)| !state.whole.contains(shard))
-        {
-            lanes.entry(shard.index).or_default().push((shard, manifest));
+    ) -> BTreeMap<ReplicaSetId, Error> {
+        let lacking = sets.iter().flat_map(|&set| {
+            let shards = set.shards.iter().zip(&set.sizes);
+            shards.map(move |(&(shard, hash), &bytes)| Lacking { set, shard, hash, bytes })
+        });
+        let (mut small, large): (Vec<_>, Vec<_>) = lacking
+            .filter(|it| !state.whole.contains(&it.shard))
+            .partition(|it| it.bytes <= SMALL_SHARD_BYTES);
+        small.sort_by_key(|it| it.shard);
+        let small = small.chunks(BATCH_SHARDS).map(|batch| (batch, SMALL));
+        let large = large.chunk_by(|a, b| a.set.id == b.set.id);
+        let large = large.flat_map(|set| set.chunks(BATCH_SHARDS)).map(|batch| (batch, LARGE));
+        let mut failures = BTreeMap::new();
+        for (batch, width) in Vec::from_iter(small.chain(large)) {
+            for (Lacking { set, shard, .. }, result) in
+                self.repair_batch(batch, width, state, deadline).await
+            {
+                match result {
+                    Ok(()) => {
+                        state.suspect.remove(&shard);
+                        state.whole.insert(shard);
+                    }
+                    Err(error) => {
+                        let worst = worse(failures.remove(&set.id), error);
+                        failures.extend(worst.map(|error| (set.id, error)));
+                    }
+                }
+            }
         }
-        let (turns, account, known) = (&Semaphore::new(COPIERS), &errand(REPAIR_USER), &*state);
-        let repair_lane = |lane: Vec<(ShardId, Digest)>| async move {
+        failures
+    }
+
+    /// Says what came of each shard that there was time for.
+    async fn repair_batch<'a>(
+        &self,
+        batch: &[Lacking<'a>],
+        width: Width,
+        known: &RepairState,
+        deadline: Instant,
+    ) -> Vec<(Lacking<'a>, Result<()>)> {
+        let (turns, account) = (&Semaphore::new(width.bricks), &errand(REPAIR_USER));
+        let has_time = move || Instant::now() < deadline;
+        let fetch = |place: usize| async move {
+            let Lacking { set, shard, hash, .. } = batch[place];
+            self.fetch_manifest(shard, hash, &set.others, account).await
+        };
+        let places = stream::iter(0..batch.len()).take_while(|_| ready(has_time()));
+        let manifests: Vec<_> = places.map(fetch).buffered(width.shards).collect().await;
+        let (mut results, mut found) = (Vec::new(), Vec::new());
+        for (&lacking, manifest) in batch.iter().zip(manifests) {
+            match manifest {
+                Ok(manifest) => found.push((lacking, manifest)),
+                Err(error) => results.push((lacking, Err(error))),
+            }
+        }
+        let lanes = &lanes(found);
+        let repair_lane = |lane: usize| async move {
             let mut results = Vec::new();
-            for (shard, manifest) in lane.into_iter().take_while(|_| Instant::now() < deadline) {
-                let (is_suspect, sound) = (known.suspect.contains(&shard), &known.sound);
+            for (lacking, manifest) in &lanes[lane] {
+                // Something is done even if the manifests took all the time.
+                if !has_time() && (lane >= width.shards || !results.is_empty()) {
+                    break;
+                }
                 let restorer = Restorer {
                     replicator: self,
-                    shard,
-                    is_suspect,
-                    from: &set.others,
-                    sound,
+                    shard: lacking.shard,
+                    is_suspect: known.suspect.contains(&lacking.shard),
+                    from: &lacking.set.others,
+                    sound: &known.sound,
                     account,
                 };
-                results.push((shard, self.repair_shard(restorer, manifest, turns).await));
+                results.push((*lacking, self.repair_shard(restorer, manifest, turns).await));
             }
             results
         };
-        let mut left: usize = lanes.values().map(Vec::len).sum();
-        let lanes: Vec<_> = lanes.into_values().collect();
-        let results = stream::iter(lanes).map(repair_lane).buffer_unordered(SHARDS_AT_ONCE);
-        let mut failure = None;
-        for (shard, result) in results.concat().await {
-            match result {
-                Ok(()) => {
-                    state.suspect.remove(&shard);
-                    left -= usize::from(state.whole.insert(shard));
-                }
-                Err(error) => failure = worse(failure, error),
-            }
-        }
-        failure.map_or(Ok(left == 0), Err)
+        let repairs = stream::iter(0..lanes.len()).map(repair_lane).buffer_unordered(width.shards);
+        results.extend(repairs.concat().await);
+        results
     }
 
     async fn repair_shard(
         &self,
         restorer: Restorer<'_>,
-        hash: Digest,
+        manifest: &Manifest,
         turns: &Semaphore,
     ) -> Result<()> {
-        let Restorer { shard, from, account, .. } = restorer;
-        let (manifest, restorer) =
-            (self.fetch_manifest(shard, hash, from, account).await?, &restorer);
+        let (&Restorer { shard, account, .. }, restorer) = (&restorer, &restorer);
         let mend = |entry| async move {
             let _turn = turns.acquire().await;
             restorer.restore(entry).await
@@ -172,7 +284,7 @@ impl Replicator {
         if let Some(error) = failures.fold(None, worse) {
             return Err(error);
         }
-        self.local.store.seal(shard, &manifest, account).await?;
+        self.local.store.seal(shard, manifest, account).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered.
         let mut damaged = self.alarms.damaged.lock();
         if manifest.0.values().all(|&entry| self.local.store.has(shard, entry)) {
