@@ -115,4 +115,35 @@ mod tests {
             assert!(store.has(old, synced));
         }
     }
+
+    fn one_brick() -> (Machine, Store, ShardId, Entry, Account) {
+        let machine = Machine::new(&Net::new(1), "a:1");
+        let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+        let shard = StageId { job: JobId(1), index: 0 }.shard(0);
+        let entry = add(&store, shard, 0);
+        (machine, store, shard, entry, Account::new(Share::outside_jobs(0)))
+    }
+
+    #[tokio::test]
+    async fn a_failed_sync_leaves_a_file_that_has_replaced_another() {
+        let (machine, store, shard, entry, account) = one_brick();
+        let manifest = Manifest::of_only(entry);
+        store.seal(shard, &manifest, &account).await.unwrap();
+        add(&store, shard, 0);
+        machine.drive().set_faults(DiskFaults { sync: 1.0, ..DiskFaults::default() });
+        store.seal(shard, &manifest, &account).await.unwrap_err();
+        machine.drive().set_faults(DiskFaults::default());
+        assert_eq!(store.files(&[shard]).unwrap().len(), 1);
+        store.seal(shard, &manifest, &account).await.unwrap_err();
+        add(&store, shard, 0);
+        store.seal(shard, &manifest, &account).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_shard_is_not_sealed_once_a_brick_has_vanished() {
+        let (machine, store, shard, entry, account) = one_brick();
+        machine.drive().mount().remove_file(&store.files(&[shard]).unwrap()[0]).unwrap();
+        store.seal(shard, &Manifest::of_only(entry), &account).await.unwrap_err();
+        assert!(!store.has(shard, entry));
+    }
 }

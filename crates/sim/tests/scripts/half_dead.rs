@@ -2,7 +2,9 @@
 
 mod catalog_files;
 mod moves;
+mod receipts;
 mod repairs;
+mod writers;
 
 use std::time::Duration;
 

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use halocline_catalog::{DesiredState, Phase, Status, Version};
 use halocline_core::Op;
 use halocline_platform::sim::Machine;
+use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, settled};
 use serde_json::json;
 
-use super::{plain_node, status, status_within};
+use super::{assert_three_copies, plain_node, status, status_within};
 use crate::{SECOND, committed, cumsum, noise, play, rot::bricks};
 
-fn is_drained(status: &Status) -> bool {
+pub fn is_drained(status: &Status) -> bool {
     status.nodes.iter().any(|node| node.phase == Phase::Drained)
 }
 
@@ -74,9 +75,7 @@ fn a_move_keeps_bricks_shared_that_were_reused_under_other_names() {
     });
 }
 
-/// A known issue: the upload's parts would be left with one replica.
 #[test]
-#[should_panic(expected = "after 60s")]
 fn two_drains_end_beside_an_idle_upload() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, _| {
@@ -93,18 +92,38 @@ fn two_drains_end_beside_an_idle_upload() {
     });
 }
 
-/// A known issue: each output is made where its source is, which is the set that has yet to move.
 #[test]
-#[should_panic(expected = "still draining")]
-fn a_drain_ends_while_each_job_reads_the_output_of_the_last() {
-    let cluster = Cluster::new(Setup::new(0));
-    play(&cluster, async |client, mut version| {
-        assert!(client.set_desired_state(plain_node(client).await, DesiredState::Drain).await);
-        let (deadline, steps) =
-            (cluster.now() + 15 * SECOND, json!([{"op": "isel", "ranges": {}}]));
-        while !is_drained(&status(&cluster, 0).await) {
-            assert!(cluster.now() < deadline, "still draining at version {}", version.number);
-            version = crate::derive(client, &version, &steps).await.0;
+fn the_parts_of_an_open_upload_outlast_the_drain_of_all_their_replicas() {
+    let cluster = Cluster::new(Setup { nodes: 9, ..Setup::new(0) });
+    play(&cluster, async |client, _| {
+        let zeros = vec![0; 64 * 8 * 8];
+        let array = Array::from_bytes(&["time", "y"], "float64", &[64, 8], &[4, 8], zeros);
+        let job = client.create("c", Op::Upload, array.unwrap()).await;
+        let id = job.id;
+        let sending = cluster.ask(0, async move |engine| {
+            let mut hashes = Vec::new();
+            for part in engine.ingest().upload_parts(id).await? {
+                let cells = vec![0; 8 * part.region.cells() as usize].into();
+                hashes.push(engine.ingest().upload(id, part.brick, cells, Vec::new()).await?);
+            }
+            Ok(hashes)
+        });
+        let hashes = sending.await.unwrap();
+        let replicas = job.submission.input.placement().unwrap().replicas(0);
+        let leaving = Vec::from_iter(replicas.iter().map(|it| cluster.node_at(&it.addr)));
+        let via = (0..9).find(|node| !leaving.contains(node)).unwrap();
+        for &node in &leaving {
+            assert!(client.set_desired_state(node, DesiredState::Drain).await);
         }
+        let are_drained = |status: &Status| {
+            status.nodes.iter().filter(|it| it.phase == Phase::Drained).count() == 3
+        };
+        status_within(&cluster, via, 60 * SECOND, are_drained).await;
+        leaving.iter().for_each(|&node| cluster.machines[node].crash());
+        let finishing =
+            cluster.ask(via, async move |it| it.ingest().finish_upload(id, hashes).await);
+        finishing.await.unwrap();
+        assert_three_copies(&cluster, via, &committed(client, job).await.0).await;
+        leaving.iter().for_each(|&node| cluster.boot(node));
     });
 }
