@@ -24,7 +24,7 @@ use crate::{
     Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict,
     Version,
     node::LocalNode,
-    state::{Write, change},
+    state::{Step, Write, change},
     timeouts,
     view::{PIECES_AT_ONCE, View},
     wire::{
@@ -326,6 +326,17 @@ impl Catalog {
     /// replica set, which gets a new epoch.
     pub async fn damaged(&self, shard: ShardId) -> Result<()> {
         self.write(change::Damaged { node: self.me().id, shard }).await
+    }
+
+    /// Gives some shards of open uploads further replicas. Any that is draining is left out.
+    pub async fn recruit(&self, recruits: Vec<(ShardId, NodeId)>) -> Result<()> {
+        let steps = recruits.into_iter().map(|(shard, to)| Step::Recruit { shard, to });
+        self.write(change::ChangeReplicas(steps.collect())).await
+    }
+
+    /// Takes this node, if it is draining, out of an open upload. Others must have its parts.
+    pub async fn leave_upload(&self, job: JobId) -> Result<()> {
+        self.write(change::ChangeReplicas(vec![Step::Relieve { job, node: self.me().id }])).await
     }
 
     async fn incarnation(&self) -> Result<u64> {

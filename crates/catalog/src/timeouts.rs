@@ -93,8 +93,6 @@ pub const STALLED_CALL: Duration = seconds(3);
 pub const STEADY: Duration = seconds(30);
 /// How long a node that has failed at a repair is given no other.
 pub const FAILED_TO_FILL: Duration = seconds(20);
-/// How long a draining node waits for more parts of an open upload.
-pub const IDLE_UPLOAD: Duration = seconds(20);
 /// How far a voter's log may lag before the voter is no longer counted on.
 pub const VOTER_LAG: Duration = seconds(3);
 

@@ -61,7 +61,7 @@ impl Engine {
         let reader = Reader::new(local.clone());
         Ok(Self(Arc::new(Parts {
             worker: Worker::new(local.clone(), reader.clone(), replicator.clone(), outside.clone()),
-            ingest: Ingest::new(
+            ingest: Ingest::start(
                 local.clone(),
                 coordinator.clone(),
                 reader.clone(),

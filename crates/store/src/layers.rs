@@ -175,8 +175,7 @@ impl Store {
             Err(error) if error.kind() == TooManyLinks => self.copy_file(from, &draft),
             linked => linked,
         };
-        let named = made.and_then(|()| disk.rename(&draft, name));
-        let named = named.map(|()| self.note_name(shard, name));
+        let named = made.and_then(|()| self.rename_draft(&draft, shard, name, None));
         Ok(named.inspect_err(|_| drop(disk.remove_file(&draft)))?)
     }
 

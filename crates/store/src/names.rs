@@ -2,32 +2,62 @@
 //!
 //! After a sync of a folder has failed, another may succeed without writing what the first did not.
 //! So the names that it should have covered are removed, and whoever tries again makes them afresh.
+//! A name that was there before stays, and only stops counting: its file may have the last good copy
+//! of some tile.
 
 use std::{collections::BTreeMap, io};
 
 use halocline_core::{Result, ShardId};
 
 use crate::{
-    Store,
+    Entry, Store,
     record::v1,
     shards::{ROOT, folder},
 };
 
-/// The names that no sync has covered yet, by the folder that holds them. Each has its shard, and a
-/// number that tells it from an earlier making of the same name.
+/// The names that no sync has covered yet, by the folder that holds them.
 #[derive(Default)]
 pub(crate) struct Unsynced {
-    folders: BTreeMap<String, BTreeMap<String, (ShardId, u64)>>,
+    folders: BTreeMap<String, BTreeMap<String, Name>>,
     made: u64,
+}
+
+struct Name {
+    shard: ShardId,
+    /// Tells it from an earlier making of the same name.
+    number: u64,
+    /// False if it was durable already, for a file that has since been replaced.
+    is_new: bool,
 }
 
 impl Store {
     /// Notes that a shard's folder, or a file in it, has just got this path.
     pub(crate) fn note_name(&self, shard: ShardId, path: &str) {
+        self.note(shard, path, true);
+    }
+
+    /// Gives a draft its name in a shard, in place of any file that has it.
+    pub(crate) fn rename_draft(
+        &self,
+        draft: &str,
+        shard: ShardId,
+        path: &str,
+        brick: Option<Entry>,
+    ) -> io::Result<()> {
+        let found = self.platform.disk.stat(path);
+        self.platform.disk.rename(draft, path)?;
+        brick.into_iter().for_each(|entry| self.remember(shard, entry));
+        self.note(shard, path, found.is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound));
+        Ok(())
+    }
+
+    fn note(&self, shard: ShardId, path: &str, is_new: bool) {
         let (parent, _) = path.rsplit_once('/').expect("every name is inside the root");
         let Unsynced { folders, made } = &mut *self.unsynced.lock();
         *made += 1;
-        folders.entry(parent.into()).or_default().insert(path.into(), (shard, *made));
+        let names = folders.entry(parent.into()).or_default();
+        let is_new = is_new || names.get(path).is_some_and(|earlier| earlier.is_new);
+        names.insert(path.into(), Name { shard, number: *made, is_new });
     }
 
     /// Forgets the names of a shard that is being deleted.
@@ -44,13 +74,13 @@ impl Store {
         let mut unsynced = self.unsynced.lock();
         let mut names = unsynced.folders.remove(path).unwrap_or_default();
         if synced.is_ok() {
-            names.retain(|_, (_, number)| *number > covered);
+            names.retain(|_, name| name.number > covered);
             unsynced.folders.extend((!names.is_empty()).then(|| (path.into(), names)));
             return Ok(());
         }
         drop(unsynced);
-        for (name, (shard, _)) in names {
-            if let Err(cause) = self.withdraw(shard, &name) {
+        for (name, Name { shard, is_new, .. }) in names {
+            if let Err(cause) = self.withdraw(shard, &name, is_new) {
                 tracing::warn!("cannot remove a name that may not be durable: {cause}");
             }
             self.raise_alarm(shard);
@@ -58,14 +88,14 @@ impl Store {
         Ok(synced?)
     }
 
-    fn withdraw(&self, shard: ShardId, path: &str) -> io::Result<()> {
+    fn withdraw(&self, shard: ShardId, path: &str, is_new: bool) -> io::Result<()> {
         let disk = &self.platform.disk;
         let forget = |name: &str| {
             v1::parse_file_name(name).map(|entry| self.bricks.lock().remove(shard, entry))
         };
         if let Some(name) = path.strip_prefix(&format!("{}/", folder(shard))) {
             forget(name);
-            return disk.remove_file(path);
+            return if is_new { disk.remove_file(path) } else { Ok(()) };
         }
         self.forget_names(shard);
         disk.list(path)?.iter().for_each(|name| _ = forget(name));
@@ -82,7 +112,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{Entry, Key, Manifest};
+    use crate::{Key, Manifest};
 
     fn add(store: &Store, shard: ShardId, brick: u32) -> Entry {
         let entry = Entry { key: Key::in_lineage(1, BrickId(brick.into())), ..Entry::default() };

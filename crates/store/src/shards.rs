@@ -225,12 +225,32 @@ impl Store {
     /// Writes the manifest of a shard that has all its bricks, and makes every name in it durable.
     pub async fn seal(&self, shard: ShardId, manifest: &Manifest, account: &Account) -> Result<()> {
         self.check_has(shard, manifest.0.values())?;
-        match manifest.is_implied() {
-            true => self.sync_names(shard, account).await?,
-            false => self.sync_with_manifest(shard, manifest, account).await?,
+        let synced = match manifest.is_implied() {
+            true => self.sync_names(shard, account).await,
+            false => self.sync_with_manifest(shard, manifest, account).await,
+        };
+        // The disk may have been emptied, or another's failed sync may have taken some names away.
+        let entries = Vec::from_iter(manifest.0.values().copied());
+        synced.and(self.blocking(move |store| store.look_for(shard, &entries)).await)
+    }
+
+    /// Fails unless a shard that was sealed still has its manifest, and a file for each brick.
+    pub fn check_sealed(&self, shard: ShardId, manifest: Digest) -> Result<()> {
+        self.look_for(shard, &Vec::from_iter(self.manifest(shard, manifest)?.0.into_values()))
+    }
+
+    /// As [`Store::check_has`], but it first forgets the bricks that have gone from the disk.
+    pub fn look_for(&self, shard: ShardId, entries: &[Entry]) -> Result<()> {
+        for &entry in entries {
+            match self.platform.disk.stat(&path(shard, entry)) {
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                    self.bricks.lock().remove(shard, entry);
+                    self.raise_alarm(shard);
+                }
+                found => _ = found?,
+            }
         }
-        // Another's sync may have failed meanwhile, and taken some of the names away.
-        self.check_has(shard, manifest.0.values())
+        self.check_has(shard, entries)
     }
 
     /// Fails unless the shard has all these bricks, with no known damage. It does not block.
@@ -344,10 +364,7 @@ impl Store {
 
     /// Names a draft that has been synced.
     pub(crate) fn adopt(&self, draft: &str, shard: ShardId, entry: Entry) -> Result<()> {
-        self.platform.disk.rename(draft, &path(shard, entry))?;
-        self.remember(shard, entry);
-        self.note_name(shard, &path(shard, entry));
-        Ok(())
+        Ok(self.rename_draft(draft, shard, &path(shard, entry), Some(entry))?)
     }
 }
 

@@ -109,6 +109,13 @@ impl Store {
         self.conditions.note_check(file.own_file(), self.platform.host.now_ms())
     }
 
+    /// The bricks in a shard's folder that have no known damage.
+    pub fn bricks_in(&self, shard: ShardId) -> Result<Vec<Entry>> {
+        let paths = self.files(&[shard])?;
+        let entries = paths.iter().filter_map(|path| v1::parse_file_name(path.rsplit('/').next()?));
+        Ok(entries.filter(|&entry| self.has(shard, entry)).collect())
+    }
+
     /// The finished files in a shard's folder, which may have been deleted meanwhile.
     fn names_in(&self, shard: ShardId) -> Vec<String> {
         let listing = self.platform.disk.list(&folder(shard)).inspect_err(|cause| {

@@ -40,11 +40,6 @@ impl Catalog {
         self.0.node.replicator.lock().failed_to_fill = has_failed.then(Instant::now);
     }
 
-    /// Says that this node is taking a part of an upload, which a drain of it then waits for.
-    pub fn report_part(&self) {
-        *self.0.node.last_part.lock() = Some(Instant::now());
-    }
-
     /// Tells the leader how long this node's least recently checked file has gone unchecked.
     pub fn report_oldest_check(&self, age: Duration) {
         self.0.node.replicator.lock().oldest_check = Some((age, Instant::now()));

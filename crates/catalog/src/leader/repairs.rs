@@ -46,8 +46,7 @@ impl Service {
                 Some((id, Space { free: heartbeat.free_bytes, total: heartbeat.total_bytes }))
             });
             let cannot_fill = |id| liveness.live(id).is_some_and(|heartbeat| heartbeat.cannot_fill);
-            let is_idle = |id| liveness.live(id).is_some_and(|heartbeat| !heartbeat.takes_parts);
-            let mut steps = state.bypass_uploads(is_idle, self.clock_ms());
+            let mut steps = state.bypass_uploads();
             steps.extend(state.plan(live, cannot_fill, self.clock_ms()));
             let receivers = steps.iter().filter_map(Step::receiver).map(|id| state.peer(id).addr);
             let receivers = receivers.collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Digest, Layout, NodeId, Peer, Placement, Region, Schema, StageId};
+use halocline_core::{Digest, Layout, Placement, Region, Schema, StageId};
 use serde::{Deserialize, Serialize};
 
 /// One version of an array.
@@ -69,29 +69,7 @@ pub struct Located {
     /// For each shard, its settled replicas, then those that are still filling, and then former
     /// replicas that may still have it.
     pub placement: Placement,
-    /// For each shard that is about to move: the replica that it will leave, and the one that it
-    /// will go to.
-    pub heirs: BTreeMap<u32, (NodeId, Peer)>,
-}
-
-impl Located {
-    /// Where the next version's shards should go. If each went where the last one is, a move would
-    /// never catch up with a client that keeps appending. The replica that is to be left stays
-    /// listed, in case the others are lost.
-    pub fn onward(&self, is_alive: impl Fn(NodeId) -> bool) -> Placement {
-        let replicas = |shard| {
-            let mut replicas = self.placement.replicas(shard);
-            if let Some((member, heir)) = self.heirs.get(&shard)
-                && is_alive(heir.id)
-                && replicas.iter().all(|it| it.id == *member || is_alive(it.id))
-            {
-                replicas.retain(|it| it.id != heir.id);
-                let place = replicas.iter().position(|it| it.id == *member);
-                let left = place.map(|it| std::mem::replace(&mut replicas[it], heir.clone()));
-                replicas.extend(left);
-            }
-            (shard, replicas)
-        };
-        self.placement.shards().map(replicas).collect()
-    }
+    /// For each shard that has yet to reach the replica set in which it belongs, that set's settled
+    /// members. What is made from the shard should be stored there.
+    pub heirs: Placement,
 }

@@ -72,8 +72,6 @@ pub(crate) struct LocalNode {
     pub replicator: Mutex<ReplicatorReport>,
     pub fitness: watch::Sender<Fitness>,
     callers: Mutex<Callers>,
-    /// When it last took a part of an upload.
-    pub last_part: Mutex<Option<Instant>>,
     /// Notified when the voters change, so that their addresses are saved at once. After a power
     /// cut they may be the only way to find the leader.
     new_voters: Notify,
@@ -101,7 +99,6 @@ impl LocalNode {
             replicator: Mutex::default(),
             fitness: watch::Sender::new(Fitness::new()),
             callers: Mutex::default(),
-            last_part: Mutex::default(),
             new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
@@ -245,10 +242,6 @@ impl LocalNode {
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
-            takes_parts: self
-                .last_part
-                .lock()
-                .is_some_and(|it| it.elapsed() < timeouts::IDLE_UPLOAD),
             trouble: fitness.trouble(),
             sound_for: fitness.sound_for(),
             cannot_fill: replicator.failed_to_fill.is_some_and(is_recent),

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halocline_core::{JobId, NodeId};
+use halocline_core::{JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
@@ -52,8 +52,13 @@ pub(crate) enum Step {
     Reinstate { set: ReplicaSetId, epoch: u64, from: NodeId, to: NodeId },
     /// Stops former members from keeping their copies for an open upload to read.
     Unpin(JobId),
-    /// Takes a draining node out of an open upload's replicas.
+    /// Takes a draining node out of an open upload's replicas, with no regard for its parts. Only
+    /// old logs have this.
     Excuse { job: JobId, node: NodeId },
+    /// Gives a shard of an open upload one more replica, to take over from a draining one.
+    Recruit { shard: ShardId, to: NodeId },
+    /// Takes a draining node out of an open upload's replicas, once others have its parts.
+    Relieve { job: JobId, node: NodeId },
 }
 
 impl Step {
@@ -100,6 +105,8 @@ impl State {
             }
             Step::Unpin(job) => self.unpin(job),
             Step::Excuse { job, node } => self.excuse(job, node),
+            Step::Recruit { shard, to } => self.recruit(shard, to),
+            Step::Relieve { job, node } => self.relieve(job, node),
             Step::Review(set) => self.review(set),
             Step::Grown(node) => drop(self.growing.remove(&node)),
         }
@@ -189,14 +196,11 @@ impl State {
         self.sets[&target].admits(&set.members().collect()).then_some(target)
     }
 
-    /// For a temporary set that is whole: a member that its target lacks, and a settled member of
-    /// the target that should have that place.
-    pub(super) fn heir(&self, set: &ReplicaSetRecord) -> Option<(NodeId, NodeId)> {
-        let target = &self.sets[&set.target.filter(|_| set.is_settled(self.copies))?];
+    /// The members of a temporary set's target that are settled, and are to stay.
+    pub(super) fn heirs(&self, set: &ReplicaSetRecord) -> Option<impl Iterator<Item = NodeId>> {
+        let target = &self.sets[&set.target?];
         let stays = |node: &NodeId| target.leaving != Some(*node) && !self.draining.contains(node);
-        let mut heirs = target.with(ReplicaState::Settled).filter(stays);
-        let heir = heirs.find(|&node| !set.has_member(node))?;
-        Some((set.members().find(|&node| !target.has_member(node))?, heir))
+        Some(target.with(ReplicaState::Settled).filter(stays))
     }
 
     pub(super) fn is_at_rest(&self, set: &ReplicaSetRecord) -> bool {

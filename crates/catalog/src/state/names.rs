@@ -212,11 +212,10 @@ impl State {
             None => shards.iter().collect(),
         };
         let sets = || found.iter().map(|&(&index, set)| (index, &self.sets[set]));
-        let heir = |(index, set): (u32, &Arc<_>)| {
-            self.heir(set).map(|(member, heir)| (index, (member, self.peer(heir))))
-        };
         Ok(Located {
-            heirs: sets().filter_map(heir).collect(),
+            heirs: sets()
+                .filter_map(|(index, set)| Some((index, self.heirs(set)?.map(|id| self.peer(id)))))
+                .collect(),
             manifests: sets()
                 .map(|(index, set)| (index, set.shards[&cells.shard(index)].manifest))
                 .collect(),

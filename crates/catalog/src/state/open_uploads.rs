@@ -5,25 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{JobId, NodeId, Peer};
+use halocline_core::{JobId, NodeId, Peer, ShardId};
 
 use super::{State, Step};
-use crate::{Input, timeouts};
+use crate::Input;
 
 impl State {
-    /// The steps that free nodes from open uploads. `is_idle` says whether a node has lately been
-    /// sent no part.
-    pub fn bypass_uploads(&self, is_idle: impl Fn(NodeId) -> bool, clock_ms: u64) -> Vec<Step> {
+    /// The steps that free former replicas from open uploads.
+    pub fn bypass_uploads(&self) -> Vec<Step> {
         let readers = self.unsettled.iter().flat_map(|id| &self.sets[id].readers);
         let readers: BTreeSet<_> = readers.copied().filter(|&job| self.is_open(job)).collect();
-        let mut steps: Vec<_> = readers.into_iter().map(Step::Unpin).collect();
-        for &node in self.draining.iter().filter(|&&node| is_idle(node)) {
-            let since_ms = clock_ms.saturating_sub(timeouts::ms(timeouts::IDLE_UPLOAD));
-            let old = self.running.iter().filter(|(_, running)| running.since_ms <= since_ms);
-            let spared = old.filter(|&(&job, _)| self.can_spare(job, node));
-            steps.extend(spared.map(|(&job, _)| Step::Excuse { job, node }));
-        }
-        steps
+        readers.into_iter().map(Step::Unpin).collect()
     }
 
     fn is_open(&self, job: JobId) -> bool {
@@ -54,12 +46,44 @@ impl State {
 
     /// If the upload is ever finished, substitutes copy the node's parts from their other replicas.
     pub(super) fn excuse(&mut self, job: JobId, node: NodeId) {
-        if self.can_spare(job, node)
+        if self.can_spare(job, node) {
+            self.change_replicas(job, |_, replicas| replicas.retain(|it| it.id != node));
+        }
+    }
+
+    pub(super) fn recruit(&mut self, shard: ShardId, to: NodeId) {
+        if self.incarnation(to).is_some() && !self.draining.contains(&to) {
+            let peer = self.peer(to);
+            self.change_replicas(shard.stage.job, |index, replicas| {
+                if index == shard.index && replicas.iter().all(|it| it.id != to) {
+                    replicas.push(peer.clone());
+                }
+            });
+        }
+    }
+
+    pub(super) fn relieve(&mut self, job: JobId, node: NodeId) {
+        if self.draining.contains(&node) {
+            self.change_replicas(job, |_, replicas| {
+                if replicas.len() > 1 {
+                    replicas.retain(|it| it.id != node);
+                }
+            });
+        }
+    }
+
+    /// Changes the replicas of each of an upload's shards, if it is still open.
+    fn change_replicas(&mut self, job: JobId, change: impl Fn(u32, &mut Vec<Peer>)) {
+        if self.is_open(job)
             && let Input::Fresh(placement) | Input::Edit { placement, .. } =
                 &mut self.job_mut(job).submission.input
         {
-            let others = |shard| placement.replicas(shard).into_iter().filter(|it| it.id != node);
-            *placement = placement.shards().map(|shard| (shard, others(shard))).collect();
+            let changed = |shard| {
+                let mut replicas = placement.replicas(shard);
+                change(shard, &mut replicas);
+                (shard, replicas)
+            };
+            *placement = placement.shards().map(changed).collect();
         }
     }
 }

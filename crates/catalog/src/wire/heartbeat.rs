@@ -30,8 +30,6 @@ pub(crate) struct Heartbeat {
     pub sound_for: Duration,
     /// Whether it has lately failed at a repair or a move that another node could do.
     pub cannot_fill: bool,
-    /// Whether it has lately been sent a part of an upload.
-    pub takes_parts: bool,
     /// See [`NodeStatus::oldest_check`](crate::NodeStatus::oldest_check).
     pub oldest_check: Option<Duration>,
     /// The date on the node's machine.

@@ -21,6 +21,8 @@ pub struct StageSetup {
     pub spec: Spec,
     /// For each node, its own shards of the arrays that the stage reads.
     pub manifests: BTreeMap<NodeId, Manifests>,
+    /// The [`Located::heirs`] of the version that the job's output is stored with, in its last stage.
+    pub heirs: Placement,
 }
 
 /// A job's sources, and the stages that it has finished.
@@ -58,7 +60,7 @@ impl Arrays {
                 .map(|(&index, shard)| (index, shard.sealed.manifest))
                 .collect(),
             placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
-            heirs: BTreeMap::new(),
+            heirs: Placement::default(),
         };
         let index = cells.index as usize;
         let layout = job.layout_of(index).clone();
@@ -98,13 +100,16 @@ impl Arrays {
         let mut base = None;
         // Each shard's work goes to its replicas in the first of these that has the shard.
         let mut placements: Vec<&Placement> = Vec::new();
-        let (located_base, onward);
+        let located_base;
+        let mut heirs = None;
         match (&stage.op, &submission.input) {
             (Op::Formula(formula), _) => {
                 reads = formula.reads();
                 tables.extend(formula.tables().map(|(table, _)| (table, self.0[&table].clone())));
                 placements.extend(reads.iter().map(|&array| self.placement(array)));
                 placements.push(self.placement(Stored::Source(formula.grid)));
+                let grid = &self.0[&Stored::Source(formula.grid)];
+                heirs = (grid.layout == layout).then_some(&grid.located.heirs);
             }
             (Op::Patch { .. }, Input::Edit { base: version, .. }) => {
                 // The base may have moved since the job was placed.
@@ -114,8 +119,8 @@ impl Arrays {
                     manifests: located_base.manifests.clone(),
                 });
                 if version.layout == layout {
-                    onward = located_base.onward(|node| catalog.hears(node));
-                    placements.push(&onward);
+                    placements.push(&located_base.placement);
+                    heirs = Some(&located_base.heirs);
                 }
                 reads.insert(Program::NEW_CELLS);
                 placements.push(self.placement(Program::NEW_CELLS));
@@ -140,7 +145,8 @@ impl Arrays {
             base,
             placement,
         };
-        Ok(StageSetup { spec, manifests })
+        let heirs = heirs.filter(|_| index + 1 == submission.program.stages.len());
+        Ok(StageSetup { spec, manifests, heirs: heirs.cloned().unwrap_or_default() })
     }
 
     /// Where any node can borrow what one shard of a stage is made from.

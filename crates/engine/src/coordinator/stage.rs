@@ -102,7 +102,7 @@ impl<'a> StageDriver<'a> {
 
     /// Runs a stage until each of its shards is synced on enough live nodes, or cannot be.
     pub async fn run(self, run: RunId, setup: StageSetup, plans: Vec<ShardPlan>) -> StageOutcome {
-        let StageSetup { spec, manifests } = setup;
+        let StageSetup { spec, manifests, heirs } = setup;
         self.observers.set_progress(Progress {
             stage: run.stage.index,
             stages: self.job.submission.program.stages.len() as u32,
@@ -123,6 +123,7 @@ impl<'a> StageDriver<'a> {
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
         };
+        polling.tally.name_heirs(&heirs);
         let result = polling.until_finished(spec.placement.nodes()).await;
         let Polling { driver, tally, .. } = polling;
         driver.participants.note_end_of_stage(&tally);

@@ -5,6 +5,7 @@
 
 mod arrival;
 mod chores;
+mod leaving;
 mod upload;
 
 use std::sync::Arc;
@@ -39,14 +40,17 @@ pub struct Ingest {
 }
 
 impl Ingest {
-    pub(crate) fn new(
+    pub(crate) fn start(
         local: LocalNode,
         coordinator: Coordinator,
         reader: Reader,
         replicator: Replicator,
         outside: Arc<dyn Outside>,
     ) -> Self {
-        Self { local, coordinator, reader, replicator, outside, arrivals: Arc::default() }
+        let ingest =
+            Self { local, coordinator, reader, replicator, outside, arrivals: Arc::default() };
+        tokio::spawn(ingest.clone().leave_uploads_when_draining());
+        ingest
     }
 
     /// The contents of a brick that is being uploaded through this node, and so is in its memory.

@@ -159,16 +159,20 @@ impl Ingest {
                 "every replica of part {part} has left the cluster; start the upload again"
             );
         }
-        kept.map(|()| entry.hash).map_err(lost_part)
+        kept.map(|_| entry.hash).map_err(lost_part)
     }
 
     pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
         let account = errand(user);
-        self.local.catalog.report_part();
+        let look = || self.local.store.blocking(move |store| store.look_for(shard, &[entry]));
+        // A part that is sent again may have gone from the disk since.
+        if self.local.store.has(shard, entry) {
+            drop(look().await);
+        }
         self.replicator.fetch_brick(shard, entry, &[from], &account).await?;
         // The client will not send it again, so it must outlast a power cut.
         self.local.store.sync_names(shard, &account).await?;
-        self.local.store.check_has(shard, [&entry])
+        look().await
     }
 
     /// Runs an upload to its end, given its parts' hashes in order.
@@ -215,11 +219,11 @@ impl Ingest {
     }
 }
 
-/// Waits for a part's copies, and succeeds if any does. Once one is made, a replica that is far
-/// slower is not waited for, since its disk may have stalled.
-async fn all_but_laggards(
+/// Waits for a part's copies, and counts them unless there is none. Once one is made, a replica
+/// that is far slower is not waited for, since its disk may have stalled.
+pub(super) async fn all_but_laggards(
     mut copies: FuturesUnordered<impl Future<Output = Result<()>>>,
-) -> Result<()> {
+) -> Result<usize> {
     let began = Instant::now();
     let mut kept = copies.next().await.expect("a shard has replicas");
     while kept.is_err()
@@ -227,13 +231,15 @@ async fn all_but_laggards(
     {
         kept = copy;
     }
+    let mut count = 1;
     let mut deadline = Instant::now() + timeouts::SLOW_TASK + 4 * began.elapsed();
     while let Ok(Some(copy)) = timeout_at(deadline, copies.next()).await {
         if copy.is_ok() {
+            count += 1;
             deadline = Instant::now() + timeouts::SLOW_TASK / 3 + began.elapsed();
         }
     }
-    kept
+    kept.map(|()| count)
 }
 
 /// The cells that an upload's client sends.

@@ -32,7 +32,7 @@ pub use verify::Verification;
 use crate::local::LocalNode;
 
 /// Repair shares each node's time with the users, as one more of them.
-const REPAIR_USER: u64 = 0;
+pub(crate) const REPAIR_USER: u64 = 0;
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A pass deletes for this long whatever happens, so that a repair which keeps failing cannot stop it.
@@ -79,6 +79,10 @@ fn state_of_sets(directives: &Directives) -> (u64, u64) {
     (directives.incarnation, directives.sets_clock)
 }
 
+fn listed(holdings: &Holdings) -> impl Iterator<Item = ShardId> {
+    holdings.sets.iter().flat_map(|set| &set.shards).map(|(shard, _)| *shard)
+}
+
 /// Copies bricks between nodes, repairs and scrubs this node's, and deletes its garbage.
 #[derive(Clone)]
 pub struct Replicator {
@@ -121,14 +125,18 @@ impl Replicator {
             let must_wait = matches!(left, Ok(Left::Setbacks) | Err(_));
             sleep(if must_wait { RETRY_AFTER } else { BETWEEN_PASSES }).await;
             match left {
-                Ok(Left::Nothing) => self.await_news(&seen, known.held.len()).await,
+                Ok(Left::Nothing) => {
+                    let longest =
+                        if state.uncommitted.is_empty() { IDLE_PASS } else { RETRY_AFTER };
+                    self.await_news(&seen, known.held.len(), longest).await;
+                }
                 _ => known.discards = None,
             }
         }
     }
 
     /// Waits for a reason to make another pass.
-    async fn await_news(&self, seen: &Directives, shards: usize) {
+    async fn await_news(&self, seen: &Directives, shards: usize, longest: Duration) {
         let differs = async |part: fn(&Directives) -> (u64, u64)| {
             let is_new = |now: &Option<Directives>| now.as_ref().map(part) != Some(part(seen));
             self.local.catalog.directives().wait_for(is_new).await.is_ok()
@@ -141,7 +149,7 @@ impl Replicator {
                 biased;
                 () = self.alarms.bell.notified() => {}
                 _ = differs(|it| (it.holdings_clock, it.discards)) => {}
-                () = sleep(IDLE_PASS) => {}
+                () = sleep(longest) => {}
             }
         };
         tokio::select! {
@@ -162,7 +170,8 @@ impl Replicator {
         self.local.store.blocking(|store| store.spread_damage()).await?;
         let is_calm = self.alarms.damaged.lock().is_empty();
         let since = known.discards.filter(|_| is_calm && !listing_of_disk.has_shrunk);
-        let jobs = listing_of_disk.loose_jobs();
+        let mut jobs = listing_of_disk.loose_jobs();
+        jobs.extend(state.uncommitted.iter().map(|shard| shard.stage.job));
         if jobs.is_empty() && since >= Some(seen.discards) {
             return Ok(Left::Nothing);
         }
@@ -171,9 +180,7 @@ impl Replicator {
             self.find_garbage(listing_of_disk, &holdings).await?;
         // A shard that is half deleted may be moved back here.
         state.whole.retain(|shard| !garbage.contains(shard));
-        // An alarm that came before its shard was committed could not be reported then.
-        let committed_since = state.suspect.iter().filter(|shard| !known.held.contains(shard));
-        committed_since.filter(|it| held.contains(it)).for_each(|&it| self.alarms.damage(it));
+        self.raise_again_if_committed(&mut state.uncommitted, &holdings);
         (known.held, known.discards) = (held, Some(holdings.discards));
 
         let left = match holdings.only {
@@ -190,6 +197,16 @@ impl Replicator {
         };
         let is_all_deleted = self.delete_garbage(&garbage, must_stop).await?;
         Ok(left?.max(if is_all_deleted { Left::Nothing } else { Left::Moves }))
+    }
+
+    /// An alarm that came before its shard was committed could not be reported then, and the commit
+    /// may have cited this node's receipt. So it is kept until the shard's job has ended.
+    fn raise_again_if_committed(&self, uncommitted: &mut BTreeSet<ShardId>, holdings: &Holdings) {
+        for shard in listed(holdings).filter(|shard| uncommitted.contains(shard)) {
+            self.alarms.damage(shard);
+        }
+        let is_live = |job| job >= holdings.next_job || holdings.running.contains(&job);
+        uncommitted.retain(|shard| is_live(shard.stage.job));
     }
 
     /// Lists the disk. A node that cannot do that can vouch for nothing, and says so.
@@ -223,6 +240,8 @@ impl Replicator {
         state.suspect.retain(|shard| !alarms.contains(shard));
         state.suspect.extend(damaged);
         state.suspect.retain(|shard| present.contains(shard));
+        state.uncommitted.extend(damaged);
+        listed(holdings).for_each(|shard| _ = state.uncommitted.remove(&shard));
         state.trust_newcomers(&holdings.sets, &present);
 
         // Tell the catalog first, so that the set counts as endangered until it is mended. The

@@ -77,6 +77,8 @@ pub struct RepairState {
     pub whole: BTreeSet<ShardId>,
     /// Found damaged. Where there is some there may be more, so every brick is to be read.
     pub suspect: BTreeSet<ShardId>,
+    /// Found damaged or missing while in no version. Their jobs may yet commit.
+    pub uncommitted: BTreeSet<ShardId>,
     /// For each set that is being filled, its epoch and the shards that it was first seen with.
     owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
     sound: Sound,

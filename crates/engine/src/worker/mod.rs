@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`opinions`] | This node's answers as a witness |
 //! | [`runs`], [`run`] | The stages under way on this node, and their tasks |
+//! | [`receipts`] | Taking back the receipt of a shard that has been lost |
 //! | [`makers`] | How each kind of stage makes one brick, and whether it links, redoes or computes it |
 //! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
 //! | [`exchange`] | Carries, halos, tables and reductions: all that a brick needs of other bricks |
@@ -28,6 +29,7 @@ mod inputs;
 mod makers;
 mod opinions;
 mod plan;
+mod receipts;
 mod reuse;
 mod run;
 mod runs;

@@ -21,6 +21,7 @@ use tokio::{
 use super::{
     context::Context,
     makers::{Copier, Maker, Services},
+    receipts::Receipts,
     shard::{Shortfall, seal},
 };
 use crate::{
@@ -32,6 +33,7 @@ pub struct Run {
     context: Arc<Context>,
     maker: Maker,
     copier: Copier,
+    receipts: Receipts,
     /// The output's bricks in each shard that this node stores, listed when first needed.
     own_bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
     /// Notified by each assignment, which renews the run's lease.
@@ -49,6 +51,7 @@ impl Run {
         Ok(Self {
             maker: Maker::new(services, context.clone(), spec)?,
             copier: Copier::new(context.clone(), services.replicator.clone()),
+            receipts: Receipts::new(),
             context,
             own_bricks: OnceCell::new(),
             assigned: Notify::new(),
@@ -156,6 +159,7 @@ impl Run {
     pub async fn report(&self, seen: Option<u64>, hold: Duration) -> Report {
         let Context { progress, resources, .. } = &*self.context;
         progress.wait_for_news(seen, hold).await;
+        self.receipts.check(&self.context).await;
         Report { counts: resources.counts(), ..progress.report() }
     }
 

@@ -207,6 +207,8 @@ impl History {
             Step::Grown(eight),
             Step::Unpin(halocline_core::JobId(1)),
             Step::Excuse { job: halocline_core::JobId(1), node: one },
+            Step::Recruit { shard: version.cells.shard(0), to: four },
+            Step::Relieve { job: halocline_core::JobId(1), node: one },
             Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });

@@ -4,6 +4,7 @@
 //! [`reinforce`] finds other nodes for a shard that is short of receipts.
 
 mod ballot;
+mod heirs;
 mod reinforce;
 #[cfg(test)]
 mod tests;
@@ -80,6 +81,7 @@ struct Shard {
     decision: Decision<Outline>,
     /// How long the quickest replica took.
     quickest: Option<Duration>,
+    heirs: heirs::Heirs,
 }
 
 /// What the coordinator knows of one worker.
@@ -147,6 +149,7 @@ impl Tally {
                 ballot: Ballot::default(),
                 decision: Decision::Pending,
                 quickest: None,
+                heirs: <_>::default(),
             };
             tally.shards.insert(index, shard);
             tally.open.insert(index);
@@ -323,7 +326,8 @@ impl Tally {
     fn recount(&mut self, index: u32) {
         // The other shards of a run with a tie go on, since their votes may show who is wrong.
         let is_tied = self.shards[&index].decision == Decision::Tied;
-        if !is_tied && self.receipts(index).count() < self.copies {
+        let awaits_heir = self.shards[&index].heirs.is_any_awaited();
+        if !is_tied && (awaits_heir || self.receipts(index).count() < self.copies) {
             self.open.insert(index)
         } else {
             self.open.remove(&index)
@@ -347,6 +351,7 @@ impl Tally {
                     .position(|replica| *replica == node.peer)
                     .unwrap_or(usize::MAX)
             });
+            holders.sort_by_key(|(node, _)| !shard.heirs.includes(node.peer.id));
             let sealed =
                 holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.reused.len());
             let holder = |(node, _): &(&WorkerState, _)| Holder {

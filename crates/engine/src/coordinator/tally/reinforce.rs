@@ -67,6 +67,7 @@ impl Tally {
     fn staff(&mut self, shards: BTreeSet<u32>, members: &[Member], now: Instant) -> BTreeSet<Peer> {
         let mut changed = BTreeSet::new();
         for index in shards {
+            changed.extend(self.staff_heirs(index, members, now));
             while let Some((peer, task)) = self.next_task(index, members, now) {
                 self.assign(index, &peer, task, now);
                 changed.insert(peer);

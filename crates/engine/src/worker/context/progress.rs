@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_core::{BrickId, Region};
+use halocline_core::{BrickId, Error, Region};
 use halocline_platform::{Activity, Lap, Stopwatch};
 use halocline_store::{Entry, Size};
 use parking_lot::Mutex;
@@ -117,6 +117,16 @@ impl RunProgress {
             news.revision += 1;
             if !news.is_busy() {
                 news.finished_after.get_or_insert(self.started.elapsed());
+            }
+        });
+    }
+
+    /// Takes back a shard's receipt. Its task then counts as having failed.
+    pub fn withdraw(&self, shard: u32, error: Error) {
+        self.news.send_modify(|news| {
+            if let Some((_, state @ TaskState::Sealed(_))) = news.tasks.get_mut(&shard) {
+                *state = TaskState::Failed { error, unfinished: Vec::new() };
+                news.revision += 1;
             }
         });
     }
