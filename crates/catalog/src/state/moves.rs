@@ -196,11 +196,11 @@ impl State {
         self.sets[&target].admits(&set.members().collect()).then_some(target)
     }
 
-    /// The members of a temporary set's target that are settled, and are to stay.
+    /// The members of a temporary set's target that are to stay.
     pub(super) fn heirs(&self, set: &ReplicaSetRecord) -> Option<impl Iterator<Item = NodeId>> {
         let target = &self.sets[&set.target?];
         let stays = |node: &NodeId| target.leaving != Some(*node) && !self.draining.contains(node);
-        Some(target.with(ReplicaState::Settled).filter(stays))
+        Some(target.members().filter(stays))
     }
 
     pub(super) fn is_at_rest(&self, set: &ReplicaSetRecord) -> bool {

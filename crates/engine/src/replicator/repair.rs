@@ -230,12 +230,12 @@ impl Replicator {
         deadline: Instant,
     ) -> Vec<(Lacking<'a>, Result<()>)> {
         let (turns, account) = (&Semaphore::new(width.bricks), &errand(REPAIR_USER));
-        let has_time = move || Instant::now() < deadline;
+        let began = Instant::now();
         let fetch = |place: usize| async move {
             let Lacking { set, shard, hash, .. } = batch[place];
             self.fetch_manifest(shard, hash, &set.others, account).await
         };
-        let places = stream::iter(0..batch.len()).take_while(|_| ready(has_time()));
+        let places = stream::iter(0..batch.len()).take_while(|_| ready(Instant::now() < deadline));
         let manifests: Vec<_> = places.map(fetch).buffered(width.shards).collect().await;
         let (mut results, mut found) = (Vec::new(), Vec::new());
         for (&lacking, manifest) in batch.iter().zip(manifests) {
@@ -244,12 +244,12 @@ impl Replicator {
                 Err(error) => results.push((lacking, Err(error))),
             }
         }
-        let lanes = &lanes(found);
+        // The manifests that go unused are fetched again, which must not take most of the time.
+        let (lanes, deadline) = (&lanes(found), deadline.max(began + 5 * began.elapsed()));
         let repair_lane = |lane: usize| async move {
             let mut results = Vec::new();
             for (lacking, manifest) in &lanes[lane] {
-                // Something is done even if the manifests took all the time.
-                if !has_time() && (lane >= width.shards || !results.is_empty()) {
+                if Instant::now() >= deadline {
                     break;
                 }
                 let restorer = Restorer {
