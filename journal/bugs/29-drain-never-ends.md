@@ -1,15 +1,23 @@
-# A drain or a growth never ended beside a client that kept appending, or an abandoned upload
+# A drain or a move never ended beside clients that kept writing, or an abandoned upload
 
 **Found by** the fault tests and the history check.
 
-**Cause.** Each append was made where its base was, which was always the set that had yet to move. An open upload held every node that it
-had been placed on.
+**Cause.** Each output was stored where its source was. For a client that writes each version on the last, that was always the set that had
+yet to move. An open upload held every node that it had been placed on.
 
-**Fix.** An append makes its shard on the node that the set is moving to, which copies it once. The leader takes a draining node out of an
-open upload once it has been sent no part for 20 s, if each part has two other replicas. An open upload also no longer keeps former
+**Fix.** The source's replicas still compute a shard. If the source is in a temporary set, the members of its target copy the shard before the
+commit, which then cites them (`tally/heirs.rs`). So the temporary sets stop growing. A draining node that an open upload has held for 15 s
+lists other nodes as its replicas, hands them its parts, and only then leaves (`ingest/leaving.rs`). An open upload keeps no former
 replicas, since it reads its base only when it is finished.
 
-**Tests.** The first two tests in `half_dead::moves`.
+**Wrong at first.**
 
-**Cost.** Two new kinds of step in the log. That one copy shares nothing with older versions. An upload that is resumed after such a drain
-has two copies of those parts until it is finished.
+- Only appends were redirected, one member at a time, and only once both sets were whole. The new node took the place of a maker, which cost a vote.
+- The leader took a node out of an upload without moving its parts. That could drop a part's only copy, and could not be done for a second node.
+  It also waited until the node was sent no part of any upload.
+- Only settled members of the target were asked to copy. The backlog then grew ninefold while one of them was filling.
+
+**Tests.** The simulator's `half_dead::writers` and `half_dead::moves`.
+
+**Cost.** Two more kinds of step in the log. A job whose source has yet to move waits for one copy of those shards over the network, and that
+copy shares nothing with older versions. A draining node asks for the status every 5 s.

@@ -14,7 +14,9 @@ impl State {
     pub fn backlog(&self, down: &BTreeSet<NodeId>) -> (Backlog, u32) {
         let troubled = down.iter().chain(&self.draining).flat_map(|node| &self.nodes[node].sets);
         let sets: BTreeSet<_> = troubled.chain(&self.unsettled).collect();
-        let (mut backlog, mut fewest) = (Backlog::default(), self.copies);
+        let lost = self.as_good_as_lost(down);
+        let mut fewest = self.fewest_copies_with(&lost, down).unwrap_or(self.copies);
+        let mut backlog = Backlog::default();
         for set in sets.iter().map(|id| &self.sets[id]) {
             let safe = if set.shards.is_empty() { self.copies } else { set.safe_copies(down) };
             fewest = fewest.min(safe);
@@ -45,7 +47,8 @@ impl State {
         down: &BTreeSet<NodeId>,
     ) -> Option<u32> {
         let sets = nodes.iter().flat_map(|node| &self.nodes[node].sets).map(|id| &self.sets[id]);
-        sets.filter(|set| !set.shards.is_empty()).map(|set| set.safe_copies(down)).min()
+        let lost = self.as_good_as_lost(down);
+        sets.filter(|set| !set.shards.is_empty()).map(|set| set.safe_copies(&lost)).min()
     }
 
     /// The number of members that are being moved off, are draining, or are not in the set's

@@ -38,8 +38,9 @@ impl State {
 
     /// Whether all data has safe copies that do not all fail together, while these nodes are down.
     pub fn has_copies_in_two_racks(&self, down: &BTreeSet<NodeId>) -> bool {
+        let lost = self.as_good_as_lost(down);
         self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
-            let mut safe = set.safe(down);
+            let mut safe = set.safe(&lost);
             safe.next().is_some_and(|first| safe.any(|other| !self.fail_together(first, other)))
         })
     }

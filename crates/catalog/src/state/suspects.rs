@@ -34,6 +34,14 @@ impl State {
         self.suspects.nodes.get(&id).copied()
     }
 
+    /// The nodes whose copies no claim about losses may count: those that are `down`, and those that
+    /// are set aside, which cannot be trusted to read theirs.
+    pub(super) fn as_good_as_lost(&self, down: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let aside = self.suspects.nodes.iter().filter(|(_, it)| it.sanction == Sanction::SetAside);
+        let aside = aside.map(|(&id, _)| id).filter(|&id| self.incarnation(id).is_some());
+        aside.chain(down.iter().copied()).collect()
+    }
+
     /// Acts on a dispute. A repeated report changes nothing, since the job then lists its nodes as
     /// outvoted, and has moved on to another attempt if it had to.
     pub(super) fn dispute(&mut self, dispute: Dispute, silent: &BTreeSet<NodeId>, wall_ms: u64) {

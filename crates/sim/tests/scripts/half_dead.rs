@@ -327,3 +327,22 @@ fn the_holder_of_a_last_copy_is_not_removed_just_after_two_deaths() {
         replicas.iter().for_each(|&node| cluster.boot(node));
     });
 }
+
+#[test]
+fn a_node_that_is_set_aside_counts_as_no_copy_until_it_is_cleared() {
+    // Five nodes are too few to drain it.
+    let cluster = Cluster::new(Setup { nodes: 5, ..Setup::new(0) });
+    play(&cluster, async |client, _| {
+        settled(client).await;
+        let naming = cluster.ask(4, async |engine| {
+            engine.catalog().name_suspects([engine.catalog().me().id].into()).await
+        });
+        naming.await.unwrap();
+        let seen = status(&cluster, 0).await;
+        assert_eq!((seen.data_losses_tolerable, seen.backlog.is_clear), (1, true));
+        let outlook = cluster.ask(0, async |it| it.catalog().outlook(vec!["n3:1".into()]).await);
+        assert_eq!(outlook.await.unwrap().copies, Some(1));
+        assert!(client.set_desired_state(4, DesiredState::Stay).await);
+        assert!(tolerates_two(&status(&cluster, 0).await));
+    });
+}

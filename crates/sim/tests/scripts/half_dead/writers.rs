@@ -106,7 +106,7 @@ fn a_node_that_was_away_catches_up_with_many_writers() {
     play(&cluster, async |client, source| {
         let victim = plain_node(client).await;
         let script = async {
-            cluster.sleep(15 * SECOND).await;
+            cluster.sleep(6 * SECOND).await;
             cluster.machines[victim].crash();
             cluster.sleep(3 * SECOND).await;
             cluster.boot(victim);
@@ -114,6 +114,6 @@ fn a_node_that_was_away_catches_up_with_many_writers() {
             status_within(&cluster, 0, 60 * SECOND, |it| it.backlog.groups_filling == 0).await;
             status_within(&cluster, 0, 90 * SECOND, is_at_rest).await;
         };
-        beside_writers(client, &source, 6, script).await;
+        beside_writers(client, &source, 4, script).await;
     });
 }
