@@ -134,6 +134,11 @@ class Nemesis:
         def is_named(status: Json) -> bool:
             return bool(member(status).get("suspicion"))
 
+        def is_repaired_but_for_suspicion(status: Json) -> bool:
+            """If the node could not be spared, its copies count only once it is cleared."""
+            tolerable = {"losses_tolerable": status["catalog_losses_tolerable"]}
+            return not status["repair_bytes"] and self._repaired(status | tolerable)
+
         def is_clear() -> bool:
             node = member(self._await_status(session, lambda status: bool(member(status))))
             if node["suspicion"]:
@@ -150,7 +155,7 @@ class Nemesis:
         time.sleep(self._rng.choice(_OUTAGES))
         cluster.kill(nodes[:1])
         cluster.command("up")
-        self._await_status(session, self._repaired)
+        self._await_status(session, is_repaired_but_for_suspicion)
         wait_until(is_clear, self._load.patience, f"node {nodes[0]} to be cleared")
         return found
 

@@ -1,6 +1,6 @@
 //! What must come true once the faults have ended.
 
-use halocline_catalog::{NodeStatus, Phase, Status};
+use halocline_catalog::{NodeStatus, Phase, Sanction, Status};
 use halocline_core::{ErrorKind, Result, ensure};
 
 use crate::{Client, workload::NAMES};
@@ -60,8 +60,15 @@ async fn check_nodes(client: &Client<'_>) -> Result<()> {
     let Status { ready, backlog, catalog_losses_tolerable, data_losses_tolerable, .. } = status;
     let all_back =
         status.nodes.iter().map(|node| node.alive.then_some(&node.peer)).eq(peers.iter().map(Some));
-    let is_safe =
-        backlog.groups_filling == 0 && catalog_losses_tolerable == 2 && data_losses_tolerable == 2;
+    // A node that is set aside, and cannot be spared, has copies that count for nothing.
+    let is_kept_aside = |node: &&NodeStatus| {
+        matches!(node.phase, Phase::Joining | Phase::Serving)
+            && node.suspicion.is_some_and(|it| it.sanction == Sanction::SetAside)
+    };
+    let kept_aside = status.nodes.iter().filter(is_kept_aside).count() as u32;
+    let is_safe = (backlog.groups_filling, backlog.repair_bytes) == (0, 0)
+        && catalog_losses_tolerable == 2
+        && data_losses_tolerable + kept_aside >= 2;
     ensure!(ready && all_back && is_safe, Unavailable, "{status:?}");
     Ok(())
 }
