@@ -9,6 +9,9 @@
 **Fix.** New entries are applied in integers. The state keeps a running hash of each command's outcome and of its counters. A voter compares that with the
 others before it leads, before it answers a submission, a commit or a change to a name, and every ten seconds. If it is outvoted, it fetches the catalog again.
 
+At first a comparison passed if nobody answered within a second. It now needs another voter's answer, waits eight seconds for one, and otherwise has the request
+sent again. A repeated request is compared too, although it is answered without a write.
+
 Naming a job by its request in `Finish` would have spared the sound voters, but the faulty leader would still have confirmed the commit. With the comparison,
 a wrong job id never leaves the leader.
 

@@ -97,15 +97,20 @@ def make(archive: Path) -> None:
         for array, cells in expected.items():
             cells.drop_encoding().rename("cells").to_netcdf(folder / f"{array}.nc")
         (folder / "tokens.json").write_text(json.dumps(tokens))
-        # Nothing in the archive names the machine that made it.
-        nodes = [it | {"pid": 0, "dir": Path(it["dir"]).name} for it in cluster.file["nodes"]]
-        (lab / "cluster.json").write_text(json.dumps(cluster.file | {"nodes": nodes}))
-        for path in [*lab.glob("*.log"), *lab.glob("*.pid")]:
-            path.unlink()
-        with tarfile.open(Path(name) / "new", "w:xz", preset=8) as tar:
-            tar.add(folder, ".", filter=disown)
-        archive.parent.mkdir(exist_ok=True)
-        shutil.move(Path(name) / "new", archive)
+        pack(cluster, archive)
+
+
+def pack(cluster: Cluster, archive: Path) -> None:
+    """Stores the folder that a stopped cluster's is in, with nothing that names this machine."""
+    lab = cluster.dir
+    nodes = [it | {"pid": 0, "dir": Path(it["dir"]).name} for it in cluster.file["nodes"]]
+    (lab / "cluster.json").write_text(json.dumps(cluster.file | {"nodes": nodes}))
+    for path in [*lab.glob("*.log"), *lab.glob("*.pid")]:
+        path.unlink()
+    with tarfile.open(draft := lab.parents[1] / "new", "w:xz", preset=8) as tar:
+        tar.add(lab.parent, ".", filter=disown)
+    archive.parent.mkdir(exist_ok=True)
+    shutil.move(draft, archive)
 
 
 if __name__ == "__main__":

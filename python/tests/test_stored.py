@@ -9,10 +9,12 @@ import pytest
 import xarray as xr
 
 import halocline
+from careless_bucket import careless
 from stored_cluster import ARCHIVES, NODES, running
+from stored_work import WHOLE, offer_files
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.iterdir()))
+@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("*.xz")))
 def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
     with tarfile.open(ARCHIVES / name) as tar:
         tar.extractall(tmp_path, filter="data")
@@ -42,3 +44,17 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
     for path, old in marks.items():
         assert json.loads(path.read_text())["formats"]["catalog"] > old["formats"]["catalog"]
     assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("running/*.xz")))
+def test_an_import_and_a_job_finish_after_the_upgrade(name: str, tmp_path: Path) -> None:
+    with tarfile.open(ARCHIVES / "running" / name) as tar:
+        tar.extractall(tmp_path, filter="data")
+    files = [xr.load_dataset(path)["sst"] for path in sorted(tmp_path.glob("files/*/*.nc"))]
+    with (
+        careless() as bucket,
+        running(tmp_path / "lab", "--locations", offer_files(tmp_path, bucket)) as cluster,
+        halocline.connect(cluster.dir) as client,
+    ):
+        for job, cells in [(3, WHOLE.cumsum("time")), (2, xr.concat(files, "time"))]:
+            xr.testing.assert_equal(client.job(job).result(timeout=120).to_xarray().load(), cells)

@@ -20,8 +20,7 @@ use crate::{Gateway, check::Check, gateway::Work};
 /// The headers that one chore reads.
 const CHORE_FILES: usize = 32;
 
-/// What a plan starts with. Raise its number when a [`Series`] is laid out, or its files are decoded,
-/// differently.
+/// What a plan starts with. Raise its number when a [`Series`] is laid out differently.
 const PLAN_TAG: &str = "import plan 3\n";
 
 /// An import that is ready to be submitted.
@@ -112,12 +111,16 @@ impl Gateway {
     }
 
     pub(crate) fn open_plan(&self, plan: &[u8]) -> Result<Box<dyn Intake>> {
-        let plan = plan.strip_prefix(PLAN_TAG.as_bytes()).ok_or_else(|| {
+        // No brick of an earlier decoding is reused, so the array does not mix two.
+        let series = match plan.strip_prefix(PLAN_TAG.as_bytes()) {
+            Some(plan) => Some(decompress(plan)?),
+            None => zstd::decode_all(plan).ok().and_then(|it| Series::of_earlier_release(&it)),
+        };
+        let series = series.ok_or_else(|| {
             let cause =
                 "an earlier release began this import, and it cannot go on after the upgrade";
             halocline_core::error!(Conflict, "{cause}; start the import again")
         })?;
-        let series = decompress(plan)?;
         Ok(Box::new(Planned { gateway: self.clone(), reader: Reader::new(self.files(), series) }))
     }
 }
@@ -171,7 +174,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_plan_of_an_earlier_release_is_refused_by_name() {
+    fn a_plan_of_an_unknown_layout_is_refused_by_name() {
         let gateway = Gateway::new(&<_>::default(), 1).unwrap();
         let plan = zstd::encode_all(&[1, 2, 3][..], 0).unwrap();
         let refusal = gateway.open_plan(&plan).err().unwrap();

@@ -61,6 +61,11 @@ impl Catalog {
         self.0.node.seat.voter().expect("it is a voter").metadata().state.skip_a_job_id();
     }
 
+    #[cfg(test)]
+    pub(crate) async fn passes_audit(&self) -> bool {
+        self.0.node.seat.voter().expect("it is a voter").audit().await.is_ok()
+    }
+
     /// Tells the catalog of every shard on this node's disk, as its
     /// [`Directives::owes_inventory`](crate::Directives::owes_inventory) asks.
     pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use futures::{StreamExt, stream::FuturesUnordered};
 use halocline_core::Peer;
 use openraft::LogIdOptionExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Voter;
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 
 impl Voter {
     /// Fails if this voter is outvoted, which also stops it. Voters that do not answer in time
-    /// count for neither side.
+    /// count for neither side, but it also fails if they leave it with no other voter's agreement.
     pub async fn audit(&self) -> Result<(), Refusal> {
         let (call, voters) = {
             let metadata = self.metadata();
@@ -30,21 +30,25 @@ impl Voter {
             (Compare { applied: metadata.applied, mark: metadata.state.mark() }, voters)
         };
         let request = Request::Recovery(call.into());
-        let ask = async |voter: &Peer| {
-            let answer = self.link.send::<Option<bool>>(voter, &request);
-            timeout(timeouts::VOTER_MESSAGE, answer).await.ok()?.ok()?
-        };
+        let ask =
+            async |voter: &Peer| self.link.send::<Option<bool>>(voter, &request).await.ok()?;
         let others = voters.iter().filter(|voter| voter.id != self.link.me.id);
         let mut answers: FuturesUnordered<_> = others.map(ask).collect();
-        let (mut agreeing, mut differing) = (1, 0);
+        let (mut agreeing, mut differing, asked) = (1, 0, answers.len());
+        let started = Instant::now();
+        let deadline = |agreeing| {
+            started + if agreeing > 1 { timeouts::VOTER_MESSAGE } else { timeouts::SLOW_LEADER }
+        };
         while 2 * agreeing.max(differing) <= voters.len()
-            && let Some(answer) = answers.next().await
+            && let Ok(Some(answer)) = timeout_at(deadline(agreeing), answers.next()).await
         {
             agreeing += usize::from(answer == Some(true));
             differing += usize::from(answer == Some(false));
         }
         if differing <= agreeing {
-            return Ok(());
+            let is_heard = agreeing > 1 || differing == asked;
+            let unheard = || Refusal::retry("its leader cannot reach enough voters");
+            return is_heard.then_some(()).ok_or_else(unheard);
         }
         tracing::error!(
             "this node's copy of the catalog differs from the other voters', and will be fetched \

@@ -1,6 +1,12 @@
 //! Starts a node's Raft when it is wanted, starts it again after a disk error, and removes it.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use halocline_core::{Error, ErrorKind, Peer, Result, ensure, error};
@@ -28,6 +34,8 @@ pub(crate) struct Seat {
     rebuilding: Mutex<()>,
     /// Woken once it has saved that generation's snapshot.
     rebuilt: Notify,
+    /// Whether the last attempt to open the voter's files found them damaged.
+    is_damaged: AtomicBool,
 }
 
 /// What becomes of a voter's files once it has stopped.
@@ -50,6 +58,7 @@ impl Seat {
             voter: watch::Sender::default(),
             rebuilding: Mutex::default(),
             rebuilt: Notify::new(),
+            is_damaged: AtomicBool::new(false),
         })
     }
 
@@ -86,6 +95,11 @@ impl Seat {
         // A voter that has just been fenced may append to its log until it has been opened again.
         let voter = self.taken_by(|voter| voter.opened_in == self.link.generation());
         timeout(3 * timeouts::VOTER_MESSAGE, voter).await.ok()?.report(None).await.ok()
+    }
+
+    /// Whether this node has a log that is not known to be damaged.
+    pub fn may_open_log(&self) -> bool {
+        *self.link.seated.borrow() && !self.is_damaged.load(Relaxed)
     }
 
     /// Begins a generation that this node has been fenced for, from its own log.
@@ -153,10 +167,11 @@ impl Seat {
     async fn serve(&self, wanted: &mut watch::Receiver<bool>) -> Result<()> {
         // A log must never be of a later history than the identity beside it.
         self.link.save_standing().await?;
-        let (voter, files) = match Voter::open(&self.link).await {
-            Err(damage) if damage.kind == ErrorKind::Corrupt => {
-                return self.start_afresh(damage).await;
-            }
+        let opened = Voter::open(&self.link).await;
+        let is_damaged = opened.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Corrupt);
+        self.is_damaged.store(is_damaged, Relaxed);
+        let (voter, files) = match opened {
+            Err(damage) if is_damaged => return self.start_afresh(damage).await,
             opened => opened?,
         };
         let voter = Arc::new(voter);

@@ -29,7 +29,7 @@ const ENTRY_BYTES: u64 = 32 << 20;
 const FRAME_BYTES: u64 = 160;
 /// The voters are asked for this much more than is needed, so that few changes wait for them.
 const SPARE_BYTES: u64 = 256 << 10;
-/// How much of the logs' reserves [`Burden::Urgent`] changes may take.
+/// How much of the logs' reserves [`Burden::Urgent`] changes may take. [`Burden::Reading`] has as much.
 const URGENT_BYTES: u64 = 64 << 10;
 /// The catalog may take this part of the leader's memory. A voter needs about three times the
 /// catalog's size while it saves or opens a snapshot.
@@ -52,7 +52,23 @@ struct Credit {
     /// The room that most voters have set aside, and that no change has been given.
     bytes: u64,
     /// What urgent changes have taken since the voters last had room.
-    overdrawn: u64,
+    urgent: u64,
+    /// The same, for those that let somebody read.
+    reading: u64,
+}
+
+impl Credit {
+    /// Takes room from the logs' reserves, if such a change may have it.
+    fn overdraw(&mut self, bytes: u64, burden: &Burden) -> bool {
+        let taken = match burden {
+            Burden::Urgent => &mut self.urgent,
+            Burden::Reading => &mut self.reading,
+            _ => return false,
+        };
+        let fits = *taken + bytes <= URGENT_BYTES;
+        *taken += if fits { bytes } else { 0 };
+        fits
+    }
 }
 
 impl Default for Door {
@@ -89,7 +105,7 @@ impl Service {
         );
         let turn =
             self.door.in_flight.acquire_many(bytes as u32).await.expect("it is never closed");
-        self.take_room(bytes, matches!(burden, Burden::Urgent)).await?;
+        self.take_room(bytes, &burden).await?;
         if let Burden::Growth { user, more } = burden {
             self.count_growth(change, &user, bytes + more)?;
         }
@@ -99,11 +115,11 @@ impl Service {
     /// Keeps asking voters that had no room, so that the cluster is ready again once they have.
     pub async fn watch_for_room(&self) {
         // A new leader does not know what its predecessor found.
-        self.take_room(FRAME_BYTES, false).await.ok();
+        self.take_room(FRAME_BYTES, &Burden::Optional).await.ok();
         loop {
             sleep(timeouts::LOG_MAINTENANCE).await;
             if *self.door.is_shut.lock() {
-                self.take_room(FRAME_BYTES, false).await.ok();
+                self.take_room(FRAME_BYTES, &Burden::Optional).await.ok();
             }
         }
     }
@@ -122,7 +138,7 @@ impl Service {
         census.admit(state, user, bytes, self.link.platform.host.memory_bytes() / MEMORY_DIVISOR)
     }
 
-    async fn take_room(&self, bytes: u64, is_urgent: bool) -> Result<(), Refusal> {
+    async fn take_room(&self, bytes: u64, burden: &Burden) -> Result<(), Refusal> {
         let mut credit = self.door.credit.lock().await;
         let mut room = self.check_room(&self.voter.metadata()).map_err(Refusal::from);
         if room.is_ok() && credit.bytes < bytes {
@@ -130,7 +146,7 @@ impl Service {
             let in_flight = ENTRY_BYTES - self.door.in_flight.available_permits() as u64;
             room = self.ask_for_room(in_flight + SPARE_BYTES).await;
             if room.is_ok() {
-                *credit = Credit { bytes: bytes + SPARE_BYTES, overdrawn: 0 };
+                *credit = Credit { bytes: bytes + SPARE_BYTES, ..Credit::default() };
             }
         }
         if bytes <= SPARE_BYTES {
@@ -138,9 +154,7 @@ impl Service {
         }
         match room {
             Ok(()) => credit.bytes -= bytes,
-            Err(Refusal::Final(_)) if is_urgent && credit.overdrawn + bytes <= URGENT_BYTES => {
-                credit.overdrawn += bytes;
-            }
+            Err(Refusal::Final(_)) if credit.overdraw(bytes, burden) => {}
             Err(refusal) => return Err(refusal),
         }
         Ok(())

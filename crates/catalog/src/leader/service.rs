@@ -79,6 +79,13 @@ impl Service {
         from: Peer,
         leader_request: LeaderRequest,
     ) -> Result<Bytes, Refusal> {
+        // A node needs the first of these to vote, and the second to serve.
+        if matches!(
+            leader_request,
+            LeaderRequest::Barrier | LeaderRequest::Write(Change::Register(_))
+        ) {
+            self.refuse_twin(&from).await?;
+        }
         let answer = match leader_request {
             LeaderRequest::Heartbeat(heartbeat) => {
                 Ok(encode(&self.answer_heartbeat(from.id, heartbeat).await?))
@@ -120,6 +127,17 @@ impl Service {
         answer
     }
 
+    async fn refuse_twin(&self, node: &Peer) -> Result<()> {
+        let recorded = {
+            let state = &self.voter.metadata().state;
+            state.incarnation(node.id).map(|_| state.peer(node.id).addr)
+        };
+        match recorded.filter(|addr| *addr != node.addr) {
+            Some(addr) => self.link.check_vacated(node, addr).await,
+            None => Ok(()),
+        }
+    }
+
     pub async fn confirm(&self, policy: impl Into<LinearizerOption>) -> Result<(), Refusal> {
         let confirmed = self.voter.raft.ensure_linearizable(policy).await;
         confirmed.map(drop).map_err(|_| Refusal::retry("its leader cannot reach enough voters"))
@@ -134,7 +152,12 @@ impl Service {
             self.confirm(ReadPolicy::ReadIndex).await?;
             burden = self.voter.metadata().state.burden(&change);
         }
+        let is_audited = matches!(change, Change::Submit(_) | Change::Finish(_) | Change::Act(_));
         if let Burden::Answered(answer) = burden {
+            // The first try may have ended because its audit got no answer.
+            if is_audited {
+                self.voter.audit().await?;
+            }
             return Ok(answer?);
         }
         if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
@@ -156,7 +179,6 @@ impl Service {
             }
         };
         reach("catalog.before_commit");
-        let is_audited = matches!(change, Change::Submit(_) | Change::Finish(_) | Change::Act(_));
         let applied = self.write(change).await;
         if is_audited && !matches!(applied, Err(Refusal::Retry(_))) {
             self.voter.audit().await?;

@@ -6,7 +6,7 @@
 //! a leader of an earlier one, or answers its voters. Numbers are compared only within one
 //! [lineage](crate::lineage).
 
-use halocline_core::{Result, ensure, error};
+use halocline_core::{ErrorKind, Result, ensure, error};
 
 use super::Link;
 use crate::{
@@ -66,7 +66,15 @@ impl Link {
             }
         });
         ensure!(is_in_time, Conflict, "another recovery has overtaken this one");
-        self.save_memory().await
+        match self.save_memory().await {
+            // A node with no log has no vote to withhold, and can hear of the recovery again.
+            Err(full)
+                if full.kind == ErrorKind::Full && hold.is_none() && !*self.seated.borrow() =>
+            {
+                Ok(())
+            }
+            saved => saved,
+        }
     }
 
     /// Waits until this node's generation is another than this one.

@@ -43,6 +43,9 @@ pub(crate) struct Memory {
     /// The generation when this was saved. Catalog format 1 has it only here.
     #[serde(default)]
     pub(super) generation: u64,
+    /// The addresses that this node has had, ending with its present one.
+    #[serde(default)]
+    pub homes: Vec<String>,
 }
 
 impl Memory {

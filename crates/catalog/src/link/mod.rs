@@ -34,7 +34,9 @@ use crate::{
     lineage::Standing,
     raft::{Position, generation_of},
     timeouts,
-    wire::{Envelope, Greeting, Leader, Recipient, Refusal, Reply, Request},
+    wire::{
+        Envelope, Greeting, Leader, Recipient, Refusal, Reply, Request, recovery::RecoveryRequest,
+    },
 };
 
 const GREETINGS_AT_ONCE: usize = 256;
@@ -72,6 +74,11 @@ pub(crate) struct Link {
     strangers: Mutex<BTreeMap<String, &'static str>>,
     /// The address that each node last spoke from.
     whereabouts: Mutex<BTreeMap<NodeId, String>>,
+    /// The addresses from which nodes with a log have greeted this one.
+    seated_colleagues: Mutex<BTreeSet<String>>,
+    /// Whether this node has started at another address than it had.
+    pub has_moved: bool,
+    started: Instant,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -89,6 +96,8 @@ impl Link {
         let (Identity { node, cluster, standing }, memory) = identity::load(&platform).await?;
         cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
         let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
+        let known = &memory.addresses;
+        let has_moved = !known.is_empty() && !known.contains(&config.advertise);
         let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
             platform,
@@ -102,6 +111,9 @@ impl Link {
             outvoted: Notify::new(),
             strangers: Mutex::default(),
             whereabouts: Mutex::default(),
+            seated_colleagues: Mutex::default(),
+            has_moved,
+            started: Instant::now(),
             saved: (standing, memory.clone()).into(),
             memory: Mutex::new(memory),
             reported_nodes: AtomicUsize::new(0),
@@ -115,6 +127,7 @@ impl Link {
             callers: asking::Callers::default(),
         };
         link.check_move().await?;
+        link.note_home();
         Ok(link)
     }
 
@@ -236,7 +249,13 @@ impl Link {
         if contacts.len() < VOTERS {
             // After a power cut during the founding, each voter must find five nodes.
             contacts.extend_from_slice(&self.config.seeds);
-            contacts.extend(memory.addresses.iter().take(2 * VOTERS).cloned());
+            // A restore at new addresses must find every node, and only the seeds know them all.
+            let most = if standing.hold.is_some() { MOST_ADDRESSES } else { 2 * VOTERS };
+            contacts.extend(memory.addresses.iter().take(most).cloned());
+        }
+        // Voters that have moved may know of nobody but the seeds.
+        if leader.is_none() {
+            contacts.extend(self.seated_colleagues.lock().iter().cloned());
         }
         Greeting {
             from: self.me.clone(),
@@ -263,6 +282,9 @@ impl Link {
                 if self.is_colleague(greeting) {
                     self.strangers.lock().remove(&greeting.from.addr);
                     self.note_whereabouts(&greeting.from);
+                    if greeting.seated && self.leader().is_none() {
+                        self.seated_colleagues.lock().insert(greeting.from.addr.clone());
+                    }
                     greeting.leader.iter().for_each(|leader| self.follow(leader.clone()));
                 } else if greeting.standing.lineage != self.standing().lineage {
                     return;
@@ -334,6 +356,9 @@ impl Link {
         let envelope = self.seal_for(to.id, request).await?;
         match request {
             Request::Voter(_) => self.exchange(&self.whereabouts(to), envelope).await,
+            Request::Recovery(RecoveryRequest::Compare(_)) => {
+                Ok(decode(&self.call(&self.whereabouts(to), envelope).await?.body?)?)
+            }
             // The other node may have another history, whose commits mean nothing here.
             Request::Recovery(_) => Ok(decode(&self.call(&to.addr, envelope).await?.body?)?),
             _ => self.exchange(&to.addr, envelope).await,

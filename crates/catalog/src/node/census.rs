@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use halocline_core::{NodeId, Peer, Result, error};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     lineage::{Hold, Lineage, Standing},
@@ -26,6 +26,8 @@ pub(super) struct Census {
     pub findings: BTreeMap<NodeId, Finding>,
     /// The newest position that any of them knew to be committed, before they described their logs.
     pub seen: Option<Position>,
+    /// The addresses of the voters and learners, as the node that had seen that last knew them.
+    seats: BTreeSet<String>,
 }
 
 impl Census {
@@ -49,6 +51,16 @@ impl Census {
         voters.map(peer).filter(|voter| !self.findings.contains_key(&voter.id)).collect()
     }
 
+    /// The addresses of silent nodes that became voters only after the end of the newest log.
+    pub fn later_voters(&self, newest: &Report) -> impl Iterator<Item = String> {
+        let is_later = move |addr: &&String| {
+            self.seen > newest.last
+                && newest.membership.nodes().all(|(_, node)| node.addr != **addr)
+                && self.findings.values().all(|finding| finding.peer.addr != **addr)
+        };
+        self.seats.iter().filter(is_later).cloned()
+    }
+
     /// Whether most of the voters that a log names have answered, and pass a test.
     pub fn has_majority(&self, log: &Report, counts: impl Fn(NodeId) -> bool) -> bool {
         let counts = |id: &&u64| self.findings.contains_key(&NodeId(**id)) && counts(NodeId(**id));
@@ -61,7 +73,7 @@ impl Census {
         // They can never elect one if an earlier recovery has fenced them, or if all their logs
         // lack an entry that was committed.
         let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
-        let is_blank = |voter| self.findings[&voter].log.as_ref().is_some_and(|log| log.term == 0);
+        let is_blank = |voter| self.findings[&voter].log.as_ref().is_none_or(|log| log.term == 0);
         !is_stuck && self.has_majority(newest, |voter| !self.is_held(voter) && !is_blank(voter))
     }
 }
@@ -116,8 +128,11 @@ impl LocalNode {
             is_alike && standing.lineage == lineage
         });
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
+        let witness = greetings.iter().find(|greeting| greeting.seen == seen);
+        let seats =
+            witness.iter().flat_map(|it| it.contacts.iter().take(it.voters)).cloned().collect();
         let peers = greetings.into_iter().map(|greeting| greeting.from).collect();
-        Ok(Census { lineage, findings: self.inspect(peers).await, seen })
+        Ok(Census { lineage, findings: self.inspect(peers).await?, seen, seats })
     }
 
     /// The greetings of this cluster's nodes, whatever their standing. This node's is the first.
@@ -144,13 +159,30 @@ impl LocalNode {
         greetings
     }
 
-    /// The findings of those of these nodes that answer.
-    pub(super) async fn inspect(&self, peers: BTreeSet<Peer>) -> BTreeMap<NodeId, Finding> {
+    /// The findings of those of these nodes that answer. A log that is still being opened may be
+    /// the newest, so it is waited for.
+    pub(super) async fn inspect(&self, peers: BTreeSet<Peer>) -> Result<BTreeMap<NodeId, Finding>> {
+        let deadline = Instant::now() + timeouts::RECOVERY_STEP;
         let inspect = |peer: Peer| async move {
-            let finding = timeout(timeouts::INSPECTION, self.call_peer(&peer, Inspect {}));
-            Some((peer.id, finding.await.ok()?.ok()?))
+            loop {
+                let finding = timeout(timeouts::INSPECTION, self.call_peer(&peer, Inspect {}));
+                let finding = finding.await.ok()?.ok()?;
+                if !finding.is_opening || Instant::now() >= deadline {
+                    return Some((peer.id, finding));
+                }
+                sleep(timeouts::INSPECTION_PAUSE).await;
+            }
         };
         let findings = stream::iter(peers).map(inspect).buffer_unordered(INSPECTIONS_AT_ONCE);
-        findings.filter_map(std::future::ready).collect().await
+        let findings: BTreeMap<_, _> = findings.filter_map(std::future::ready).collect().await;
+        match findings.values().find(|finding| finding.is_opening) {
+            Some(Finding { peer, .. }) => Err(error!(
+                Unavailable,
+                "the node at {} has not opened its copy of the catalog, and its log may say why; \
+                 run this again, or stop that node to go on without its copy",
+                peer.addr
+            )),
+            None => Ok(findings),
+        }
     }
 }

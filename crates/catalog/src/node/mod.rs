@@ -9,12 +9,13 @@ mod founding;
 mod held;
 mod recovery;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use call_back::Callers;
 use fitness::Fitness;
-use halocline_core::{Digest, Error, ErrorKind, Result};
+use futures::future::join_all;
+use halocline_core::{Digest, Error, ErrorKind, Peer, Result};
 use halocline_platform::{Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
@@ -32,7 +33,7 @@ use crate::{
     state::change,
     timeouts,
     view::View,
-    wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request},
+    wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request, recovery::Supersede},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -109,6 +110,7 @@ impl LocalNode {
         tasks.spawn(node.clone().check_calls_periodically());
         tasks.spawn(node.clone().stay_registered());
         tasks.spawn(node.clone().keep_voters_connected());
+        tasks.spawn(node.clone().call_former_homes());
         let leader = node.clone();
         tasks.spawn(async move {
             leader.leadership.run(&leader.link, &leader.seat, &leader.view.members).await
@@ -278,6 +280,24 @@ impl LocalNode {
             self.link
                 .greet_all(voters.into_iter().filter(|it| *it != self.link.me.addr).collect())
                 .await;
+        }
+    }
+
+    /// Tells the machines that this node has moved from that it runs here, in case one starts on
+    /// its old folder. Three of those would elect a leader of the old catalog.
+    async fn call_former_homes(self: Arc<Self>) {
+        let (link, homes) = (&self.link, self.link.memory.lock().homes.clone());
+        let left = homes.iter().filter(|addr| **addr != link.me.addr).cloned();
+        let twins = BTreeSet::from_iter(left.map(|addr| Peer { id: link.me.id, addr }));
+        while !twins.is_empty() {
+            sleep(timeouts::GREETING).await;
+            let Some(since) = self.steady_since() else { continue };
+            let calls = twins.iter().map(|twin| {
+                let (addr, lineage) = (link.me.addr.clone(), link.standing().lineage);
+                let (homes, served_for) = (homes.len(), since.elapsed());
+                self.call_peer(twin, Supersede { addr, lineage, homes, served_for })
+            });
+            timeout(timeouts::GREETING, join_all(calls)).await.ok();
         }
     }
 

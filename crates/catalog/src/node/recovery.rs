@@ -51,23 +51,40 @@ impl LocalNode {
         let recovery = Recovery {
             source: source.addr.clone(),
             survivors: survivors.len(),
-            silent_voters: addresses(silent),
+            silent_voters: addresses(silent)
+                .into_iter()
+                .chain(census.later_voters(newest))
+                .collect(),
             known_missing: missing
                 .map_or(0, |(seen, last)| seen.index.saturating_sub(last.index).max(1)),
             salvage: self.call_peer(source, Assess { survivors }).await?,
         };
         let Some(lost) = lost else { return Ok(recovery) };
         check_lost(lost, &recovery.silent_voters)?;
+        ensure!(
+            census.findings[&source.id].standing.hold != Some(Hold::Copied),
+            Conflict,
+            "the newest catalog is in a copied folder, at {}; put an empty file in it, named \
+             `restored` if it is from a backup or `moved` if it is that node's latest, and start \
+             the node again",
+            source.addr
+        );
         let is_restore = census.is_held(source.id);
         self.begin_branch(census, is_restore).await?;
         Ok(recovery)
     }
 
     /// Begins a new history from the folders that have been put back, or from all of them if none
-    /// is known to have been. Returns the number of nodes that take part.
+    /// is known to have been and they have no leader. Returns the number of nodes that take part.
     pub async fn restore(&self) -> Result<usize> {
         self.check_joined()?;
         let census = self.census(true).await?;
+        if census.findings.values().any(|it| it.has_leader && it.standing.hold.is_none()) {
+            let why = "this cluster is in use, and no folder of it waits for a restore; if they \
+                       have been put back, stop the nodes and put an empty file named `restored` \
+                       in each";
+            return Err(needless(&census, why));
+        }
         let (_, newest) = newest(&census)?;
         ensure!(
             census.has_majority(newest, |_| true),
@@ -85,6 +102,7 @@ impl LocalNode {
         // Two recoveries that cannot hear each other have different sources. Adding the source's
         // rank among the voters gives them different generations, and so different job ids.
         let rank = log.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
+        let reach = log.last;
         let generation = census.generation() + 1 + rank as u64;
         let branch = Branch { id: self.link.platform.host.random(), is_restore };
         let hold = is_restore.then_some(Hold::Awaits(branch.id));
@@ -93,10 +111,16 @@ impl LocalNode {
         try_join_all(peers.iter().map(|peer| self.call_peer(peer, fence()))).await?;
 
         // A catalog that was running has gone on since the census.
-        census.findings = self.inspect(peers.clone()).await;
+        census.findings = self.inspect(peers.clone()).await?;
         let is_whole = census.findings.len() == peers.len();
         ensure!(is_whole, Unavailable, "a node fell silent during the recovery; run it again");
-        let (source, _) = newest(&census)?;
+        let (source, log) = newest(&census)?;
+        ensure!(
+            log.last >= reach,
+            Conflict,
+            "the newest copy of the catalog could not be read again; run `halocline recover` to \
+             see what is left"
+        );
         let (lineage, survivors) = (census.lineage.clone(), peers.iter().map(|it| it.id).collect());
         self.call_peer(source, Rebuild { lineage, branch, generation, survivors }).await?;
         // This node learns the new lineage from the source, and passes it on.
@@ -163,9 +187,16 @@ impl LocalNode {
         let (link, seat) = (&self.link, &self.seat);
         Ok(match request {
             RecoveryRequest::Inspect(call) => {
+                // Such a node has no copies to offer, and could not record a fence.
+                ensure!(self.fitness.borrow().disk.is_none(), Unavailable, "its disk has failed");
                 let (peer, standing) = (link.me.clone(), link.standing());
-                let has_leader = self.steady_since().is_some();
-                reply(&call, Finding { peer, standing, has_leader, log: seat.report().await })
+                let (has_leader, log) = (self.steady_since().is_some(), seat.report().await);
+                let is_opening = log.is_none() && seat.may_open_log();
+                reply(&call, Finding { peer, standing, has_leader, log, is_opening })
+            }
+            RecoveryRequest::Supersede(call) => {
+                link.give_way(&call);
+                reply(&call, ())
             }
             RecoveryRequest::Probe(call) => {
                 let addresses = call.voters.iter().map(|voter| voter.addr.clone()).collect();

@@ -12,6 +12,8 @@ pub(crate) enum Burden {
     Needed,
     /// It is small, and may save an array or let a user in. A few are taken even on full disks.
     Urgent,
+    /// It lets somebody read. A few are taken even on full disks, and crowd out no urgent change.
+    Reading,
     /// It can wait until there is room.
     Optional,
     /// The same, and the catalog then holds its bytes, and `more`, for this user.
@@ -41,7 +43,7 @@ impl State {
             },
             Change::Act(act) => self.burden_of_act(act),
             Change::Access(access) if self.access.revokes(access) => Burden::Needed,
-            Change::Access(AccessChange::Share(_)) => Burden::Optional,
+            Change::Access(AccessChange::Share(_)) => Burden::Reading,
             Change::PickRevoked(pick) if pick.picked != Revocation::default() => Burden::Needed,
             Change::Access(_) | Change::PickRevoked(_) => Burden::Urgent,
             Change::Register(_)

@@ -55,7 +55,11 @@ impl State {
         wall_ms: u64,
     ) {
         let ranges = generation - self.recovered.generation;
-        let floor = (self.newest_number() / NUMBERS_A_GENERATION + ranges) * NUMBERS_A_GENERATION;
+        // Numbers that go on from a restore's date are all that tells it from another restore of
+        // the same backup, so they are not rounded.
+        let newest = self.newest_number();
+        let used = if newest > EARLIEST_DATE_MS { 0 } else { newest % NUMBERS_A_GENERATION };
+        let floor = newest - used + ranges * NUMBERS_A_GENERATION;
         self.begin(generation, floor, survivors, first, wall_ms);
     }
 

@@ -33,3 +33,13 @@ async fn a_follower_whose_state_differs_never_answers_as_leader() {
         rig.cut_power(0..5);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_comparison_needs_an_answer() {
+    let mut rig = Rig::founded(2, 5).await;
+    let ranks = rig.by_rank().await;
+    rig.cut_power(ranks[3..].iter().copied());
+    assert!(rig.node(ranks[0]).passes_audit().await);
+    rig.isolate(&ranks[..1]);
+    assert!(!rig.node(ranks[0]).passes_audit().await);
+}

@@ -7,9 +7,9 @@ use halocline_platform::sim::DiskFaults;
 
 use super::{
     fixtures::{creation, user},
-    rig::Rig,
+    rig::{Rig, until},
 };
-use crate::Submission;
+use crate::{Share, ShareKey, Submission};
 
 /// A cluster with one array, on which three voters' disks have just filled.
 async fn with_three_full_voters(seed: u64) -> Rig {
@@ -70,4 +70,33 @@ async fn a_list_of_large_jobs_comes_whole_in_pages() {
     }
     let listed = rig.node(4).jobs(150).await.unwrap();
     assert!(listed.iter().map(|job| job.id).eq(ids.into_iter().rev().take(150)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_url_can_be_made_while_the_voters_disks_are_full() {
+    let rig = Rig::founded(6, 5).await;
+    let (node, version) = (rig.node(0), rig.create("sst", &[0, 1, 2]).await);
+    let full = DiskFaults { capacity: Some(0), ..DiskFaults::default() };
+    rig.machines.iter().for_each(|machine| machine.drive().set_faults(full));
+    for bytes in [100_000, 1000, 10] {
+        let fill = async || node.put_labels("ann", vec![vec![7; bytes].into()], &[]).await.err();
+        until("a refusal", fill).await;
+    }
+    let share = Share {
+        key: ShareKey { expires_ms: node.clock_ms().await.unwrap() + 60_000, id: 1 },
+        user: "admin".into(),
+        token: Digest::of(b"admin token"),
+        name: version.name,
+        version: version.number,
+        cells: version.cells,
+        end_date_ms: None,
+    };
+    node.share(share.clone()).await.unwrap();
+    let mut last = Ok(());
+    for id in 2..400 {
+        last = node.share(Share { key: ShareKey { id, ..share.key }, ..share.clone() }).await;
+    }
+    assert_eq!(last.unwrap_err().kind, ErrorKind::Full);
+    rig.add_user("bob", false).await.unwrap();
+    assert_reads_and_purges(&rig).await;
 }

@@ -1,12 +1,11 @@
 //! Known issues. Each test says what should happen, and is expected to fail.
 
 use halocline_core::{Digest, JobId, StageId};
-use halocline_platform::sim::DiskFaults;
 use tokio::time::sleep;
 
 use super::{
     fixtures::user,
-    rig::{Rig, seconds, until},
+    rig::{Rig, seconds},
 };
 use crate::{
     Share, ShareKey,
@@ -49,26 +48,21 @@ fn a_url_of_the_first_release_counts_the_time_that_the_cluster_was_stopped() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no URL was made: Full")]
-async fn a_url_can_be_made_while_the_voters_disks_are_full() {
-    let rig = Rig::founded(6, 5).await;
-    let (node, version) = (rig.node(0), rig.create("sst", &[0, 1, 2]).await);
-    let full = DiskFaults { capacity: Some(0), ..DiskFaults::default() };
-    rig.machines.iter().for_each(|machine| machine.drive().set_faults(full));
-    for bytes in [100_000, 1000, 10] {
-        let fill = async || node.put_labels("ann", vec![vec![7; bytes].into()], &[]).await.err();
-        until("a refusal", fill).await;
+#[should_panic(expected = "has a copy of the catalog")]
+async fn a_recovery_whose_source_is_lost_at_once_can_be_run_again() {
+    let mut rig = Rig::founded(2, 5).await;
+    rig.cut_power(2..5);
+    let plan = rig.node(0).plan_recovery().await.unwrap();
+    let other = usize::from(plan.source == rig.machines[0].addr());
+    let (node, lost) = (rig.node(other).clone(), plan.silent_voters);
+    let recovering = tokio::spawn(async move { node.recover(&lost).await });
+    for _ in 0..60_000 {
+        if rig.log_bytes(other).is_none() {
+            break;
+        }
+        sleep(seconds(1) / 1000).await;
     }
-    let share = Share {
-        key: ShareKey { expires_ms: node.clock_ms().await.unwrap() + 60_000, id: 1 },
-        user: "admin".into(),
-        token: Digest::of(b"admin token"),
-        name: version.name,
-        version: version.number,
-        cells: version.cells,
-        end_date_ms: None,
-    };
-    if let Err(cause) = node.share(share).await {
-        panic!("no URL was made: {:?}", cause.kind);
-    }
+    recovering.abort();
+    rig.cut_power([1 - other]);
+    rig.node(other).plan_recovery().await.unwrap();
 }

@@ -10,7 +10,7 @@ use super::{
     fixtures::creation,
     rig::{Rig, seconds, until},
 };
-use crate::{Inquiry, JobState, Recovery, ReplicaState, Version};
+use crate::{Inquiry, JobState, Notice, Recovery, ReplicaState, Version};
 
 /// A cluster in which the leader and two more voters went on for a while without the other two.
 struct Split {
@@ -295,6 +295,10 @@ async fn a_restore_of_disks_that_were_rolled_back_unnoticed_ends_every_token_and
     rig.healthy().await;
     rig.node(4).authenticate(Digest::of(b"ann")).await.unwrap();
 
+    assert_eq!(rig.node(1).end_restore().await.unwrap_err().kind, Conflict);
+    rig.cut_power(0..5);
+    (0..5).for_each(|at| rig.leave(at, Notice::Restored));
+    rig.start_all(0..5).await;
     rig.node(1).end_restore().await.unwrap();
     assert_eq!(rig.node(4).tokens().await, Ok(Vec::new()));
     assert!(rig.node(3).authenticate(Digest::of(b"ann")).await.is_err());

@@ -1,7 +1,7 @@
 //! What the node that runs a recovery asks of the other nodes, and what a voter asks to find out
 //! whether its own copy needs one.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -48,6 +48,7 @@ calls! {
     Rebuild -> (),
     Probe -> Vec<Peer>,
     Compare -> Option<bool>,
+    Supersede -> (),
 }
 
 /// Asks a node to describe itself and its log.
@@ -65,6 +66,17 @@ pub(crate) struct Probe {
 pub(crate) struct Compare {
     pub applied: Option<Position>,
     pub mark: Mark,
+}
+
+/// A node that has moved tells this to any node with its id at an address that it has left.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Supersede {
+    pub addr: String,
+    pub lineage: Lineage,
+    /// How many addresses it has had.
+    pub homes: usize,
+    /// How long a leader has been answering it.
+    pub served_for: Duration,
 }
 
 /// Asks a voter what a recovery from its log would keep.
@@ -100,4 +112,6 @@ pub(crate) struct Finding {
     /// Whether a leader has answered the node's heartbeats in the last few seconds.
     pub has_leader: bool,
     pub log: Option<Report>,
+    /// Whether it has a log that it has yet to open, and so cannot describe.
+    pub is_opening: bool,
 }

@@ -64,6 +64,11 @@ pub trait Blob: Send + Sync {
     /// Its state when it was opened.
     fn stamp(&self) -> Stamp;
 
+    /// Its stamp as 0.1.0 and 0.2.0 made it, which the plans of their imports hold.
+    fn earlier_stamp(&self) -> Stamp {
+        self.stamp()
+    }
+
     /// Makes any later change show in its state. A store to a mapped page shows only if the page
     /// has been written out since the last one.
     fn flush(&self) {}

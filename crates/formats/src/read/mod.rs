@@ -91,6 +91,20 @@ pub struct Address {
     ranges: Ranges,
 }
 
+/// An [`Address`] as 0.1.0 stored it.
+#[derive(Deserialize)]
+pub struct FirstAddress {
+    root: PathBuf,
+    variable: String,
+    pins: Arc<Pins>,
+}
+
+impl From<FirstAddress> for Address {
+    fn from(FirstAddress { root, variable, pins }: FirstAddress) -> Self {
+        Self { root, variable, pins, ranges: Ranges::Ignore }
+    }
+}
+
 /// A variable's cells.
 pub struct Opened {
     files: Arc<Pinned>,

@@ -6,6 +6,7 @@
 
 mod agree;
 mod coords;
+mod earlier;
 mod edit;
 mod follow;
 mod header;

@@ -111,6 +111,9 @@ fn findings(recovery: &Recovery) -> String {
         lines.push(format!("These jobs were running, and must be submitted again: {jobs}."));
     }
     lines.push(match unkept_count {
+        0 if *known_missing > 0 => "Every array has a copy on the nodes that answered, unless the \
+                                   missing changes moved it."
+            .into(),
         0 => "Every array has a copy on the nodes that answered.".into(),
         &count => {
             let more = if count > unkept.len() as u64 { ", and others" } else { "" };

@@ -30,7 +30,9 @@ use crate::{
         read::{
             Query, Read, {self},
         },
-        recovery::{Assess, Compare, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest},
+        recovery::{
+            Assess, Compare, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest, Supersede,
+        },
     },
 };
 
@@ -147,6 +149,13 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         Assess { survivors: [NODE].into() }.into(),
         Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
         Compare { applied: Some(position()), mark: <_>::default() }.into(),
+        Supersede {
+            addr: peer(1).addr,
+            lineage: standing().lineage,
+            homes: 2,
+            served_for: <_>::default(),
+        }
+        .into(),
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),
@@ -193,7 +202,13 @@ fn other_replies(state: &State) -> Vec<Sample> {
         Sample::new("reply to a snapshot", &SnapshotResponse::<Types>::new(vote())),
         Sample::new(
             "finding",
-            &Finding { peer: peer(1), standing: standing(), has_leader: false, log },
+            &Finding {
+                peer: peer(1),
+                standing: standing(),
+                is_opening: false,
+                has_leader: false,
+                log,
+            },
         ),
         Sample::new("salvage", &state.salvage(&[NODE].into(), Some(1 << 40))),
     ]

@@ -1,5 +1,8 @@
 //! Restores and recoveries begin histories that no other can join or displace.
 
+mod moves;
+mod survivors;
+
 use halocline_core::{Digest, ErrorKind::*};
 use halocline_platform::{Access, sim::NetFaults};
 use tokio::time::{sleep, timeout};
@@ -15,7 +18,7 @@ use crate::{
 
 impl Rig {
     /// Leaves a notice in the folder of a node that is not running.
-    fn leave(&mut self, at: usize, notice: Notice) {
+    pub(super) fn leave(&mut self, at: usize, notice: Notice) {
         let disk = self.machines[at].boot().disk;
         disk.open(notice.file(), Access::Write).unwrap().sync().unwrap();
         disk.sync_dir("").unwrap();
@@ -326,6 +329,8 @@ async fn the_older_of_two_mixed_backups_is_not_offered() {
         let (mut rig, _) = Rig::with_spares(21, 0).await;
         let put_back_older = rig.back_up().await;
         if is_restored_between {
+            (0..5).for_each(|at| put_back_older(&mut rig, at, at, Restored));
+            rig.start_all(0..5).await;
             rig.node(0).end_restore().await.unwrap();
             rig.until_ready(0).await;
         }
@@ -336,9 +341,29 @@ async fn the_older_of_two_mixed_backups_is_not_offered() {
         (1..3).for_each(|at| put_back_newer(&mut rig, at, at, newer));
         rig.start_all(0..3).await;
         assert_eq!(rig.node(0).plan_recovery().await.unwrap_err().kind, Unavailable);
-        let node = rig.node(1);
-        node.recover(&node.plan_recovery().await.unwrap().silent_voters).await.unwrap();
-        assert_eq!(rig.open(1, "sst").await, Ok(sst));
+        let plan = rig.node(1).plan_recovery().await.unwrap();
+        assert_eq!(plan.salvage.last_job, Some(sst.cells.job));
         rig.cut_power(0..5);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_in_use_refuses_a_restore() {
+    let (rig, _) = Rig::with_spares(22, 0).await;
+    assert_eq!(rig.node(0).end_restore().await.unwrap_err().kind, Conflict);
+    rig.node(1).authenticate(Digest::of(b"admin token")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_has_gone_is_no_survivor() {
+    let mut rig = Rig::founded(23, 6).await;
+    let ranks = rig.by_rank().await;
+    rig.create("sst", &[ranks[0], ranks[1], ranks[5]]).await;
+    rig.machines[ranks[5]].drive().unmount_after(0);
+    sleep(seconds(5)).await;
+    rig.cut_power(ranks[..3].iter().copied());
+    let node = rig.node(ranks[3]);
+    let plan = node.plan_recovery().await.unwrap();
+    assert_eq!(plan.salvage.unkept, ["sst"]);
+    node.recover(&plan.silent_voters).await.unwrap();
 }
