@@ -211,3 +211,19 @@ def test_an_archive_that_lost_its_nanoseconds_takes_no_time_again(
 def test_nanoseconds_join_days_since_long_ago(client: halocline.Client) -> None:
     archive = Archive(client, steps("time", time=([100_000], {"units": "days since 1700-01-01"})))
     np.testing.assert_array_equal(archive.takes(ticks({})).time[1:], TICKS)
+
+
+def test_later_parts_agree_on_coordinates_that_the_array_lacks(client: halocline.Client) -> None:
+    def day(number: int, **changes: Any) -> xr.DataArray:
+        coords = {"time": DAYS[[number]], "lat": [0.1, 0.2], "depth": 1.0} | changes
+        return xr.DataArray(np.ones((1, 2)), coords, ("time", "lat"))
+
+    bare = day(0).drop_vars(["time", "lat", "depth"])
+    archive = Archive(client, bare)
+    archive.takes(day(1))
+    archive.takes(bare)
+    archive.refuses(day(1))
+    for moved in (day(2, depth=200.0), day(2, lat=[0.2, 0.1])):
+        with pytest.raises(halocline.Invalid, match="other values than an earlier part's"):
+            archive.takes(moved)
+    archive.takes(day(2, lat=np.array([0.1, 0.2], "f4"), depth=1))

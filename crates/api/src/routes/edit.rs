@@ -161,9 +161,7 @@ impl Addition {
                 Some(dim) => {
                     let (schema, mut labels, written) =
                         has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
-                    for part in [&own, &sent_labels] {
-                        later_now.note_rounding(&part.coords, &labels.coords);
-                    }
+                    later_now.note_append(has, new, dim, &labels.coords);
                     let extended =
                         labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
                     extended.for_each(|coord| halocline_core::drop_ranges(&mut coord.attrs));

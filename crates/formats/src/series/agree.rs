@@ -127,7 +127,8 @@ pub fn is_constant(coord: &Coord) -> bool {
     )
 }
 
-fn is_place(coord: &Coord) -> bool {
+/// Whether it gives the cells' level or place.
+pub fn is_place(coord: &Coord) -> bool {
     let attr = |name| cf::text(&coord.attrs, name).unwrap_or_default().to_lowercase();
     let measures_place = ["m", "cm", "km", "Pa", "hPa", "dbar", "degrees"]
         .iter()

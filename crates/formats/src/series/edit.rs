@@ -9,6 +9,7 @@ use super::{
     agree::{self, same_values},
     coords::interleave,
     follow::{self, repeats::Part},
+    later::Unkept,
     order::show,
     room,
 };
@@ -39,6 +40,9 @@ impl Labelled<'_> {
         let [own, due] = [new, self].map(|it| it.later.of_variable(it.meaning()));
         own.check_variable(&due).map_err(unfit)?;
         self.check_left_out(&own).and_then(|()| new.check_left_out(&due)).map_err(unfit)?;
+        if let Some(dim) = dim {
+            self.later.unkept.check_places(&Unkept::of(self, new, dim)).map_err(unfit)?;
+        }
         for due in &self.labels.coords {
             let Some(own) = new.counterpart(due, self) else { continue };
             new.later
@@ -75,6 +79,7 @@ impl Labelled<'_> {
             }
         }
         later.complete(self.later);
+        later.unkept = self.later.unkept.clone();
         later.take_rounding(self.later);
         later.take_rounding(new.later);
         later
@@ -163,6 +168,7 @@ impl Labelled<'_> {
         let parts =
             parts.map(|(it, steps)| Part { coords: &it.labels.coords, steps, later: it.later });
         follow::check(&parts, &coords, dim)?;
+        self.later.unkept.check_dates(&Unkept::of(self, new, dim))?;
         let mut labels = Labels { attrs, coords };
         room::make_room(&mut labels, dim);
         Ok((schema, labels, written))

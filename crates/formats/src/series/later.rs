@@ -4,11 +4,15 @@
 //! hectopascals. Its attributes cannot record that, since the units of its first cells are still
 //! unknown, so the record is an attribute that users never see.
 
+mod unkept;
+
 use std::collections::BTreeMap;
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::unkept::Unkept;
+use super::Labelled;
 use crate::cf::{self, Meaning, Rounding, Span};
 
 /// The labels of a variable and of its coordinates that only later parts of an array had.
@@ -19,6 +23,8 @@ pub struct LaterMeanings {
     /// The times that came as float32, of each coordinate that now has another type.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     rounded: BTreeMap<String, Rounding>,
+    #[serde(default, skip_serializing_if = "Unkept::is_empty")]
+    pub(super) unkept: Unkept,
 }
 
 impl LaterMeanings {
@@ -64,8 +70,15 @@ impl LaterMeanings {
         }
     }
 
+    /// Records what the `joined` coordinates no longer show, once `new` is appended along `dim`.
+    pub fn note_append(&mut self, array: Labelled, new: Labelled, dim: &str, joined: &[Coord]) {
+        self.note_rounding(&array.labels.coords, joined);
+        self.note_rounding(&new.labels.coords, joined);
+        self.unkept.add(Unkept::of(array, new, dim), dim);
+    }
+
     /// Records how a part's times were rounded, if the joined coordinate no longer shows that.
-    pub fn note_rounding(&mut self, part: &[Coord], joined: &[Coord]) {
+    pub(super) fn note_rounding(&mut self, part: &[Coord], joined: &[Coord]) {
         for coord in joined {
             if !matches!(coord.values, CoordValues::Numbers(DType::Float32, _))
                 && let Some(own) = part.iter().find(|own| own.name == coord.name)

@@ -1,0 +1,122 @@
+//! What appended parts have said in coordinates that their array lacks.
+//!
+//! The array cannot take those, since they are unknown for its first cells. But the parts that come
+//! after must not contradict them.
+
+use std::collections::BTreeMap;
+
+use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    cf::{self, ASSUME_SAME, Purpose, Ticks},
+    numbers::{cast, cells},
+    series::{Labelled, agree},
+};
+
+/// Seconds since 1970, and nanoseconds.
+type Instant = (i64, i64);
+
+/// A record of coordinates that were not kept. It does not grow with them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unkept {
+    /// The hash of each level, place or coordinate of the grid.
+    places: BTreeMap<String, String>,
+    /// The earliest and the latest date along each dimension.
+    dates: BTreeMap<String, [Instant; 2]>,
+}
+
+impl Unkept {
+    /// What `new` has and the array lacks, when it is appended along `dim`.
+    pub fn of(array: Labelled, new: Labelled, dim: &str) -> Self {
+        let (has, coords) = (&array.labels.coords, &new.labels.coords);
+        let places = coords.iter().filter(|own| {
+            has.iter().all(|it| it.name != own.name)
+                && own.name != dim
+                && own.dims.iter().all(|it| it != dim)
+                && (own.dims == [own.name.as_str()] || own.dims.is_empty() && agree::is_place(own))
+        });
+        let dates = ends(coords, dim).filter(|_| cf::indexes(has, dim).is_empty());
+        Self {
+            places: places.map(|own| (own.name.clone(), hash(own))).collect(),
+            dates: dates.map(|ends| (dim.to_owned(), ends)).into_iter().collect(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Refuses a part that lies elsewhere than an earlier one.
+    pub fn check_places(&self, new: &Self) -> Result<()> {
+        for (name, own) in &new.places {
+            ensure!(
+                self.places.get(name).is_none_or(|due| due == own),
+                Invalid,
+                "its coordinate {name:?} has other values than an earlier part's; store it as \
+                 another array, {ASSUME_SAME}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Refuses a part whose dates reach into those of the earlier ones.
+    pub fn check_dates(&self, new: &Self) -> Result<()> {
+        for (dim, [first, last]) in &new.dates {
+            ensure!(
+                self.dates.get(dim).is_none_or(|[from, to]| last < from || first > to),
+                Invalid,
+                "it already has cells of these dates, so nothing was added; to replace them, give \
+                 their indices on {dim:?} as a region"
+            );
+        }
+        Ok(())
+    }
+
+    /// Adds that of a part along `dim`. If the user has vouched for another place, the new one is kept.
+    pub fn add(&mut self, new: Self, dim: &str) {
+        // The grid that this dimension had is no longer the array's.
+        self.places.remove(dim);
+        for (name, hash) in new.places {
+            if self.places.len() < limits::COORDS || self.places.contains_key(&name) {
+                self.places.insert(name, hash);
+            }
+        }
+        for (dim, [first, last]) in new.dates {
+            let [from, to] = self.dates.entry(dim).or_insert([first, last]);
+            (*from, *to) = (first.min(*from), last.max(*to));
+        }
+    }
+}
+
+/// The earliest and the latest of the dates that alone tell the steps along a dimension apart.
+fn ends(coords: &[Coord], dim: &str) -> Option<[Instant; 2]> {
+    let [time] = cf::indexes(coords, dim)[..] else { return None };
+    let tells = |it: &Coord| {
+        let is_own = it.dims == [dim] || it.dims.is_empty() && !agree::is_place(it);
+        is_own
+            && it.name != time.name
+            && matches!(Purpose::of(it), Purpose::Run | Purpose::Identity)
+    };
+    if time.name != dim && (!cf::is_record_name(dim) || coords.iter().any(tells)) {
+        return None;
+    }
+    let Ticks { unit, counts, .. } = Ticks::of(&cf::without_gaps(time).ok()?)?;
+    let tick = if unit == "nanoseconds" { 1 } else { 1000 };
+    let second = 1_000_000_000 / tick;
+    let ends = [counts.iter().min()?, counts.iter().max()?];
+    Some(ends.map(|count| (count.div_euclid(second), count.rem_euclid(second) * tick)))
+}
+
+/// A level of 0.1 is the same level in a float32 file and in a float64 one.
+fn hash(coord: &Coord) -> String {
+    let digest = match &coord.values {
+        CoordValues::Text(names) => Digest::of_value(names),
+        CoordValues::Numbers(dtype, bytes) => {
+            let wide = cast(bytes.to_vec(), *dtype, DType::Float64);
+            let plain = |x: f64| if x.is_nan() { f32::NAN } else { x as f32 + 0.0 };
+            Digest::of(bytemuck::cast_slice(&Vec::from_iter(cells(&wide).map(plain))))
+        }
+    };
+    digest.to_string()
+}
