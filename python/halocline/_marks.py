@@ -4,6 +4,7 @@ xarray applies fills and packing, and moves them to `encoding`. It leaves valid 
 still in the file's units, and knows nothing of NetCDF's default fills. So those are applied here.
 """
 
+import math
 import warnings
 from collections.abc import Hashable
 from typing import Any
@@ -37,6 +38,19 @@ def unpacked(variable: Variable) -> Variable:
         attrs = {name: value for name, value in attrs.items() if name not in FILLS}
     raw = variable.to_base_variable().copy(deep=False)
     raw.attrs, raw.encoding = attrs, {k: v for k, v in raw.encoding.items() if k not in PACKING}
+    decoded = _decoded(raw)
+    if fills and decoded.dtype == np.float32 and not np.can_cast(stored.dtype, np.float32):
+        # xarray rounds the cells before it compares them, so they are masked first, by themselves.
+        raw.attrs = {name: value for name, value in attrs.items() if name not in FACTORS}
+        masked = _decoded(raw)
+        masked.attrs |= {name: attrs[name] for name in FACTORS if name in attrs}
+        masked.encoding, encoding = {}, decoded.encoding
+        decoded = _decoded(masked)
+        decoded.encoding = encoding
+    return decoded
+
+
+def _decoded(raw: Variable) -> Variable:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore", xr.SerializationWarning)
         alone = xr.decode_cf(xr.Dataset({"": raw}), decode_times=False, decode_timedelta=False)
@@ -54,6 +68,7 @@ class Marks:
         self._default = stored.integer_fill() if valid_range else None
         if stored.lacks_fill and stored.dtype.kind == "f" and stored.dtype.itemsize > 2:
             self._fills.append(FLOAT_FILL)
+        self._is_joined = self._limits is not None and _is_joined(variable)
         self._counts: dict[Hashable, int] = {}
         self._has_valid = False
         #: The cells of the coordinates that their own ranges masked.
@@ -101,12 +116,26 @@ class Marks:
                 f"{self.masked:,} cells lie outside the valid range in the attributes, which "
                 f"seems to describe other values; mask them yourself if it is right, and {remedy}"
             )
+        if any(self._counts.values()) and self._is_joined:
+            raise Invalid(
+                f"{self.masked:,} cells lie outside the valid range, but they come from several "
+                "files, and xarray has kept only the first one's range and packing; import the "
+                f"files, or mask the cells yourself if that range is right, and {remedy}"
+            )
         if self.masked:
             cells = f"{self.masked:,} cell{'s' * (self.masked > 1)}"
             cause = "outside the valid range or equal to a default fill"
             warnings.warn(
                 f"masked {cells} {cause}; if they are real values, {remedy}", stacklevel=2
             )
+
+
+def _is_joined(variable: Variable) -> bool:
+    """Whether it has cells of other files than the one that its encoding describes."""
+    shape = variable.encoding.get("original_shape")
+    layers = getattr(variable.__dask_graph__(), "layers", ())
+    files = sum(str(name).startswith("open_dataset-") for name in layers)
+    return files > 1 or (shape is not None and variable.size > math.prod(shape))
 
 
 def masked_coord(name: str, variable: Variable, marks: Marks, valid_range: bool) -> Variable:

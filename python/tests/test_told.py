@@ -1,4 +1,4 @@
-"""What the user is told of a write that has committed."""
+"""What the user is told of a write: that it has committed, and what it masks."""
 
 from pathlib import Path
 from typing import Any
@@ -10,7 +10,7 @@ import xarray as xr
 import halocline
 from conftest import Cluster
 from halocline import _append, _session, job
-from support import fresh
+from support import N, assert_same, fresh
 
 
 @pytest.mark.parametrize(
@@ -40,3 +40,27 @@ def test_a_missing_time_is_not_put_down_to_the_valid_range(
     lengths = np.array([5, "NaT"], "m8[D]").astype("m8[ns]")
     xr.DataArray(lengths, dims="x", name="length").to_netcdf(tmp_path / "a.nc")
     assert "valid range" not in cluster.run("import", tmp_path / "a.nc", fresh()).stderr
+
+
+def test_one_files_range_does_not_mask_anothers_cells(
+    client: halocline.Client, tmp_path: Path
+) -> None:
+    for n in range(2):
+        cells, attrs = [10.0 * n, 10 * n + 1], {"valid_max": 10.0 * n + 1}
+        part = xr.DataArray(cells, {"time": [2 * n, 2 * n + 1]}, name="sst", attrs=attrs)
+        part.to_netcdf(tmp_path / f"{n}.nc")
+    with xr.open_mfdataset(sorted(tmp_path.glob("*.nc"))) as files:
+        for joined in (files.sst, files.sst[1:3], files.sst.compute()):
+            with pytest.raises(halocline.Invalid, match="several files"):
+                client.put(fresh(), joined)
+        assert client.put(fresh(), files.sst[:2]).read().tolist() == [0, 1]
+        assert client.put(fresh(), files.sst, valid_range=False).read().tolist() == [0, 1, 10, 11]
+
+
+@pytest.mark.parametrize(("dtype", "fill"), [("i4", -2147483647), ("f8", -9999.9)])
+def test_a_fill_that_float32_cannot_hold_is_masked(
+    client: halocline.Client, dtype: str, fill: float
+) -> None:
+    cells = np.array([4, fill, fill + 1], dtype)
+    raw = xr.DataArray(cells, attrs={"scale_factor": np.float32(0.5), "_FillValue": cells[1]})
+    assert_same(client.put(fresh(), raw).read(), np.array([2, N, (fill + 1) / 2], "f4"))

@@ -1,0 +1,13 @@
+# `put` masked several files' cells by the first one's range
+
+**Found by** the clients' tester. `put` of an `open_mfdataset` stored a third of its valid cells as NaN, with only the usual warning.
+
+**Cause.** xarray keeps the first file's attributes and encoding, and an encoding was taken as proof that the range described the cells.
+
+**Fix.** A range that would mask cells is refused if the variable has more cells than its file, or Dask reads it from several. The other files' ranges are lost by then,
+so no right answer can be given. An import applies each file's own.
+
+**Test.** `test_told.py`.
+
+**Cost.** Files that share one range, and have cells outside it, are refused too. A selection that has been loaded, and is no larger than the first file, shows no sign
+of the join. It is masked with the warning, as before.
