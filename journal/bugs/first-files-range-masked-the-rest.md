@@ -10,4 +10,4 @@ so no right answer can be given. An import applies each file's own.
 **Test.** `test_told.py`.
 
 **Cost.** Files that share one range, and have cells outside it, are refused too. A selection that has been loaded, and is no larger than the first file, shows no sign
-of the join. It is masked with the warning, as before.
+of the join. It is masked with the warning, as before, which `test_open_labels.py` shows.

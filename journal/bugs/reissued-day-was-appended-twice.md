@@ -15,4 +15,4 @@ Two sound cases that were refused now pass: a missing auxiliary time in other un
 **Tests.** `test_repeats.py`.
 
 **Cost.** Some doubtful appends along `record` are refused, with the way to label them. A stamp whose name says nothing is taken to tell steps apart along a dimension
-such as `obs`, or in an array of one step.
+such as `obs`, or in an array of one step. `test_open_labels.py` shows that.

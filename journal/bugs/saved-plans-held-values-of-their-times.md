@@ -11,7 +11,7 @@ label of the times that were read, so weights from a fixed year still run.
 **Rejected.** A subclass of DataArray could carry its origin, but fails `xarray.testing`'s comparisons and is lost in `int()`. A marking coordinate or attribute would
 show in results. Guarding every plan of a user who has looked at the times would refuse most sound ones.
 
-**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. `test_open_saved.py` shows it.
+**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. `test_open_labels.py` shows it.
 
 **Tests.** `test_saved.py`.
 

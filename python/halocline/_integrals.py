@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-from ._builder import Builder
+from ._builder import Builder, one_name
 
 if TYPE_CHECKING:
     from .plan import Plan
@@ -18,8 +18,10 @@ class Integrals(Builder):
 
     def integrate(self, coord: str, datetime_unit: str | None = None) -> Plan:
         """The integral over a coordinate's dimension. To stop at the sea floor, `fillna(0)`."""
+        coord = one_name(coord, "integrate")
         return self._then("integrate", coord=coord, datetime_unit=datetime_unit)
 
     def cumulative_integrate(self, coord: str, datetime_unit: str | None = None) -> Plan:
         """The integral from the first cell, where it is 0, up to each cell."""
+        coord = one_name(coord, "cumulative_integrate")
         return self._then("cumulative_integrate", coord=coord, datetime_unit=datetime_unit)

@@ -32,6 +32,7 @@ def labelled(given: Any) -> xr.DataArray:
 
 def source_of(array: xr.DataArray, valid_range: bool = True) -> Source:
     """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
+    _check_types(array)
     variable, marks = unpacked(array.variable), Marks(array.variable, valid_range)
     coords = [
         _encode_coord(str(name), masked_coord(str(name), coord.variable, marks, valid_range))
@@ -46,6 +47,21 @@ def source_of(array: xr.DataArray, valid_range: bool = True) -> Source:
         variable=None if array.name is None else str(array.name),
         marks=marks,
     )
+
+
+def _check_types(array: xr.DataArray) -> None:
+    """Refuses what pandas holds and NumPy does not."""
+    if not isinstance(array.dtype, np.dtype):
+        raise Invalid(f"type {array.dtype} is not supported; convert the cells to one of NumPy's")
+    for name, coord in array.coords.items():
+        if name in array.dims and name in array.xindexes and array.xindexes.is_multi(name):
+            if coord.dtype == object:
+                raise Invalid(f"{name!r} is a stacked index; use reset_index or unstack")
+        elif not isinstance(coord.dtype, np.dtype) and str(coord.dtype) not in ("str", "string"):
+            raise Invalid(
+                f"coordinate {name!r} has type {coord.dtype}, which is not supported; "
+                "use numbers, times without a zone or text, or drop it"
+            )
 
 
 def inline(array: xr.DataArray) -> Json:

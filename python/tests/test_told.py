@@ -1,9 +1,11 @@
 """What the user is told of a write: that it has committed, and what it masks."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -64,3 +66,19 @@ def test_a_fill_that_float32_cannot_hold_is_masked(
     cells = np.array([4, fill, fill + 1], dtype)
     raw = xr.DataArray(cells, attrs={"scale_factor": np.float32(0.5), "_FillValue": cells[1]})
     assert_same(client.put(fresh(), raw).read(), np.array([2, N, (fill + 1) / 2], "f4"))
+
+
+def test_what_is_not_supported_raises_invalid(client: halocline.Client) -> None:
+    grid = xr.DataArray(np.ones((2, 2)), {"y": [0, 1], "x": [0, 1]})
+    for odd in [
+        grid.assign_coords(x=pd.date_range("2020", periods=2, tz="UTC")),
+        grid.assign_coords(x=pd.CategoricalIndex(["a", "b"])),
+        grid.stack(cell=["y", "x"]),
+        grid.groupby_bins("x", [-1, 2]).mean(),
+        xr.DataArray(pd.array([1, 2], "Int64")),
+    ]:
+        # Some releases of xarray convert some of these, and then they are stored.
+        with suppress(halocline.Invalid):
+            client.put(fresh(), odd)
+    with pytest.raises(halocline.Invalid, match="once for each"):
+        client.put(fresh(), grid).integrate(["y", "x"])  # type: ignore[arg-type]

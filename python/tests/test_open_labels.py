@@ -1,0 +1,47 @@
+"""Known issues of values and labels that do not show where they came from."""
+
+import math
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import xarray as xr
+
+import halocline
+from conftest import Cluster
+from support import fresh, sea
+
+
+@pytest.mark.xfail(
+    reason="a bare number does not show its origin", raises=AssertionError, strict=True
+)
+def test_a_number_calculated_from_the_last_date_is_refused_later(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path
+) -> None:
+    data = sea(4, 2, 2)
+    sst = client.put(fresh(), data[:3])
+    (sst * math.sin(sst.time[-1].dt.dayofyear.item() / 58)).save(path := tmp_path / "plan.json")
+    client.put(sst.name, data[3:], append_dim="time")
+    assert cluster.run("run", path, fresh(), check=False).returncode
+
+
+@pytest.mark.xfail(reason="the label might name a sensor", raises=AssertionError, strict=True)
+def test_a_time_is_not_appended_again_under_a_stamp_of_any_name(client: halocline.Client) -> None:
+    coords = {"time": ("obs", xr.date_range("2020", periods=2)), "stamp": ("obs", [1, 2])}
+    seen = xr.DataArray([1.0, 2], coords, "obs")
+    client.put(name := fresh(), seen)
+    with suppress(halocline.Invalid):
+        client.put(name, seen.assign_coords(stamp=seen.stamp + 2), append_dim="obs")
+    assert client[name].shape == (2,)
+
+
+@pytest.mark.filterwarnings("ignore:masked")
+@pytest.mark.xfail(reason="nothing shows the join", raises=AssertionError, strict=True)
+def test_a_loaded_selection_is_not_masked_by_another_files_range(
+    client: halocline.Client, tmp_path: Path
+) -> None:
+    for n in range(2):
+        part = xr.DataArray([1.0 + n], {"time": [n]}, name="sst", attrs={"valid_max": 1.0 + n})
+        part.to_netcdf(tmp_path / f"{n}.nc")
+    with xr.open_mfdataset(sorted(tmp_path.glob("*.nc"))) as files, suppress(halocline.Invalid):
+        assert client.put(fresh(), files.sst[1:].compute()).item() == 2
