@@ -8,9 +8,10 @@ whatever had been lost. It also lost an append, whose upload no other coordinato
 **Fix.** The same coordinator goes back to the first stage: once for each stage that is stuck, and again whenever a node that held an earlier stage has been lost.
 It looks up the sources afresh, and fails at once if some shard of theirs has no live replica. A job is handed on only if the coordinator itself may be cut off.
 
-A job that fails before its last stage still lists all its chunks, because none has been made. To list fewer, the later stages would have to run on inputs with holes.
-That is open, and `open::` in the simulator's scripts shows it.
+A job that failed before its last stage listed all its chunks, because none had been made. To list fewer without making the rest would have been untrue, since a resubmit is owed whatever is not listed.
+So the later stages now run on the shards that did finish, and give up after 2 s of retries. Such a job can never commit, and its runs have names of their own, so that another coordinator does not inherit their holes.
 
-**Test.** `stages::a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks` in the simulator.
+**Tests.** `stages::` in the simulator.
 
 **Cost.** A job of several stages no longer outwaits three lost replicas for two minutes. It fails as a job of one stage does, and a resubmit reuses its work.
+It also does all the work that it can before it fails.

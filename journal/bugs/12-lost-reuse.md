@@ -4,8 +4,9 @@
 
 **A `generate` that was submitted again reused nothing.** Its route turned reuse off, against the manual. It is now on (`cluster/reuse.rs`).
 
-**No earlier work is reused once a node is named.** That is still so, and `open::` in the simulator's scripts shows it. A brick's key is in its manifest, so all its replicas must use one key, and the only way to
-hide a suspect's bricks after it is cleared is to change every key. Now that every shared value is checked, sound nodes' work is right and could be kept. That needs each node to
-remember, across restarts, from which job on its own work can be trusted. After a tie nobody is named, so all the voters would have to forget theirs.
+**No earlier work was reused once a node was named or cleared.** Either raised an epoch that is in every key. Now that every shared value is checked, sound nodes' work is right, so the keys stay.
+The catalog records the last job before a node was cleared, and that node ignores its own work up to there. A note on the node's own disk would miss a naming and a clearing that both came while it was down.
+A job's first tie raises nothing either, since a node that always errs in a scan causes one before it is named. A second tie still drops all work, because nobody knows whose is wrong.
+Entries that earlier builds logged replay as they did. `only_a_named_nodes_own_work_is_lost_to_reuse` in the simulator shows it.
 
 The history check excused lost reuse throughout any miscalculation. It now does so only where `status` shows that a node was named or cleared meanwhile, and five planted cases hold it to that.

@@ -9,3 +9,6 @@
 | A scan with a carry over 96 MiB was admitted, passed `--memory`, and then failed | The limit was on the compressed message, which only the run could know | The planner refuses it by its size before compression | `a_carry_past_the_limit_is_refused_before_any_work` |
 
 **Cost.** A scan whose carry is over 96 MiB but compressed to less used to run, and is now refused. Only arrays of five or more dimensions come near that.
+
+**Still open.** That refusal is of a sound request, and `open::` in the planner's tests shows it. Sending the carry in several messages would not do, since it would still pass `--memory`.
+The scan would have to take a brick's lanes a few at a time, as a reduction does with its portions. That has not been tried.

@@ -96,6 +96,9 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
 }
 
 fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
+    // The parser would take a list's items for the fields, in an order that a witness does not know.
+    let is_list = json.trim_ascii_start().starts_with(b"[");
+    ensure!(!is_list, Invalid, "the request's body must be a JSON object, not a list");
     // The parser says better where the syntax is wrong.
     if let Some(cause) = check_unique_keys(json).err().filter(serde_json::Error::is_data) {
         return Err(error!(Invalid, "in the request's body, {cause}"));

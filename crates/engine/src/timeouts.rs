@@ -63,6 +63,8 @@ pub const STAFFING_PERIOD: Duration = millis(100);
 pub const TASK_RETRY: Duration = seconds(1);
 /// Once nothing but retries has happened for this long, a stage starts no more, and fails with the last.
 pub const STAGE_STUCK: Duration = seconds(8);
+/// The same in a job that has lost some of an earlier stage, where some tasks are bound to fail.
+pub const SALVAGE_STUCK: Duration = seconds(2);
 /// How long the catalog must have been up before a replica's absence can fail a job.
 pub const REJOIN: Duration = seconds(6);
 /// How long another worker's request waits for this node's own assignment to arrive.

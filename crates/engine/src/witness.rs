@@ -138,6 +138,11 @@ impl Witnesses {
             tracing::error!(voters = ?Vec::from_iter(ballot.voters()), "{message}");
             return Err(error!(Unavailable, "{message}; check their hardware"));
         };
+        // A witness reads a request by another path. If this node finds what the others did when it
+        // takes that path, the request is ambiguous, and must not be able to get it named.
+        if agreed != hash && self.answer(panel.call.clone()).await? == agreed {
+            return Err(error!(Unavailable, "node {} has worked out {what} in two ways", me.addr));
+        }
         let outvoted = ballot.dissenters(agreed);
         if !outvoted.is_empty() {
             tracing::error!(?outvoted, "nodes differ on {what}");

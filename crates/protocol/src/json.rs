@@ -77,6 +77,10 @@ impl<'de> Visitor<'de> for UniqueKeys<'_> {
         let (inside, mut keys) = (self.inside()?, BTreeSet::new());
         while let Some(key) = map.next_key::<String>()? {
             self.count_attribute()?;
+            // The parser gives such a key a meaning of its own, but only in some places.
+            if key.starts_with("$serde_json::") {
+                return Err(de::Error::custom(format!("the key {key:?} is reserved")));
+            }
             let is_attribute = self.is_attribute || key == "attrs";
             if let Some(key) = keys.replace(key) {
                 return Err(de::Error::custom(format!("{key:?} is given twice")));

@@ -53,9 +53,10 @@ impl Totals {
         Ok(Self { disk, index: Mutex::new(index) })
     }
 
-    /// Whether there may be a total with this key. It does not block.
-    pub fn has(&self, key: Digest) -> bool {
-        self.index.lock().records.range((key, JobId(0))..=(key, JobId(u64::MAX))).next().is_some()
+    /// The last job that stored a total with this key. It does not block.
+    pub fn latest_job(&self, key: Digest) -> Option<JobId> {
+        let jobs = (key, JobId(0))..=(key, JobId(u64::MAX));
+        self.index.lock().records.range(jobs).next_back().map(|(&(_, job), _)| job)
     }
 
     /// The newest total with this key.

@@ -26,17 +26,20 @@ pub struct Suspicion {
 /// What one job knows about nodes that miscalculate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scrutiny {
-    /// Goes into the key of everything that the job computes. The catalog raises it whenever work
-    /// that is kept for reuse may hold a wrong value, so that later jobs cannot find that work.
+    /// Goes into the key of everything that the job computes. The catalog raises it when some node
+    /// has miscalculated and no vote can say which, so that later jobs find no earlier work.
     pub epoch: u32,
     /// The nodes that are under suspicion.
     pub suspects: BTreeMap<NodeId, Sanction>,
-    /// How often the job has started again under a new epoch, whichever job's dispute raised it.
+    /// How often the job has started again, whichever job's dispute was the cause.
     pub attempt: u32,
     /// How many of those new starts were for a dispute in this job.
     pub own_restarts: u32,
     /// The nodes that were outvoted in this job.
     pub outvoted: BTreeSet<NodeId>,
+    /// The nodes that were under suspicion once, each with the last job whose work it must not reuse.
+    #[serde(default)]
+    pub cleared: BTreeMap<NodeId, JobId>,
 }
 
 impl Scrutiny {

@@ -16,6 +16,8 @@ const LARGE_BYTES: usize = 64 << 20;
 /// What the empty `body` of an earlier release's job takes. That release did not count it, and its
 /// log must replay to the same state. The field cannot be skipped, since jobs travel in postcard too.
 const ABSENT_BODY_BYTES: usize = 6;
+/// The same for an empty list of [cleared nodes](crate::Scrutiny::cleared).
+const NONE_CLEARED_BYTES: usize = 9;
 
 /// Both lists are oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,7 +38,8 @@ impl State {
         }
         let job = &self.jobs[&id];
         let absent = if job.submission.body.is_none() { ABSENT_BODY_BYTES } else { 0 };
-        let (bytes, ended) = (encoded_len(job) as usize - absent, &mut self.ended);
+        let (bytes, ended) =
+            (encoded_len(job) as usize - absent - NONE_CLEARED_BYTES, &mut self.ended);
         ended.all.push_back(id);
         if bytes > USUAL_BYTES {
             ended.large.push_back((id, bytes));

@@ -1,8 +1,8 @@
 //! Naming the nodes that miscalculate, and keeping what they may have spoiled out of commits.
 //!
-//! A wrong halo or total spreads into bricks that sound nodes compute, under keys that look right.
-//! So the work to distrust is not on one node, and cannot be listed. Instead every key includes an
-//! *epoch*. Raising it hides all earlier work from reuse, and running jobs start again.
+//! Every value that nodes share is checked, or is a part of the key of whatever is made from it. So
+//! only a suspect's own work is in doubt, and it reuses none of that, even after it is cleared. If
+//! no vote can say who erred, the *epoch* is raised, which is in every key and so hides all work.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,13 +21,17 @@ const MOST_DISPUTED_ATTEMPTS: u32 = 3;
 pub(super) struct Suspects {
     epoch: u32,
     nodes: BTreeMap<NodeId, Suspicion>,
+    /// See [`Scrutiny::cleared`].
+    #[serde(default)]
+    cleared: BTreeMap<NodeId, JobId>,
 }
 
 impl State {
     /// What a job that starts now is told.
     pub(super) fn scrutiny(&self) -> Scrutiny {
         let suspects = self.suspects.nodes.iter().map(|(&id, it)| (id, it.sanction)).collect();
-        Scrutiny { epoch: self.suspects.epoch, suspects, ..Scrutiny::default() }
+        let cleared = self.suspects.cleared.clone();
+        Scrutiny { epoch: self.suspects.epoch, suspects, cleared, ..Scrutiny::default() }
     }
 
     pub fn suspicion(&self, id: NodeId) -> Option<Suspicion> {
@@ -63,7 +67,8 @@ impl State {
         if !has_named && !is_spoiled {
             return;
         }
-        self.suspects.epoch += 1;
+        // A job's second attempt checks every total, and so usually finds who spoiled the first.
+        self.drop_all_work_if(is_spoiled && job.scrutiny.own_restarts > 0);
         for other in Vec::from_iter(self.running.keys().copied()) {
             if other != id || is_spoiled || attempt != job.scrutiny.attempt {
                 self.start_again(other);
@@ -80,7 +85,7 @@ impl State {
             has_named |= self.name_suspect(node, None, silent);
         }
         if has_named {
-            self.suspects.epoch += 1;
+            self.drop_all_work_if(false);
             for job in Vec::from_iter(self.running.keys().copied()) {
                 self.start_again(job);
             }
@@ -123,8 +128,17 @@ impl State {
     /// Trusts a node again. What it computed while under suspicion must not be reused.
     pub(super) fn clear_suspect(&mut self, id: NodeId) {
         if self.suspects.nodes.remove(&id).is_some() {
-            self.suspects.epoch += 1;
+            self.drop_all_work_if(false);
+            if self.rules > 1 {
+                self.suspects.cleared.retain(|node, _| self.nodes.contains_key(node));
+                self.suspects.cleared.insert(id, JobId(self.last_job));
+            }
         }
+    }
+
+    /// Raises the epoch if need be. Under earlier rules, every dispute and every clearing raised it.
+    fn drop_all_work_if(&mut self, is_culprit_unknown: bool) {
+        self.suspects.epoch += u32::from(is_culprit_unknown || self.rules < 2);
     }
 
     /// Fails a job that cannot start again. Only an upload's client has its cells.
@@ -145,12 +159,13 @@ impl State {
         if self.jobs[&id].submission.is_upload() {
             return;
         }
-        let Scrutiny { epoch, suspects, .. } = self.scrutiny();
+        let Scrutiny { epoch, suspects, cleared, .. } = self.scrutiny();
         let job = self.job_mut(id);
         job.fence += 1;
         job.scrutiny.attempt += 1;
         job.scrutiny.epoch = epoch;
         job.scrutiny.suspects = suspects;
+        job.scrutiny.cleared = cleared;
     }
 
     /// Writes the count into the stats of a job that has ended. Its last coordinator saw only some.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use halocline_catalog::{
     Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Stats, Verdict,
 };
-use halocline_core::{BrickId, Counter, Error, ErrorKind, StageId, error};
+use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, StageId, error};
 use halocline_platform::{Account, Priority, Share};
 use halocline_store::Manifest;
 use tokio::time::{Instant, sleep};
@@ -18,7 +18,7 @@ use super::{
     participants::Participants,
     shards,
     stage::{StageDriver, StageOutcome},
-    tally::{Finished, Halt},
+    tally::{Finished, Halt, Unfinished},
 };
 use crate::{
     local::{LocalNode, insist, user_number},
@@ -64,6 +64,8 @@ pub struct JobDriver {
     /// The stage that was stuck, each time that the job went back to its first.
     stuck_stages: Vec<u32>,
     waits_for_votes: u32,
+    /// Why an earlier stage lacks some shards. The job goes on only to finish what does not need them.
+    failure: Option<Error>,
 }
 
 impl JobDriver {
@@ -80,6 +82,7 @@ impl JobDriver {
             costs: Costs::new(Account::new(share)),
             stuck_stages: Vec::new(),
             waits_for_votes: 0,
+            failure: None,
         }
     }
 
@@ -89,6 +92,15 @@ impl JobDriver {
 
     fn last_stage(&self) -> u32 {
         self.job.submission.program.stages.len() as u32 - 1
+    }
+
+    /// See [`RunId::variant`].
+    fn variant(&self) -> u64 {
+        match (&self.initial.uploaded, &self.failure) {
+            (Some(manifests), _) => Digest::of_value(manifests).number() as u64,
+            (None, Some(_)) => self.job.fence + 1,
+            (None, None) => 0,
+        }
     }
 
     pub async fn run(&mut self) -> Ending {
@@ -110,7 +122,7 @@ impl JobDriver {
     /// Runs a stage once. It continues with the stage to run next, which may be the same one again.
     async fn try_stage(&mut self, index: u32) -> ControlFlow<Ending, u32> {
         let stage = StageId { job: self.job.id, index };
-        let run = RunId { stage, attempt: self.job.scrutiny.attempt };
+        let run = RunId { stage, attempt: self.job.scrutiny.attempt, variant: self.variant() };
         let setup = self.arrays.setup(self.catalog(), &self.job, index).await;
         let setup = match setup {
             Ok(setup) => setup,
@@ -127,15 +139,18 @@ impl JobDriver {
                 self.arrays.add_stage(&self.job.submission, stage, shards);
                 ControlFlow::Continue(index + 1)
             }
-            Ok(shards) => self.commit(&shards).await.map_continue(|()| index),
-            Err(Halt::Stuck { error, unfinished }) => {
-                if error.is_retryable() && self.participants.find_cut_off(&self.local, run).await {
-                    return ControlFlow::Continue(index);
+            Ok(shards) => match self.failure.clone() {
+                None => self.commit(&shards).await.map_continue(|()| index),
+                // No balance was drawn of the stage that lacks shards.
+                Some(error) => ControlFlow::Break(self.fail(error, None).await),
+            },
+            Err(Halt::Stuck { error, finished, unfinished }) => {
+                if self.failure.is_none()
+                    && let Some(next) = self.retry(run, &error).await
+                {
+                    return next;
                 }
-                let job = &self.job.submission;
-                let stage = &job.program.stages[index as usize];
-                let bricks = unfinished.bricks(job.layout_of(index as usize), &stage.output);
-                self.retry_or_give_up(index, error, bricks).await
+                self.salvage(stage, error, finished, unfinished).await
             }
             Err(Halt::Tied(_)) => {
                 unreachable!("the catalog ends the attempt in which there is a tie")
@@ -151,8 +166,12 @@ impl JobDriver {
             self.participants.cut_off(),
             self.initial.uploaded.as_ref(),
         );
+        let patience =
+            if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
         let Self { local, job, participants, observers, costs, .. } = self;
-        StageDriver::new(local, job, participants, observers, costs).run(run, setup, plans).await
+        StageDriver::new(local, job, participants, observers, costs)
+            .run(run, setup, plans, patience)
+            .await
     }
 
     /// Tells the catalog that replicas disagreed. It continues if the job may go on as it is.
@@ -209,35 +228,53 @@ impl JobDriver {
         }
     }
 
-    /// Decides what to do about a stage that could not make some bricks. It continues with the
-    /// stage to try next.
-    async fn retry_or_give_up(
-        &mut self,
-        index: u32,
-        error: Error,
-        unfinished: Vec<BrickId>,
-    ) -> ControlFlow<Ending, u32> {
-        // Whatever one replica says of its own copy, an absent one may have a good one.
-        if error.is_retryable() && error.kind != ErrorKind::Full {
-            // A replica that has restarted takes no assignment until the catalog has let it rejoin.
-            if self.catalog().steady_for() < timeouts::REJOIN {
-                return ControlFlow::Continue(index);
-            }
-            let may_be_out_of_reach = self.participants.may_be_out_of_reach(&self.local);
-            if may_be_out_of_reach && self.job.fence < MOST_COORDINATORS {
-                return ControlFlow::Break(self.resign().await);
-            }
-            if self.participants.is_vote_owed() && self.waits_for_votes < MOST_WAITS_FOR_VOTES {
-                self.waits_for_votes += 1;
-                return ControlFlow::Continue(index);
-            }
-            if index > 0 && self.prepare_to_start_over(index).await {
-                return ControlFlow::Continue(0);
-            }
+    /// Decides whether a stage that could not make some bricks gets another chance. If so, it
+    /// continues with the stage to try next.
+    async fn retry(&mut self, run: RunId, error: &Error) -> Option<ControlFlow<Ending, u32>> {
+        let index = run.stage.index;
+        if error.is_retryable() && self.participants.find_cut_off(&self.local, run).await {
+            return Some(ControlFlow::Continue(index));
         }
-        // Only the last stage's bricks are the output's.
-        let unfinished = (index == self.last_stage()).then_some(unfinished);
-        ControlFlow::Break(self.fail(error, unfinished).await)
+        // Whatever one replica says of its own copy, an absent one may have a good one.
+        if !may_be_loss(error) {
+            return None;
+        }
+        // A replica that has restarted takes no assignment until the catalog has let it rejoin.
+        if self.catalog().steady_for() < timeouts::REJOIN {
+            return Some(ControlFlow::Continue(index));
+        }
+        let may_be_out_of_reach = self.participants.may_be_out_of_reach(&self.local);
+        if may_be_out_of_reach && self.job.fence < MOST_COORDINATORS {
+            return Some(ControlFlow::Break(self.resign().await));
+        }
+        if self.participants.is_vote_owed() && self.waits_for_votes < MOST_WAITS_FOR_VOTES {
+            self.waits_for_votes += 1;
+            return Some(ControlFlow::Continue(index));
+        }
+        (index > 0 && self.prepare_to_start_over(index).await).then_some(ControlFlow::Continue(0))
+    }
+
+    /// Gives up on some of a stage's shards. Later stages still make all that does not need those, so
+    /// that the job fails with only the chunks that do, and a resubmit reuses the rest.
+    async fn salvage(
+        &mut self,
+        id: StageId,
+        error: Error,
+        finished: BTreeMap<u32, Finished>,
+        unfinished: Unfinished,
+    ) -> ControlFlow<Ending, u32> {
+        let (job, index) = (&self.job.submission, id.index as usize);
+        let (stage, cause) =
+            (&job.program.stages[index], self.failure.get_or_insert(error.clone()).clone());
+        if id.index == self.last_stage() {
+            let bricks = unfinished.bricks(job.layout_of(index), &stage.output);
+            return ControlFlow::Break(self.fail(cause, Some(bricks)).await);
+        }
+        if finished.is_empty() || stage.formula().is_none() || !may_be_loss(&error) {
+            return ControlFlow::Break(self.fail(cause, None).await);
+        }
+        self.arrays.add_stage(job, id, finished);
+        ControlFlow::Continue(id.index + 1)
     }
 
     /// Nobody repairs an earlier stage's output, so the job may have to compute that again. It says
@@ -312,6 +349,11 @@ impl JobDriver {
         }
         self.observers.set_ended(job);
     }
+}
+
+/// Whether a stage may have failed for want of some cells, and not for its request or for room.
+fn may_be_loss(error: &Error) -> bool {
+    error.is_retryable() && error.kind != ErrorKind::Full
 }
 
 /// What the catalog must be told of a stage, if its replicas disagreed.

@@ -100,8 +100,15 @@ impl<'a> StageDriver<'a> {
         Self { local, job, participants, observers, costs }
     }
 
-    /// Runs a stage until each of its shards is synced on enough live nodes, or cannot be.
-    pub async fn run(self, run: RunId, setup: StageSetup, plans: Vec<ShardPlan>) -> StageOutcome {
+    /// Runs a stage until each of its shards is synced on enough live nodes, or cannot be. It gives
+    /// up once nothing but retries has happened for as long as its `patience`.
+    pub async fn run(
+        self,
+        run: RunId,
+        setup: StageSetup,
+        plans: Vec<ShardPlan>,
+        patience: Duration,
+    ) -> StageOutcome {
         let StageSetup { spec, manifests, heirs } = setup;
         self.observers.set_progress(Progress {
             stage: run.stage.index,
@@ -118,7 +125,15 @@ impl<'a> StageDriver<'a> {
             driver: self,
             run,
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
-            tally: Tally::new(copies, members, suspects, last_attempt, plans, Instant::now()),
+            tally: Tally::new(
+                copies,
+                members,
+                suspects,
+                last_attempt,
+                plans,
+                patience,
+                Instant::now(),
+            ),
             polls: manifests.into_iter().map(poll).collect(),
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),

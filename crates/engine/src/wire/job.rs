@@ -22,6 +22,9 @@ use crate::chart::{Chart, Phase};
 pub struct RunId {
     pub stage: StageId,
     pub attempt: u32,
+    /// Keeps apart tries whose inputs differ, so that neither takes the other's shards for its own:
+    /// those of an upload that is finished again with other parts, or of a job that has lost some cells.
+    pub variant: u64,
 }
 
 /// What every node needs to know about a run.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_catalog::{Dispute, Sanction, Scrutiny};
-use halocline_core::NodeId;
+use halocline_core::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::RunId;
@@ -31,11 +31,17 @@ pub struct Policy {
     /// that one is wrong, but not who made it.
     pub is_thorough: bool,
     pub suspects: Suspects,
+    /// See [`Scrutiny::cleared`].
+    pub cleared: BTreeMap<NodeId, JobId>,
 }
 
 impl Policy {
     pub fn new(scrutiny: &Scrutiny) -> Self {
-        Self { is_thorough: scrutiny.own_restarts > 0, suspects: scrutiny.suspects.clone() }
+        Self {
+            is_thorough: scrutiny.own_restarts > 0,
+            suspects: scrutiny.suspects.clone(),
+            cleared: scrutiny.cleared.clone(),
+        }
     }
 
     /// The report of a vote that these nodes lost, or that was tied if there are none.

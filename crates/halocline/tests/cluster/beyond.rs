@@ -126,23 +126,13 @@ async fn a_fused_job_names_its_unfinished_chunks_and_later_computes_only_those()
 }
 
 #[tokio::test]
-async fn a_job_that_stops_before_its_last_stage_has_finished_no_chunks() {
-    let Doomed { mut lab, sea, victims, .. } = Doomed::start().await;
+async fn a_job_that_stops_before_its_last_stage_still_finishes_the_chunks_that_it_can() {
     let steps = json!([
         {"op": "isel", "ranges": {}}, {"op": "mean", "dims": ["time"]},
         {"op": "recall", "step": 0}, {"op": "subtract", "other": {"step": 1}},
     ]);
-    lab.kill(&victims).await;
-    let failed = lab.run(&sea.request(&steps, "out")).await;
-    assert_eq!(failed.error.map(|error| error.kind), Some(ErrorKind::Unavailable));
-    let unfinished = failed.unfinished.iter().map(|chunks| Region::from(chunks).cells());
-    assert_eq!(unfinished.sum::<u64>(), Schema::from(&sea.info.schema).chunk_count());
-
-    lab.up(&format!("--only {}", victims[0])).await;
-    let again = lab.client.resubmit(failed.id, Duration::ZERO).await.unwrap();
-    let output = Stored::new(lab.end(again).await, sea.cells.apply(&steps).unwrap());
-    lab.check(&output).await;
-    assert!(output.count("bricks_reused") + output.count("totals_reused") > 0);
+    let column = |lost: &Region| vec![lost.with(0, 0..u64::MAX)];
+    Doomed::start().await.job_fails_and_resumes(steps, column).await;
 }
 
 #[tokio::test]

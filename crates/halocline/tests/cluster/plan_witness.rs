@@ -167,3 +167,25 @@ async fn nothing_may_be_given_twice() {
         assert!(complaint.contains(r#""time" is given twice"#), "{complaint}");
     }
 }
+
+#[tokio::test]
+async fn a_request_that_can_be_read_in_two_ways_makes_no_node_a_suspect() {
+    let lab = Lab::start("--nodes 5").await;
+    lab.put("sea", sea(1)).await;
+    upload_times(&lab.client, &Placing::default(), "days", &[0.0]).await;
+    let by_position = json!(["a", "sea", null, times(2.0), "out", true, null, false]);
+    // The JSON library takes this key for one of its own, in some places and not in others.
+    let attrs = json!({"$serde_json::private::RawValue": "{}", "units": "days since 2000-01-01"});
+    let time =
+        json!({"name": "time", "dims": ["time"], "dtype": "int8", "data": "AQ==", "attrs": attrs});
+    let append = json!({
+        "request_id": "b", "output": "series", "append_dim": "time", "labels": {"coords": [time]},
+        "dims": ["time"], "shape": [1], "dtype": "float64",
+    });
+    for (path, json) in [("/v1/uploads", append), ("/v1/jobs", by_position)] {
+        let answer =
+            lab.client.request_raw("POST", path, Some(json.to_string().into()), HANG).await;
+        assert_eq!(lab.suspects().await, [], "{answer:?}");
+        assert_eq!(answer.unwrap_err().kind, halocline_core::ErrorKind::Invalid);
+    }
+}

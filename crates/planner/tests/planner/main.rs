@@ -2,6 +2,7 @@
 
 mod drawn;
 mod labels;
+mod open;
 mod refusals;
 mod stages;
 

@@ -10,7 +10,6 @@ mod links;
 mod messages;
 mod miscalculation;
 mod moves;
-mod open;
 mod panics;
 mod patience;
 mod quorum;

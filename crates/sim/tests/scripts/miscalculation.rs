@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use fastrand::Rng;
 use futures::future::BoxFuture;
-use halocline_catalog::{JobState, Sanction};
+use halocline_catalog::{DesiredState, JobState, Sanction};
 use halocline_engine::Engine;
 use halocline_platform::{
     Channel, Handler,
@@ -108,14 +108,17 @@ fn one_flipped_bit_is_outvoted_and_settled_where_it_happened() {
 }
 
 #[test]
-fn one_flipped_bit_that_cannot_be_traced_starts_the_job_again_and_blames_nobody() {
+fn one_flipped_bit_that_spoils_the_balance_starts_the_job_again_and_blames_no_other_node() {
     for (kind, steps) in [("total", cumsum()), ("sum", cumsum())] {
         let cluster = Cluster::new(few_bricks(0));
         play(&cluster, async |client, source| {
             let culprit = spoil_once(&cluster, kind, 0);
             let (_, job) = derive(client, &source, &steps).await;
-            assert!(culprit().is_some());
-            assert_eq!((job.scrutiny.own_restarts, suspects(client).await.len()), (1, 0), "{kind}");
+            // A total is stored, so the second attempt finds the wrong one. A sum leaves no trace.
+            let culprit = culprit().expect("the bit was flipped");
+            let traced = Vec::from_iter((kind == "total").then_some(culprit));
+            let named = Vec::from_iter(suspects(client).await.into_keys());
+            assert_eq!((job.scrutiny.own_restarts, named), (1, traced), "{kind}");
         });
     }
 }
@@ -276,5 +279,64 @@ fn a_reader_that_decodes_wrongly_is_outvoted() {
         miscalculate(&cluster.machines[3], vec!["import"], 1.0, Rng::with_seed(0));
         committed(client, client.import("c", noise(5), &[4, 8]).await).await;
         assert_eq!(suspects(client).await, BTreeMap::from([(3, Sanction::SetAside)]));
+    });
+}
+
+#[test]
+fn only_a_named_nodes_own_work_is_lost_to_reuse() {
+    for kinds in [vec!["cells"], vec!["cells", "total", "sum"]] {
+        // A cluster of five cannot spare the node, so it stays a replica.
+        let cluster = Cluster::new(Setup { nodes: 5, ..Setup::new(0) });
+        play(&cluster, async |client, source| {
+            let reruns_whole = async |steps| {
+                let counts = derive(client, &source, &steps).await.1.stats.counts;
+                assert_eq!(counts["chunks_reused"], counts["chunks_total"], "{kinds:?}");
+                assert_eq!(counts["disagreements"], 0, "{kinds:?}");
+            };
+            client.always_reuse();
+            derive(client, &source, &smooth()).await;
+            miscalculate(&cluster.machines[2], kinds.clone(), 1.0, Rng::with_seed(0));
+            derive(client, &source, &cumsum()).await;
+            assert_eq!(suspects(client).await, BTreeMap::from([(2, Sanction::SetAside)]));
+            cluster.machines[2].on_computed(|_, _| {});
+            reruns_whole(smooth()).await;
+
+            cluster.sleep(SECOND).await;
+            let clear = async |engine: Engine| {
+                let catalog = engine.catalog();
+                catalog.set_desired_state(&catalog.me().addr, DesiredState::Stay).await
+            };
+            cluster.ask(2, clear).await.unwrap();
+            reruns_whole(cumsum()).await;
+            assert!(suspects(client).await.is_empty());
+        });
+    }
+}
+
+#[test]
+fn an_upload_that_is_finished_again_with_other_parts_blames_nobody() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        let job = client.create("c", halocline_core::Op::Upload, noise(3)).await;
+        let (id, coordinator) = (job.id, cluster.machines[6].clone());
+        cluster.machines[6].on_reached(move |step| {
+            if step == "job.before_commit" {
+                coordinator.crash();
+            }
+        });
+        let send_zeros = async move |engine: Engine| {
+            let mut hashes = Vec::new();
+            for part in engine.ingest().upload_parts(id).await? {
+                let zeros = vec![0; 8 * part.region.cells() as usize].into();
+                hashes.push(engine.ingest().upload(id, part.brick, zeros, Vec::new()).await?);
+            }
+            engine.ingest().finish_upload(id, hashes).await
+        };
+        cluster.ask(6, send_zeros).await.unwrap_err();
+        assert!(cluster.machines[6].is_down());
+        cluster.machines[6].on_reached(|_| {});
+        cluster.boot(6);
+        committed(client, client.send(job, &noise(3)).await).await;
+        assert!(suspects(client).await.is_empty());
     });
 }

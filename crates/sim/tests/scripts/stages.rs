@@ -49,3 +49,13 @@ fn a_later_stage_whose_source_is_lost_soon_fails_with_its_own_chunks() {
     let share = unfinished_share(&less_the_others_mean());
     assert!(0.0 < share && share < 1.0, "{share}");
 }
+
+#[test]
+fn a_job_that_fails_in_its_first_stage_lists_only_the_chunks_that_need_the_lost_bricks() {
+    let steps = json!([
+        {"op": "isel", "ranges": {}}, {"op": "mean", "dims": ["y"]},
+        {"op": "open", "source": "c"}, {"op": "subtract", "other": {"step": 1}},
+    ]);
+    let share = unfinished_share(&steps);
+    assert!(0.0 < share && share < 1.0, "{share}");
+}

@@ -44,7 +44,7 @@ fn a_settled_dispute_lets_its_job_commit_and_starts_the_others_again() {
     assert_eq!(state.job(own.id).unwrap().stats.counts["disagreements"], 1);
 
     let again = state.job(other.id).unwrap().clone();
-    assert_eq!((again.scrutiny.epoch, again.scrutiny.disagreements()), (1, 0));
+    assert_eq!((again.scrutiny.epoch, again.scrutiny.disagreements()), (0, 0));
     assert_eq!(again.scrutiny.suspects[&NodeId(7)], Sanction::SetAside);
     committed(state.commit_on(&again, &[[1, 2, 3]]));
 }
@@ -57,6 +57,7 @@ fn an_unsettled_dispute_counts_once_and_the_third_fails_the_job() {
     assert_eq!(state.report(&first, &[], false), second);
     assert_eq!(state.commit_on(&first, &[[1, 2, 3]]), Verdict::Fenced);
     let third = state.report(&second, &[], false);
+    assert_eq!([&second, &third].map(|job| job.scrutiny.epoch), [0, 1]);
     let ended = state.report(&third, &[], false);
     assert!(
         matches!(&ended.state, JobState::Failed { error, .. } if error.kind == ErrorKind::Corrupt)
@@ -76,9 +77,8 @@ fn only_two_nodes_are_set_aside_until_an_operator_clears_one() {
     assert_eq!(state.draining(), &BTreeSet::from([NodeId(6), NodeId(7)]));
 
     state.undo_drain(8, earlier_stamp).unwrap_err();
-    let epoch = state.scrutiny().epoch;
     state.undo_drain(6, state.roster_stamp()).unwrap();
-    assert_eq!(state.scrutiny().epoch, epoch + 1);
+    assert_eq!(state.scrutiny().cleared, [(NodeId(6), job.id)].into());
     state.report(&job, &[6, 9], true);
     assert_eq!([6, 7, 8, 9].map(|id| state.sanction(id)), [None, aside, watched, aside]);
 }
@@ -105,5 +105,5 @@ fn a_node_outvoted_outside_any_job_is_named_once_and_running_jobs_start_again() 
     assert_eq!(state.roster_since(stamp).suspects, [(NodeId(7), Sanction::SetAside)].into());
     assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
     let again = state.job(job.id).unwrap();
-    assert_eq!((again.scrutiny.epoch, again.scrutiny.attempt), (1, 1));
+    assert_eq!((again.scrutiny.epoch, again.scrutiny.attempt), (0, 1));
 }

@@ -44,7 +44,7 @@ pub enum Halt {
     /// Nodes computed different values, and there is no majority to say which is right.
     Tied(String),
     /// Some shards cannot be finished.
-    Stuck { error: Error, unfinished: Unfinished },
+    Stuck { error: Error, finished: BTreeMap<u32, Finished>, unfinished: Unfinished },
 }
 
 /// The shards that are short of receipts. Each has its unfinished bricks, unless all of them are.
@@ -114,6 +114,8 @@ pub struct Tally {
     /// The shards that are short of receipts from live nodes.
     open: BTreeSet<u32>,
     nodes: BTreeMap<NodeId, WorkerState>,
+    /// See [`STAGE_STUCK`](crate::timeouts::STAGE_STUCK).
+    patience: Duration,
     started: Instant,
     last_progress: Instant,
 }
@@ -126,6 +128,7 @@ impl Tally {
         suspects: Suspects,
         attempt_number: AttemptNumber,
         plans: Vec<ShardPlan>,
+        patience: Duration,
         now: Instant,
     ) -> Self {
         let mut tally = Self {
@@ -136,6 +139,7 @@ impl Tally {
             shards: BTreeMap::new(),
             open: BTreeSet::new(),
             nodes: BTreeMap::new(),
+            patience,
             started: now,
             last_progress: now,
         };
@@ -340,6 +344,16 @@ impl Tally {
             return Ok(None);
         }
         self.check_ties()?;
+        let shards = self.finished_so_far();
+        match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
+            0 => Ok(Some(shards)),
+            _ => Err(Halt::Tied(
+                "a total in the tree was not the one that its brick's replicas found".into(),
+            )),
+        }
+    }
+
+    fn finished_so_far(&self) -> BTreeMap<u32, Finished> {
         let finish = |(&index, shard): (&u32, &Shard)| {
             let mut holders: Vec<_> = self.receipts(index).collect();
             // A replica that caught up keeps its place, so that no new group is needed.
@@ -364,13 +378,8 @@ impl Tally {
             };
             (index, finished)
         };
-        let shards: BTreeMap<_, _> = self.shards.iter().map(finish).collect();
-        match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
-            0 => Ok(Some(shards)),
-            _ => Err(Halt::Tied(
-                "a total in the tree was not the one that its brick's replicas found".into(),
-            )),
-        }
+        let has_receipts = |(index, _): &(&u32, _)| self.receipts(**index).count() >= self.copies;
+        self.shards.iter().filter(has_receipts).map(finish).collect()
     }
 }
 

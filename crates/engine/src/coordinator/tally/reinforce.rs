@@ -51,7 +51,7 @@ impl Tally {
 
     /// Whether nothing but retries has happened for so long that no more are started.
     fn stands_still(&self, now: Instant) -> bool {
-        now - self.last_progress > timeouts::STAGE_STUCK
+        now - self.last_progress > self.patience
     }
 
     /// The same for one node's shards, so that news of it is acted on at once.
@@ -214,6 +214,10 @@ impl Tally {
                     .cloned(),
             )
         };
-        Halt::Stuck { error, unfinished: Unfinished(self.open.iter().map(unfinished).collect()) }
+        Halt::Stuck {
+            error,
+            finished: self.finished_so_far(),
+            unfinished: Unfinished(self.open.iter().map(unfinished).collect()),
+        }
     }
 }

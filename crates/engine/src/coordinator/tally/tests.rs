@@ -33,7 +33,7 @@ fn tally(start: Instant) -> Tally {
         task: ShardTask::Compute,
         loan: Loan::new(),
     };
-    Tally::new(3, members(&[]), Suspects::new(), (1, 0), vec![plan], start)
+    Tally::new(3, members(&[]), Suspects::new(), (1, 0), vec![plan], STAGE_STUCK, start)
 }
 
 impl Tally {

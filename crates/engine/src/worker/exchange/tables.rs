@@ -159,7 +159,8 @@ impl Wanted {
         let Kept { cells, layout, region, located } = table;
         let shard = cells.shard(layout.shard_of(brick));
         let lacking = || error!(Internal, "the table lacks brick {brick}");
-        let &manifest = located.manifests.get(&shard.index).ok_or_else(lacking)?;
+        let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
+        let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
         let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
         let mut part = layout.clip(brick, taken).ok_or_else(lacking)?;
         // Taking whole tiles of groups makes a year with a leap day and one without want the same part.

@@ -60,12 +60,18 @@ enum Kind {
 impl Maker {
     pub fn new(services: &Services, context: Arc<Context>, spec: Spec) -> Result<Self> {
         let (local, account) = (&services.local, context.resources.exchange_account().clone());
+        let doubted_until = spec.policy.cleared.get(&local.me().id).copied();
         let (catalog, peers) = (local.catalog.clone(), local.peers.clone());
         let crosscheck =
             CrossCheck::new(context.id, context.clone(), spec.policy, catalog, peers, account);
         // A node that has miscalculated may have stored wrong work.
         let may_reuse = spec.reuse && !crosscheck.is_suspect();
-        let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), may_reuse));
+        let reuse = Arc::new(Reuse::new(
+            context.clone(),
+            services.key_locks.clone(),
+            may_reuse,
+            doubted_until,
+        ));
 
         let shared = context.clone();
         let kind = match spec.stage.op {

@@ -5,7 +5,7 @@ mod totals;
 
 use std::sync::Arc;
 
-use halocline_core::{BrickId, Digest, ShardId};
+use halocline_core::{BrickId, Digest, JobId, ShardId};
 use halocline_store::{Entry, Key, Size};
 
 pub use self::{
@@ -33,11 +33,23 @@ pub struct Reuse {
     locks: Arc<KeyLocks>,
     /// False if the run is to ignore earlier work.
     is_allowed: bool,
+    /// The last job in which this node may have miscalculated, if it has been cleared since.
+    doubted_until: Option<JobId>,
 }
 
 impl Reuse {
-    pub fn new(context: Arc<Context>, locks: Arc<KeyLocks>, is_allowed: bool) -> Self {
-        Self { context, locks, is_allowed }
+    pub fn new(
+        context: Arc<Context>,
+        locks: Arc<KeyLocks>,
+        is_allowed: bool,
+        doubted_until: Option<JobId>,
+    ) -> Self {
+        Self { context, locks, is_allowed, doubted_until }
+    }
+
+    /// Whether the run may reuse what this node made for a job.
+    fn trusts(&self, job: JobId) -> bool {
+        self.is_allowed && Some(job) > self.doubted_until
     }
 
     /// Waits for any other job that is making this key here, and keeps others waiting in turn.
@@ -47,17 +59,14 @@ impl Reuse {
 
     /// The latest brick on this node with the same lineage key, some of whose slabs may still hold.
     pub fn previous_output(&self, brick: BrickId) -> Option<StoredBrick> {
-        if !self.is_allowed {
-            return None;
-        }
         let Context { local, plan, .. } = &*self.context;
         let (entry, shard) = local.store.latest_in(plan.lineage_key(brick))?;
-        Some(StoredBrick { shard, entry })
+        self.trusts(shard.stage.job).then_some(StoredBrick { shard, entry })
     }
 
     /// Whether an earlier brick may go into one of the run's, whole or in part.
     pub async fn approves(&self, earlier: StoredBrick) -> bool {
-        self.is_allowed && self.context.check(earlier).await.is_ok()
+        self.trusts(earlier.shard.stage.job) && self.context.check(earlier).await.is_ok()
     }
 
     /// Links an earlier brick with the same cache key into a shard. None if there is no sound one.

@@ -48,11 +48,11 @@ impl StoredTotals {
 
     /// Whether [`read`](Self::read) is likely to find this key. It does no I/O.
     pub fn has(&self, key: Digest) -> bool {
-        self.0.is_allowed && self.0.context.local.totals.has(key)
+        self.0.context.local.totals.latest_job(key).is_some_and(|job| self.0.trusts(job))
     }
 
     pub async fn read(&self, key: Digest) -> Option<Partial> {
-        if !self.0.is_allowed {
+        if !self.has(key) {
             return None;
         }
         let local = self.0.context.local.clone();
