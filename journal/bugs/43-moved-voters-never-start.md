@@ -21,6 +21,6 @@ See `moved_voters_find_each_other_through_seeds_that_are_not_voters`.
 
 ## Still open
 
-A cluster whose founder loses its disk before any other node is a voter never forms. It holds no data yet. Making the first five nodes voters from the first entry
-was tried, and broke founding when one of them was unfit or slow to sync. A learner cannot safely take over by itself, since it cannot tell this from
+A cluster whose founder loses its disk before any other node is a voter never forms. It holds no data yet. One fix was tried and given up,
+since it broke founding when one of the first voters was unfit or slow to sync. A learner cannot safely take over by itself, since it cannot tell this from
 being cut off from a cluster that has formed. `a_cluster_forms_although_its_founder_loses_its_disk_at_once` is expected to fail.

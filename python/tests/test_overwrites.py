@@ -303,7 +303,7 @@ def test_a_job_spares_an_archive_that_is_committed_while_it_runs(
 ) -> None:
     source, name = fresh(), fresh()
     output = name if kind == "generate" else source
-    shape = {"dims": ["time", "lat", "lon"], "shape": [256, 256, 256]}
+    shape = {"dims": ["time", "lat", "lon"], "shape": [512, 256, 256]}
     request = {"request_id": name, "output": output} | shape
     job = client.job(client._session.call("POST", "/v1/generate", request)["id"])
     if kind == "derive":
