@@ -75,14 +75,13 @@ class Job(ReadOnly):
             if lost and (again := self._again):
                 # Everyone who waits for the job that lost must meet in one new job.
                 self._record = again(f"after job {lost['id']} of {lost['submitted_ms']}")
-            while (
-                self._refresh(min(max(deadline - time.monotonic(), 0), POLL_SECONDS))["state"]
-                == "running"
-            ):
+            while True:
+                # Another waiter may move `self._record` on to a new job at any moment.
+                lost = self._refresh(min(max(deadline - time.monotonic(), 0), POLL_SECONDS))
+                if lost["state"] != "running":
+                    return lost
                 if time.monotonic() >= deadline:
                     raise JobTimeout(f"job {self.id} is still running after {timeout} s")
-            lost = self._record
-            return lost
 
         record = until_unmoved(attempt) if self._again else attempt()
         if record["state"] == "committed":
@@ -143,11 +142,14 @@ def _report_masked(record: Json) -> None:
 
 def _announced(array: Array) -> Array:
     """Warns of what an import has left out."""
-    names = None
+    attrs: Json = {}
     # The job has committed, so a failure to look at its attributes must not say otherwise.
     with suppress(HaloclineError):
-        names = array.made_by["kind"] == "import" and array.attrs.get("coordinates_left_out")
-    if names:
+        attrs = dict(array.attrs) if array.made_by["kind"] == "import" else {}
+    if names := attrs.get("coordinates_incomplete"):
+        message = f"the coordinates {names} are left out, since only some files have them"
+        warnings.warn(message, stacklevel=3)
+    if names := attrs.get("coordinates_left_out"):
         warnings.warn(
             f"the coordinates {names} are too large to keep with the array; "
             "import each as an array of its own, with variable=",

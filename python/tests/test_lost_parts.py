@@ -177,3 +177,46 @@ def test_an_export_does_not_merge_two_coordinates(files: Importer) -> None:
     )
     files.cluster.run("export", name, path := files.path(".zarr"))
     assert len(files.load(path).coords) == 2
+
+
+def test_a_variable_takes_no_coordinate_that_is_another_groups(files: Importer) -> None:
+    with h5py.File(path := files.path(".h5"), "w") as file:
+        for name, labels in [("axes/depth", [10, 20]), ("depth", [700, 800])]:
+            file.create_dataset(name, data=labels).make_scale()
+        file.create_dataset("sea/v", data=[1.0, 2.0]).dims[0].attach_scale(file["axes/depth"])
+        file["height"], file["air"] = 2.0, 280.0
+        file["air"].attrs["coordinates"] = "height"
+    coords = files.load(path, "--variable", "v").to_xarray().coords
+    assert {name: coords[name].values.tolist() for name in coords} == {"depth": [10, 20]}
+
+
+def test_a_store_of_the_netcdf_library_keeps_its_scalars_and_fills(files: Importer) -> None:
+    with netCDF4.Dataset(f"file://{(path := files.path())}#mode=nczarr,file", "w") as file:
+        file.createDimension("x", 3)
+        file.createVariable("depth", "f8")[...] = 5
+        file.createVariable("v", "f8", ("x",))[:2] = 1
+        file["v"].coordinates = "depth"
+    due = xr.DataArray([1, 1, np.nan], {"depth": 5.0}, "x")
+    xr.testing.assert_equal(files.load(path).to_xarray(), due)
+
+
+@pytest.mark.parametrize("having", [0, 1])
+def test_a_series_names_the_coordinates_that_some_file_lacks(files: Importer, having: int) -> None:
+    (folder := files.path()).mkdir()
+    for day in range(2):
+        more = {"orbit": ("time", [7]), "run": 1} if day == having else {}
+        days(day, day + 1).assign_coords(more).to_netcdf(folder / f"{day}.nc")
+    assert '"orbit run" are left out' in files.cluster.run("import", folder / "*", fresh()).stderr
+    with pytest.warns(UserWarning, match="orbit run are left out"):
+        files.client.import_files(fresh(), f"file://{folder}/*").result(60)
+
+
+@pytest.mark.parametrize(
+    ("label", "texts"), [("units", [".1 mm", "mm"]), ("long_name", ["days > 0", "days < 0"])]
+)
+def test_a_sign_is_not_lost_from_a_label(files: Importer, label: str, texts: list[str]) -> None:
+    (folder := files.path()).mkdir()
+    for day, text in enumerate(texts):
+        cells = days(day, day + 1).v.assign_attrs({"long_name": "rain", label: text})
+        cells.rename(f"v{day}").to_netcdf(folder / f"{day}.nc")
+    assert "does not fit" in files.refusal(folder / "*")

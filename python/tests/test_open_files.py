@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import h5py
 import netCDF4
 import pytest
 
@@ -16,3 +17,12 @@ def test_a_netcdf3_file_that_is_being_written_is_refused(cluster: Cluster, tmp_p
         file.createVariable("sst", "f4", ("x",))[:2] = 281
         file.sync()
         assert cluster.run("import", path, fresh(), check=False).returncode == 1
+
+
+@pytest.mark.xfail(reason="hdf5-reader cannot list a group that has a virtual dataset", strict=True)
+def test_a_dataset_beside_a_virtual_one_is_read(cluster: Cluster, tmp_path: Path) -> None:
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        layout = h5py.VirtualLayout((2,), "f8")
+        layout[:] = h5py.VirtualSource(file.create_dataset("sst", data=[1.0, 2.0]))
+        file.create_virtual_dataset("view", layout)
+    cluster.run("import", path, fresh(), "--variable", "sst")

@@ -69,7 +69,8 @@ impl Client {
             return self.export(array, url, show).await;
         }
         let labels = self.exported_labels(array).await?.select(&whole, &chosen)?;
-        let (schema, tile) = (chosen.shown(), chosen.squeeze(&array.tile_shape));
+        let (mut schema, tile) = (chosen.shown(), chosen.squeeze(&array.tile_shape));
+        schema.region = schema.region.plus(&chosen.squeeze(&array.schema.grid_origin));
         match to.format {
             ExportFormat::Zarr => {
                 let store = ZarrExport::create(path, &array.name, &schema, &labels, to.overwrite)?;

@@ -22,9 +22,11 @@ pub use cf::{
     label, lacked, positions, same_but_for_nanoseconds, time_step, times,
 };
 pub use grid::default_chunks;
+pub use integrity::ExportedGrid;
 pub use integrity::{FileSums, records::of as records};
 pub use locate::locate;
 pub use numbers::{cast, common_type};
+pub use series::room::INCOMPLETE;
 pub use series::{
     Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source, Survey,
 };

@@ -10,7 +10,7 @@ use halocline_core::{
     Attrs, Digest, ErrorKind, Labels, Region, Result, Schema, ensure, error, limits,
 };
 use halocline_engine::{Edit, Work};
-use halocline_formats::{Labelled, LaterMeanings};
+use halocline_formats::{ExportedGrid, Labelled, LaterMeanings};
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::spare_archive;
@@ -73,6 +73,7 @@ pub async fn aim(
     let (op, sent, sent_labels) = match work {
         Work::Create { op, schema, labels } if is_edit => (op, schema, labels),
         Work::Create { op, schema, mut labels } => {
+            let schema = ExportedGrid::restore(ExportedGrid::take(&mut labels.attrs), schema)?;
             record_variable(&mut labels, variable.as_deref());
             let work = if overwrite {
                 Work::Create { op, schema, labels }

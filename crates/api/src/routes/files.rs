@@ -4,7 +4,7 @@ use axum::{Extension, Json, extract::State};
 use halocline_catalog::User;
 use halocline_core::{Result, ensure, limits};
 use halocline_engine::Work;
-use halocline_formats::Question;
+use halocline_formats::{ExportedGrid, Question};
 use halocline_outside::Import;
 
 use super::{
@@ -74,9 +74,12 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
         assume_same: request.assume_same,
         ..Question::default()
     };
-    let Import { op, schema, labels, files, variable: found, has_range } =
+    let Import { op, schema, mut labels, files, variable: found, has_range } =
         api.gateway.plan(&api.engine, &user.name, &sources, question).await?;
     let schema = schema.rechunked(chunks.iter().map(|(dim, &cells)| (dim.as_str(), cells)))?;
+    if !chunks.is_empty() {
+        ExportedGrid::take(&mut labels.attrs);
+    }
     sources.truncate(RECORDED_SOURCES);
     let origin =
         Origin::Import { sources, files: files as u64, variable, has_valid_range: has_range };

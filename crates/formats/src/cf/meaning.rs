@@ -214,8 +214,9 @@ fn both<'a>(own: &'a Option<String>, due: &'a Option<String>) -> Option<(&'a str
     own.as_deref().zip(due.as_deref())
 }
 
+/// A text without its punctuation. The signs of a comparison are part of what it says.
 fn letters(text: &str) -> String {
-    text.to_lowercase().chars().filter(|letter| letter.is_alphanumeric()).collect()
+    text.to_lowercase().chars().filter(|&it| it.is_alphanumeric() || "<>≤≥".contains(it)).collect()
 }
 
 fn flags(attrs: &Attrs) -> BTreeMap<i64, String> {

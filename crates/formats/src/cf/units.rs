@@ -130,15 +130,21 @@ fn parse(text: &str) -> Option<Unit> {
 /// Reads factors up to a closing bracket or the end. A `/` divides by the next factor alone.
 fn product(rest: &mut &str) -> Option<Unit> {
     static FACTOR: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^(?:([0-9]+\.?[0-9]*(?:[eE][-+]?[0-9]+)?|-1)|([\p{L}_%‰°℃℉]+))")
+        Regex::new(r"^(?:((?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?|-1)|([\p{L}_%‰°℃℉]+))")
             .expect("the pattern is valid")
     });
     static POWER: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"^(?:\^[({]([-+]?[0-9]+)[)}]|\^?([-+]?[0-9]+))").expect("the pattern is valid")
     });
-    let mut unit = Unit::number(1.0);
+    let (mut unit, whole) = (Unit::number(1.0), rest.len());
     loop {
-        *rest = rest.trim_start_matches([' ', '.', '*', '·']);
+        let next = rest.trim_start_matches([' ', '.', '*', '·']);
+        // A dot that follows no factor is a decimal point.
+        let between = &rest[..rest.len() - next.len()];
+        let is_point = next.starts_with(|it: char| it.is_ascii_digit())
+            && between.ends_with('.')
+            && (between.len() > 1 || rest.len() == whole);
+        *rest = &rest[between.len() - usize::from(is_point)..];
         if rest.is_empty() || rest.starts_with(')') {
             return Some(unit);
         }
@@ -214,6 +220,7 @@ mod tests {
         &["MPa"],
         &["m", "meters", "Metre", "M"],
         &["mm", "millimeters", "MM"],
+        &[".1 mm", "0.1 mm", "mm .1", "1e-4 m"],
         &["Mm"],
         &["km", "kilometres", "Km", "1000 m"],
         &[

@@ -5,10 +5,12 @@
 //! copies attributes into the files that it writes, where they would be false.
 
 pub mod codecs;
+mod exported_grid;
 mod manifest;
 pub mod records;
 pub mod trailer;
 
+pub use exported_grid::ExportedGrid;
 use halocline_core::Digest;
 pub use manifest::Manifest;
 use serde::{Deserialize, Serialize};

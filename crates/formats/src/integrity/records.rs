@@ -1,5 +1,5 @@
 //! What a restored array needs, and other readers of an export must not see: what it remembers of
-//! its sources, and its attributes that name a variable which is not exported.
+//! its sources, its grid, and its attributes that name a variable which is not exported.
 //!
 //! A Zarr export keeps the records in its manifest. A NetCDF export keeps them in a gap before its
 //! first variable, which readers pass over and copies leave out. The gap holds them as JSON, then
@@ -8,6 +8,7 @@
 use halocline_core::{Attrs, Labels};
 use serde_json::Value;
 
+use super::ExportedGrid;
 use crate::cf::{self, DESCRIBERS};
 
 const MAGIC: &[u8; 20] = b"halocline records 1\n";
@@ -47,6 +48,7 @@ pub fn restore(mut records: Attrs, labels: &mut Labels) -> Option<String> {
     }
     let name = records.shift_remove(Labels::SOURCE_VARIABLE);
     labels.attrs.extend(of(&records));
+    labels.attrs.extend(records.remove_entry(ExportedGrid::KEY));
     Some(name?.as_str()?.to_owned())
 }
 

@@ -69,9 +69,14 @@ pub fn checked(file: Arc<dyn Blob>) -> io::Result<Arc<dyn Blob>> {
 
 /// Refuses a file of `size` bytes, with no trailer after the `len` that it uses, if the rest is just
 /// the room for one. That is an export whose end has been zeroed, or was never copied.
-pub fn check_not_lost(size: u64, len: u64) -> io::Result<()> {
-    let trailer = len.div_ceil(BLOCK_BYTES) * Checksum::BYTES as u64 + FOOTER_BYTES as u64;
-    match size.checked_sub(len) == Some(trailer) {
+///
+/// A header ends with the `offset` of the last variable. If the zeros began within that, the file
+/// once used more.
+pub fn check_not_lost(size: u64, len: u64, offset: u64) -> io::Result<()> {
+    let whole =
+        |len: u64| len + len.div_ceil(BLOCK_BYTES) * Checksum::BYTES as u64 + FOOTER_BYTES as u64;
+    let zeroed = (1 << (offset.trailing_zeros().min(56) / 8 * 8)) - 1;
+    match (whole(len)..=whole(len + zeroed)).contains(&size) {
         true => Err(mismatch("the checksums at its end are lost, so its last cells may be too")),
         false => Ok(()),
     }

@@ -69,8 +69,13 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     netcdf::check_length(file.size(), end)?;
     let front = front(&*file, &parsed, root)?;
     check_records(&*file, root)?;
-    if root.attributes.is_empty() && root.dimensions.iter().all(|dim| !dim.is_unlimited) {
-        trailer::check_not_lost(file.size(), end.next_multiple_of(4)).map_err(damaged)?;
+    if root.attributes.is_empty()
+        && root.dimensions.iter().all(|dim| !dim.is_unlimited)
+        && let Some(last) = root.variables.last()
+    {
+        let bytes = grid::bytes(&last.shape(), last.dtype.size().map_err(damaged)?);
+        let end = (last.data_offset + bytes).next_multiple_of(4);
+        trailer::check_not_lost(file.size(), end, last.data_offset).map_err(damaged)?;
     }
     let variable = |it: &NcVariable| {
         netcdf::variable(netcdf::name(&it.name), &it.dimensions, &it.dtype, &it.attributes)
@@ -80,7 +85,8 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let padded =
         root.variables.iter().map(|it| (netcdf::name(&it.name), it.name.clone())).collect();
     let groups = [(String::new(), netcdf::attrs(&root.attributes))].into();
-    let records = (file.size() < size).then(|| records::decode(&front).unwrap_or_default());
+    // An export of 0.2.0 has only its trailer, and one that is cut within that has only its records.
+    let records = records::decode(&front).or_else(|| (file.size() < size).then(Attrs::new));
     let file = Box::new(Classic { file: Arc::new(parsed), bytes: file, padded, records });
     Ok(Dataset { variables, groups, damaged: BTreeMap::new(), file })
 }

@@ -232,6 +232,11 @@ fn schema(
     decoder: &Decoder,
 ) -> Result<(Schema, Option<Vec<u64>>)> {
     let (dims, shape, dtype) = (variable.dims.clone(), &variable.shape, decoder.dtype);
+    // An export may be a scalar, to which its series gives an axis.
+    if dims.is_empty() && dataset.file.records(variable).is_some() {
+        let (region, chunks) = (Region::of_shape(shape), Vec::new());
+        return Ok((Schema { dims, dtype, region, chunks, dropped: 0 }, None));
+    }
     let mut schema = Schema::new(dims, dtype, shape, vec![1; shape.len()])?;
     let stored = dataset.file.numbers(variable, decoder.declared)?;
     schema.chunks = match stored.chunks() {

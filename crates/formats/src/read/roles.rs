@@ -22,7 +22,8 @@ pub fn choose<'a>(
     let describers: BTreeSet<_> = describers.collect();
     let is_data = |v: &&Variable| {
         let describes = coords.contains(&v.path) || describers.contains(&v.path);
-        !describes && !v.shape.is_empty() && v.content != Content::Text
+        let is_array = !v.shape.is_empty() || dataset.file.records(v).is_some();
+        !describes && is_array && v.content != Content::Text
     };
     let data: Vec<_> = all.iter().copied().filter(is_data).collect();
     let choices = if data.is_empty() { &all } else { &data };
@@ -74,8 +75,14 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
     let is_seen =
         |group: &str| if is_export { group == of.group() } else { is_within(of.group(), group) };
     // What it names itself may lie in any group.
-    let mut own = BTreeSet::from_iter(of.scales.iter().cloned());
-    own.extend(listed(&existing(dataset), of.group(), &of.attrs).filter(|_| !is_export));
+    let existing = existing(dataset);
+    let is_apart = |path: &&String| path.rsplit_once('/').is_some_and(|(group, _)| !is_seen(group));
+    let mut own = BTreeSet::from_iter(of.scales.iter().filter(is_apart).cloned());
+    own.extend(listed(&existing, of.group(), &of.attrs).filter(|_| !is_export));
+    // A level or a place that only the variables of another group name is theirs alone.
+    let near = listed_by(dataset, is_seen, |group| group == of.group());
+    let is_foreign =
+        |v: &Variable| v.dims.is_empty() && !cf::is_time(&v.attrs) && !near.contains(&v.path);
     let is_needed = |path: &str| {
         let (group, name) = path.rsplit_once('/').unwrap_or(("", path));
         own.contains(path)
@@ -84,10 +91,11 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
     if let Some((_, cause)) = dataset.damaged.iter().find(|(path, _)| is_needed(path)) {
         return Err(cause.clone());
     }
-    let visible =
-        |v: &&Variable| own.contains(&v.path) || paths.contains(&v.path) && is_seen(v.group());
+    let visible = |v: &&Variable| {
+        own.contains(&v.path) || paths.contains(&v.path) && is_seen(v.group()) && !is_foreign(v)
+    };
     let mut candidates: Vec<_> = dataset.variables.iter().filter(visible).collect();
-    candidates.sort_by_key(|v| (!is_seen(v.group()), std::cmp::Reverse(v.group().len())));
+    candidates.sort_by_key(|v| (!own.contains(&v.path), std::cmp::Reverse(v.group().len())));
     let mut coords: Vec<&Variable> = Vec::new();
     for coord in candidates {
         let length = |dim| Some(of.shape[of.dims.iter().position(|own| own == dim)?]);
@@ -112,12 +120,22 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
 /// As in xarray, what any variable of a group calls a coordinate is one for all of them.
 pub fn coordinate_paths(dataset: &Dataset) -> BTreeSet<String> {
     let indexes = dataset.variables.iter().filter(|v| v.dims.iter().any(|dim| dim == v.name()));
-    let groups = dataset.groups.iter().map(|(path, attrs)| (path.as_str(), attrs));
-    let owners = groups.chain(dataset.variables.iter().map(|v| (v.group(), &v.attrs)));
-    let existing = existing(dataset);
-    let listed = owners.flat_map(|(group, attrs)| listed(&existing, group, attrs));
     let scales = dataset.variables.iter().flat_map(|v| v.scales.iter().cloned());
+    let listed = listed_by(dataset, |_| true, |_| true).into_iter();
     listed.chain(scales).chain(indexes.map(|v| v.path.clone())).collect()
+}
+
+/// The coordinates that some groups list, and those that the variables of some groups do.
+fn listed_by(
+    dataset: &Dataset,
+    groups: impl Fn(&str) -> bool,
+    variables_of: impl Fn(&str) -> bool,
+) -> BTreeSet<String> {
+    let owners = dataset.groups.iter().map(|(path, attrs)| (path.as_str(), attrs));
+    let variables = dataset.variables.iter().map(|v| (v.group(), &v.attrs));
+    let owners = owners.filter(|it| groups(it.0)).chain(variables.filter(|it| variables_of(it.0)));
+    let existing = existing(dataset);
+    owners.flat_map(|(group, attrs)| listed(&existing, group, attrs)).collect()
 }
 
 /// The path of every variable, whether or not it can be read.

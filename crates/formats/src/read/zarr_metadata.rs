@@ -6,7 +6,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use halocline_core::{Attrs, DType, Result, error};
 use regex::{Captures, Regex};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{
     consolidated::Consolidated,
@@ -14,6 +14,7 @@ use super::{
     exported::Exported,
     store::Store,
 };
+use crate::cf;
 
 /// What a folder is.
 pub enum Node {
@@ -54,7 +55,13 @@ pub fn node(
     consolidated.check(path, metadata.is_some(), attrs.is_some())?;
     consolidated.note(path, &copy.unwrap_or_default());
     let attrs = attrs.or_else(|| consolidated.attrs(path).cloned()).unwrap_or_default();
-    let Some(metadata) = metadata.map(Value::Object) else { return Ok(Node::Group(attrs)) };
+    let Some(mut metadata) = metadata.map(Value::Object) else { return Ok(Node::Group(attrs)) };
+    // This is how the NetCDF library stores a scalar. Its one chunk has the same key either way.
+    if attrs.get("_ARRAY_DIMENSIONS") == Some(&json!(["_scalar_"]))
+        && [&metadata["shape"], &metadata["chunks"]] == [&json!([1]); 2]
+    {
+        (metadata["shape"], metadata["chunks"]) = (json!([]), json!([]));
+    }
     let variable = variable(path, &metadata, attrs)?;
     consolidated.check_shape(path, &variable.shape)?;
     Ok(Node::Array(Box::new(variable), metadata))
@@ -96,6 +103,10 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
         match attrs.get_mut("_FillValue") {
             Some(_) if is_zero => {}
             Some(named) => *named = Value::from([named.take(), fill.clone()]),
+            // The NetCDF library writes only six digits of its default.
+            None if *fill == 9.96921e36 => {
+                attrs.insert("_FillValue".into(), json!([fill, cf::FLOAT_FILL]));
+            }
             None => {
                 attrs.insert("_FillValue".into(), fill.clone());
                 is_fill_presumed = is_zero;

@@ -1,6 +1,10 @@
 //! The coordinates of a series, from those of its files.
 
-use halocline_core::{Coord, CoordValues, Labels, Result, Schema, drop_ranges, ensure, error};
+use std::collections::BTreeSet;
+
+use halocline_core::{
+    Attrs, Coord, CoordValues, Labels, Result, Schema, drop_ranges, ensure, error,
+};
 
 use super::{
     Header, LaterMeanings, agree,
@@ -57,6 +61,7 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
     check_reissues(headers, &coords, dim)?;
+    note_incomplete(headers, &coords, &mut labels.attrs);
     later_meanings(headers, &coords).write(&mut labels.attrs);
     labels.coords = coords;
     room::make_room(&mut labels, dim);
@@ -79,6 +84,18 @@ fn check_reissues(headers: &[Header], coords: &[Coord], dim: &str) -> Result<()>
         ));
     }
     Ok(())
+}
+
+/// Names the files' coordinates that are not among those `kept`, though there was room for them.
+fn note_incomplete(headers: &[Header], kept: &[Coord], attrs: &mut Attrs) {
+    let all = headers.iter().flat_map(|header| &header.own);
+    let mut names = BTreeSet::from_iter(all.map(|coord| coord.name.as_str()));
+    for name in kept.iter().map(|coord| coord.name.as_str()).chain(room::left_out(attrs)) {
+        names.remove(name);
+    }
+    if !names.is_empty() {
+        attrs.insert(room::INCOMPLETE.into(), Vec::from_iter(names).join(" ").into());
+    }
 }
 
 /// The labels that later files have and the first lacks.

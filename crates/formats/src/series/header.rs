@@ -16,6 +16,7 @@ use crate::{
     cf::{self, Meaning, Ranges},
     files::{Files, about_file, changed, expand, fault},
     grid,
+    integrity::ExportedGrid,
     numbers::{cast, cells},
     read::{Address, Description, Joined},
 };
@@ -194,17 +195,21 @@ impl Question {
         let meaning = Meaning::of(file.variable.as_deref(), &labels.attrs);
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
-        let (mut own, mut grid, mut is_stacked) = (Vec::new(), Vec::new(), false);
+        let new_axis = match self.dim.as_deref() {
+            None => schema.dims.is_empty().then_some(ExportedGrid::SCALAR_AXIS),
+            dim => dim
+                .filter(|dim| labels.coords.iter().any(|it| it.name == *dim && it.dims.is_empty())),
+        };
+        let (mut own, mut grid, is_stacked) = (Vec::new(), Vec::new(), new_axis.is_some());
+        if let Some(dim) = new_axis {
+            let with_one = |sides: &[u64]| [&[1], sides].concat();
+            let dims = [dim.into()].into_iter().chain(schema.dims).collect();
+            let (shape, chunks) = (with_one(&schema.region.shape()), with_one(&schema.chunks));
+            schema = Schema::new(dims, schema.dtype, &shape, chunks)?;
+            stored_chunks = stored_chunks.as_deref().map(with_one);
+        }
         let mut masked_own = 0;
         if let Some(dim) = &self.dim {
-            is_stacked = labels.coords.iter().any(|it| it.name == *dim && it.dims.is_empty());
-            if is_stacked {
-                let with_one = |sides: &[u64]| [&[1], sides].concat();
-                let dims = [dim.clone()].into_iter().chain(schema.dims).collect();
-                let (shape, chunks) = (with_one(&schema.region.shape()), with_one(&schema.chunks));
-                schema = Schema::new(dims, schema.dtype, &shape, chunks)?;
-                stored_chunks = stored_chunks.as_deref().map(with_one);
-            }
             schema.axis(dim)?;
             for (coord, masked) in labels.coords.into_iter().zip(&file.masked_labels) {
                 if coord.dims.is_empty() || coord.dims.contains(dim) {

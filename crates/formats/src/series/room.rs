@@ -6,6 +6,8 @@ use crate::cf;
 
 /// The attribute that names the coordinates for which there was no room.
 pub const LEFT_OUT: &str = "coordinates_left_out";
+/// The attribute that names the coordinates which only some files of a series have.
+pub const INCOMPLETE: &str = "coordinates_incomplete";
 /// The room for coordinates. The rest is kept back for attributes, and for a series' times.
 pub const COORD_BYTES: u64 = limits::LABEL_BYTES as u64 - (2 << 20);
 

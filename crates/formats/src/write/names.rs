@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{Attrs, Coord, Labels, Schema, check_name};
 
 use crate::cf::{portable, shield_missing_times, strip_encoding};
-use crate::integrity::records;
+use crate::integrity::{ExportedGrid, records};
 
 /// The array as a file describes it: with names that fit, no attribute that a reader would decode
 /// the values by again, times that every reader takes alike, and a `coordinates` attribute.
@@ -23,7 +23,8 @@ pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels, 
         attrs: strip_encoding(&labels.attrs),
         coords: coords.map(portable).map(shield_missing_times).collect(),
     };
-    let records = records::for_export(&labels.attrs, &mut filed);
+    let mut records = records::for_export(&labels.attrs, &mut filed);
+    records.extend([ExportedGrid::record(schema)]);
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
     let unindexed: Vec<&str> = unindexed.map(|coord| &*coord.name).collect();
     if !unindexed.is_empty() {

@@ -2,6 +2,7 @@
 
 mod locate;
 mod netcdf;
+mod open;
 mod panics;
 mod restores;
 mod write;

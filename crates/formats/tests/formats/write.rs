@@ -3,7 +3,7 @@
 use std::{fs, path::Path, thread};
 
 use halocline_core::{CoordValues, DType, Labels, Region, Result, Schema, limits};
-use halocline_formats::{Source, ZarrExport, ZarrItem, ZarrView};
+use halocline_formats::{ExportedGrid, Source, ZarrExport, ZarrItem, ZarrView};
 use serde_json::{Value, json};
 use tempfile::tempdir;
 
@@ -54,7 +54,10 @@ fn an_export_reads_back_with_its_labels_and_is_not_decoded_twice() {
     let path = folder.path().join("out.zarr");
     export(&path, "heat", &schema, &given, false).unwrap();
     let source = Source::open(&path.join("heat"), None).unwrap();
-    assert_eq!(source.labels, labels());
+    let mut read = source.labels.clone();
+    let grid = ExportedGrid::take(&mut read.attrs);
+    assert_eq!(ExportedGrid::restore(grid, source.schema.clone()), Ok(schema));
+    assert_eq!(read, labels());
     assert_eq!(source.read(&source.schema.region), Ok(bytes(&[0, 1, 2, 3, 4, 5])));
 }
 

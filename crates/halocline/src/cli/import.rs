@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use halocline_core::{Digest, ErrorKind, Region, check_name};
-use halocline_formats::{LEFT_OUT, Question, Source};
+use halocline_formats::{ExportedGrid, INCOMPLETE, LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
 
 use super::{
@@ -77,6 +77,11 @@ impl Arguments {
         report_masked(&job, masked);
         let attrs =
             client.array(&array.name, Some(array.version)).await.ok().and_then(|it| it.attrs);
+        if let Some(names) = attrs.as_ref().and_then(|attrs| attrs.get(INCOMPLETE)) {
+            complain(format_args!(
+                "note: the coordinates {names} are left out, since only some files have them"
+            ));
+        }
         if let Some(names) = attrs.as_ref().and_then(|attrs| attrs.get(LEFT_OUT)) {
             complain(format_args!(
                 "note: the coordinates {names} are too large to keep with the array; \
@@ -177,7 +182,11 @@ impl Arguments {
         let source = Source::open_many(&paths, question, seen)?;
         drop(bar);
         let schema = values::rechunked(&source.schema, &chunks)?;
-        let request = Client::new_upload(&name, &placing, &schema, source.labels.clone());
+        let mut labels = source.labels.clone();
+        if !chunks.is_empty() {
+            ExportedGrid::take(&mut labels.attrs);
+        }
+        let request = Client::new_upload(&name, &placing, &schema, labels);
         let variable = source.series().variable.clone();
         let request = NewUpload {
             ttl: life.ttl,
