@@ -27,6 +27,9 @@ if TYPE_CHECKING:
 Operand: TypeAlias = "Plan | xr.DataArray | xr.Variable[Any, Any, Any] | np.generic | float"
 #: The arguments of steps that take one.
 OPERANDS = ("other", "cond", "value", "min", "max", "reset", "fill_value")
+COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
+#: The cluster reads any other integer in JSON as a float.
+INTEGERS = range(-(2**63), 2**64)
 
 
 class Builder(Familiar, ABC):
@@ -46,7 +49,17 @@ class Builder(Familiar, ABC):
 
     def _then(self, op: str, /, **arguments: object) -> Plan:
         numbers = [it for it in map(arguments.get, OPERANDS) if not isinstance(it, Step)]
-        return self._plan(self._step.then(op, arguments))._holding(numbers)
+        subject = self._step
+        for name in OPERANDS if op != "divide" else ():
+            number = arguments.get(name)
+            is_huge = isinstance(number, int) and int(number) not in INTEGERS
+            if is_huge and (dtype := self._itself.dtype).kind != "f":
+                if op not in COMPARISONS:
+                    raise Invalid(f"{number} does not fit in {dtype}; write it as a float")
+                # It lies beyond every cell, as an infinity does.
+                arguments[name] = "inf" if cast(int, number) > 0 else "-inf"
+                subject = self._expecting(dtype=dtype.name)._step
+        return self._plan(subject.then(op, arguments))._holding(numbers)
 
     def _values(self, given: object) -> Plan:
         """The plan that only carries some values of the user's."""
