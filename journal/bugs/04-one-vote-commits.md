@@ -23,4 +23,4 @@ still committed alone. A node that answers is now never excused on the leader's 
 Letting it vote without writing was the earlier plan, and is not needed: a commit takes three nodes that can write, and each of those can compute.
 `quorum::a_wrong_replica_commits_nothing_beside_two_whose_writes_fail` in the simulator shows it.
 
-**Cost.** A substitute for a replica with a full or failing disk needs room for that replica's share of the source as well as of the output, until the job ends.
+**Cost.** A substitute for a replica with a full or failing disk fetches that replica's share of the source and computes, where it used to copy the output.

@@ -1,10 +1,13 @@
-//! The names of a node's stored files, for measuring its disk.
+//! The names of a node's stored files.
 
 use std::io::ErrorKind;
 
 use halocline_core::{Result, ShardId};
 
-use crate::{Store, shards::folder};
+use crate::{
+    Entry, Store,
+    shards::{folder, path},
+};
 
 impl Store {
     /// The path of every file that this node has of these shards. It may block.
@@ -18,5 +21,15 @@ impl Store {
             paths.extend(names.iter().map(|name| format!("{folder}/{name}")));
         }
         Ok(paths)
+    }
+
+    /// Forgets a brick that has no layers, at once, and then deletes it. Whoever has it open can read on.
+    pub fn discard(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        self.bricks.lock().remove(shard, entry);
+        self.blocking(move |store| Ok(store.platform.disk.remove_file(&path(shard, entry))?))
     }
 }

@@ -136,7 +136,10 @@ impl Peers {
         max_wait: Duration,
         account: &Account,
     ) -> Result<C::Reply> {
-        peers.sort_by_cached_key(|peer| self.is_silent(peer, timeouts::HEDGE_SILENCE));
+        // A node whose disk has stalled still answers pings, but the catalog doubts it.
+        peers.sort_by_cached_key(|peer| {
+            (self.is_silent(peer, timeouts::HEDGE_SILENCE), self.catalog.doubts(peer.id))
+        });
         let mut waiting = peers.iter();
         let mut asked = FuturesUnordered::new();
         let mut failure = None;

@@ -79,7 +79,8 @@ impl Replicator {
         self.copy_brick(shard, entry, contents, None, from, account).await
     }
 
-    /// Copies a brick of a source into `home`, for a pass that may hold memory already.
+    /// Copies a brick of a source into `home`, for a pass that may hold memory already. It asks
+    /// the lenders in the order given.
     pub(crate) async fn borrow_brick(
         &self,
         (shard, home): (ShardId, ShardId),
@@ -87,7 +88,8 @@ impl Replicator {
         from: &[Peer],
         account: &Account,
     ) -> Result<()> {
-        let contents = self.fetch_contents(shard, entry, from, account).await?;
+        let from = Vec::from_iter(from.iter().filter(|&peer| peer != self.local.me()).cloned());
+        let contents = self.ask_for_contents(shard, entry, from.clone(), account).await?;
         let _memory = self.local.memory.loans.reserve(copy_bytes()).await;
         let arriving = self.fetch_tiles(shard, entry, &contents, None, from, account);
         self.write_tiles(home, entry, contents, None, arriving, account).await
@@ -106,12 +108,18 @@ impl Replicator {
         from: &[Peer],
         account: &Account,
     ) -> Result<Contents> {
+        self.ask_for_contents(shard, entry, self.senders(entry, from), account).await
+    }
+
+    async fn ask_for_contents(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        from: Vec<Peer>,
+        account: &Account,
+    ) -> Result<Contents> {
         let call = GetContents { shard, entry };
-        let contents = self
-            .local
-            .peers
-            .any(self.senders(entry, from), &call, timeouts::SLOW_READ, account)
-            .await?;
+        let contents = self.local.peers.any(from, &call, timeouts::SLOW_READ, account).await?;
         ensure!(
             contents.hash() == entry.hash,
             Corrupt,
@@ -130,8 +138,14 @@ impl Replicator {
         from: &[Peer],
         account: &Account,
     ) -> Result<()> {
-        let arriving =
-            self.fetch_tiles(shard, entry, &contents, inheritance.as_ref(), from, account);
+        let arriving = self.fetch_tiles(
+            shard,
+            entry,
+            &contents,
+            inheritance.as_ref(),
+            self.senders(entry, from),
+            account,
+        );
         self.write_copy(shard, entry, contents, inheritance, arriving, account).await
     }
 
@@ -141,10 +155,9 @@ impl Replicator {
         entry: Entry,
         contents: &Contents,
         inheritance: Option<&Inheritance>,
-        from: &[Peer],
+        from: Vec<Peer>,
         account: &'a Account,
     ) -> Arriving<'a> {
-        let from = self.senders(entry, from);
         let tiling = contents.tiling.clone();
         let mut is_wanted = vec![true; contents.tiles.len()];
         for tile in inheritance.iter().flat_map(|inheritance| &inheritance.tiles) {

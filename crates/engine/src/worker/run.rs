@@ -142,7 +142,9 @@ impl Run {
         let at_once = self.context.local.workers().cores() + 3;
         self.maker.order(&mut bricks, at_once);
         let make = |brick| self.maker.make(shard, brick).boxed();
-        let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
+        let sealed = seal(&self.context, shard, bricks, at_once, make).await;
+        self.context.sources.borrower.give_back(0).await;
+        let sealed = sealed?;
         Ok(Sealed { rests_on_kept_work: self.maker.rests_on_kept_work(&sealed), ..sealed })
     }
 

@@ -1,18 +1,33 @@
 //! Two faults at once, of which one or both are nodes that miscalculate.
 
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
 use halocline_catalog::{JobState, Version};
 use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup, suspects};
 use serde_json::json;
 
-use crate::{SECOND, chain, committed, cumsum, derive, noise, play, rot::bricks};
+use crate::{
+    SECOND, chain, committed, cumsum, derive, noise, on_reached, play, rot::bricks, voters,
+};
 
 /// Five nodes, and bricks of this size.
 fn five_nodes(seed: u64, brick_bytes: u64) -> Cluster {
     let mut setup = Setup { nodes: 5, dead_after: 600 * SECOND, ..Setup::new(seed) };
     setup.settings.brick_bytes = Some(brick_bytes);
     Cluster::new(setup)
+}
+
+fn long() -> Array {
+    let cells = (0..256 * 8).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
+    Array::from_bytes(&["time", "y"], "float64", &[256, 8], &[4, 8], cells).unwrap()
 }
 
 /// The nodes that hold an array of one shard.
@@ -118,9 +133,7 @@ fn wrong_checkpoints_do_not_win_once_the_third_replica_is_down() {
         let cluster = five_nodes(0, 1 << 20);
         play(&cluster, async |client, _| {
             client.always_reuse();
-            let cells = (0..256 * 8).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
-            let long = Array::from_bytes(&["time", "y"], "float64", &[256, 8], &[4, 8], cells);
-            let (source, _) = committed(client, client.upload("c", long.unwrap()).await).await;
+            let (source, _) = committed(client, client.upload("c", long()).await).await;
             let [sound, wrong @ ..] = replicas(&cluster, &source);
             for node in wrong {
                 cluster.machines[node].on_computed(|what, bytes| {
@@ -159,4 +172,39 @@ fn stalled_disks_cost_a_job_only_seconds() {
             set(false);
         });
     }
+}
+
+/// Runs a job on shards of many bricks, beside a disk that has just stalled. It gives the time that
+/// the job takes, and the most borrowed bricks that any node had at once.
+fn borrow_many_bricks() -> (Duration, usize) {
+    let (cluster, most) = (five_nodes(0, 64), Arc::new(AtomicUsize::new(0)));
+    let mut took = Duration::ZERO;
+    play(&cluster, async |client, _| {
+        let (source, _) = committed(client, client.upload("c", long()).await).await;
+        let (most, victim) = (most.clone(), cluster.machines[voters(&cluster).await[4]].clone());
+        let has_stalled = Arc::new(AtomicBool::new(false));
+        on_reached(&cluster, move |machine, step| {
+            if step == "brick.after_sync" {
+                if !has_stalled.swap(true, Relaxed) {
+                    victim.set_stalled(true);
+                }
+                let files = machine.drive().files().into_iter();
+                let borrowed = files.filter(|(path, _)| path.contains(&format!(".{}.", u32::MAX)));
+                most.fetch_max(borrowed.count(), Relaxed);
+            }
+        });
+        let start = cluster.now();
+        let job = client.derive(&source, &json!([{"op": "abs"}]), "b").await.unwrap();
+        let job = client.wait(&job).await;
+        took = cluster.now() - start;
+        cluster.machines.iter().for_each(|machine| machine.set_stalled(false));
+        committed(client, job).await;
+    });
+    (took, most.load(Relaxed))
+}
+
+#[test]
+fn a_borrower_keeps_few_bricks_and_does_not_wait_for_a_stalled_lender() {
+    let (took, most) = borrow_many_bricks();
+    assert!(took < 15 * SECOND && (1..=12).contains(&most), "{took:?}, and {most} bricks");
 }

@@ -10,13 +10,22 @@ use super::{Attempt, Halt, Shard, Tally, Unfinished, WorkerState, is_copy};
 use crate::{
     crosscheck::vote::Decision,
     timeouts,
-    wire::{ShardTask, TaskState},
+    wire::{Loan, ShardTask, TaskState},
 };
 
 /// Nodes tried for one shard, besides its replicas.
 const SUBSTITUTES: usize = 8;
 
 impl Shard {
+    /// The lenders that have voted come first, since the disk of any other may have stalled.
+    fn loan(&self) -> Loan {
+        let mut loan = self.loan.clone();
+        for source in loan.values_mut() {
+            source.lenders.sort_by_key(|lender| !self.ballot.has_voted(lender.id));
+        }
+        loan
+    }
+
     fn has_room(&self) -> bool {
         self.attempts.len() < self.replicas.all().len() + SUBSTITUTES
     }
@@ -106,7 +115,7 @@ impl Tally {
             }
             None if is_short_of_votes => {
                 let is_wanted = hopeful < shard.ballot.votes_wanted(self.lost(index));
-                is_wanted.then(|| ShardTask::Borrow(shard.loan.clone()))
+                is_wanted.then(|| ShardTask::Borrow(shard.loan()))
             }
             // Only a replica makes the first copy of what has a source.
             None if hopeful == 0 => Some(shard.first_task.clone()),

@@ -1,5 +1,6 @@
 //! What all parts of one run share. Each part of it owns its state, and none knows of formulas.
 
+mod borrower;
 mod progress;
 mod resources;
 mod routes;
@@ -11,12 +12,13 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use halocline_core::{Counter, Digest, Placement, Result, ensure};
+use halocline_core::{Choice, Counter, Digest, Placement, Result, ensure};
 use halocline_platform::Stopwatch;
 use tokio_util::sync::CancellationToken;
 
-use self::sources::Borrower;
+use self::borrower::Borrower;
 pub use self::{
+    borrower::Hold,
     progress::{Made, Origin, RunProgress},
     resources::Resources,
     routes::Routes,
@@ -59,7 +61,7 @@ impl Context {
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
         let resources = Resources::new(local.clone(), id, spec, nodes, &stopwatch);
         let account = resources.output_account().clone();
-        let borrower = Borrower { replicator, job: id.stage.job, account };
+        let borrower = Borrower::new(id.stage, local.store.clone(), replicator, account);
         Self {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             sources: Sources::new(&local, &plan, nodes, &spec.reads, borrower),
@@ -114,7 +116,9 @@ impl Author for Context {
     fn loan(&self, subject: &Subject) -> Setup {
         let shard = subject.brick().map(|brick| self.plan.layout().shard_of(brick));
         let manifests = shard.into_iter().flat_map(|index| {
-            let loan = self.sources.loan(index, self.routes.replica_set(index).all());
+            // The disk of any other replica may have stalled.
+            let me_first = Choice::turn(0).with_first(self.local.me().id);
+            let loan = self.sources.loan(index, &self.routes.replica_set(index).choose(me_first));
             loan.into_iter().map(move |(array, source)| ((array, index), source))
         });
         Setup { spec: self.sent_spec.clone(), manifests: manifests.collect() }

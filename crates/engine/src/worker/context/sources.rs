@@ -1,40 +1,27 @@
 //! The bricks on this node's disk that a stage reads on its own grid.
-//!
-//! A node that is asked to vote on a shard whose source it lacks *borrows* the bricks that it turns
-//! out to need. They are in a folder of the job's own, and so go when the job ends.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{
-    BrickId, Digest, JobId, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
+    BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
 };
 use halocline_platform::Account;
 use halocline_store::{Brick, Entry, Manifest, Store};
 use parking_lot::Mutex;
 use tokio::sync::{self, OnceCell};
 
+use super::borrower::Borrower;
 use crate::{
     local::LocalNode,
-    replicator::Replicator,
     wire::{Loan, SourceShard},
     worker::plan::StagePlan,
 };
 
 /// A brick on this node's disk.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct StoredBrick {
     pub shard: ShardId,
     pub entry: Entry,
-}
-
-/// The stage whose folders hold a job's borrowed bricks. No job has so many, so it is never kept.
-const BORROWED: u32 = u32::MAX;
-
-/// What one run needs to borrow bricks.
-pub struct Borrower {
-    pub replicator: Replicator,
-    pub job: JobId,
-    pub account: Account,
 }
 
 /// A shard's manifest, which is read or fetched when first needed.
@@ -72,7 +59,7 @@ pub struct Sources {
     layout: Arc<Layout>,
     /// The stage that made each array.
     arrays: BTreeMap<Stored, StageId>,
-    borrower: Borrower,
+    pub borrower: Borrower,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
@@ -110,6 +97,11 @@ impl Sources {
             manifest.borrow_from(lenders);
             manifests.insert((array, index), manifest);
         }
+    }
+
+    /// Whether this node may have to borrow some source of a shard.
+    pub fn is_lent(&self, index: u32) -> bool {
+        self.at(index).iter().any(|(_, manifest)| manifest.lenders().is_some())
     }
 
     pub fn has_lenders(&self) -> bool {
@@ -160,8 +152,7 @@ impl Sources {
         if source.lenders().is_none() || self.store.has(shard, entry) {
             return Ok(StoredBrick { shard, entry });
         }
-        let borrowed = StageId { job: self.borrower.job, index: BORROWED };
-        Ok(StoredBrick { shard: borrowed.shard(shard.index), entry })
+        Ok(StoredBrick { shard: self.borrower.home(shard.index), entry })
     }
 
     async fn read<'a>(&self, source: &'a LazyManifest) -> Result<&'a Manifest> {

@@ -7,7 +7,7 @@ use halocline_platform::Account;
 use halocline_store::Brick;
 
 use super::{BrickFingerprints, BrickInputs, Supplied};
-use crate::worker::context::{Context, Sources};
+use crate::worker::context::{Context, Hold, Sources};
 
 pub struct Opened {
     pub inputs: BrickInputs,
@@ -16,15 +16,23 @@ pub struct Opened {
     pub fingerprints: BrickFingerprints,
 }
 
+/// The borrowed bricks that are kept after a pass, since a brick's total, halos and output each take one.
+const KEPT_BRICKS: usize = 4;
+
 impl BrickInputs {
     /// Borrows those of the stored bricks that this node lacks, if it may.
-    pub async fn fetched(mut self, sources: &Sources) -> Result<Self> {
+    pub async fn fetch(&mut self, sources: &Sources) -> Result<Vec<Hold>> {
+        let mut holds = Vec::new();
         for (&operator, part) in &mut self.parts {
-            if let Action::Read(array) = self.plan.operator(operator).action {
-                part.supplied = Supplied::Stored(sources.fetch(array, self.brick).await?);
+            if let Action::Read(array) = self.plan.operator(operator).action
+                && let Supplied::Stored(brick) = &mut part.supplied
+            {
+                holds.push(sources.borrower.hold(*brick));
+                sources.borrower.give_back(KEPT_BRICKS).await;
+                *brick = sources.fetch(array, self.brick).await?;
             }
         }
-        Ok(self)
+        Ok(holds)
     }
 }
 
@@ -43,8 +51,8 @@ impl Opened {
     }
 
     /// Opens the inputs of a pass that other bricks wait for.
-    pub async fn for_summary(inputs: BrickInputs, context: &Arc<Context>) -> Result<Self> {
-        let (inputs, shared) = (inputs.fetched(&context.sources).await?, context.clone());
+    pub async fn for_summary(mut inputs: BrickInputs, context: &Arc<Context>) -> Result<Self> {
+        let (_holds, shared) = (inputs.fetch(&context.sources).await?, context.clone());
         let open = move || Self::new(inputs, &shared.sources, shared.resources.exchange_account());
         context.local.store.blocking(move |_| open()).await
     }

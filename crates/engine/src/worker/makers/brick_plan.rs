@@ -38,13 +38,13 @@ impl BrickPlan {
         reuse: &Reuse,
         shard: ShardId,
         key: Key,
-        inputs: BrickInputs,
+        mut inputs: BrickInputs,
         previous: Option<StoredBrick>,
     ) -> Result<Self> {
         if let Some(placed) = reuse.link(shard, key).await {
             return Ok(Self::Link(placed));
         }
-        let (inputs, shared) = (inputs.fetched(&context.sources).await?, context.clone());
+        let (_holds, shared) = (inputs.fetch(&context.sources).await?, context.clone());
         let opening = context.local.store.blocking(move |store| {
             let account = shared.resources.output_account();
             let opened = Opened::new(inputs, &shared.sources, account)?;
