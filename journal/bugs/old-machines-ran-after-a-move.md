@@ -18,4 +18,7 @@ This one writes nothing on the old machine, and the call carries nothing that co
 **Still open.** Three old machines still serve the old catalog if they start before the new ones are in use, or cannot be called by them, or if their folders
 were last used by an earlier release. `open_old_machines_that_cannot_be_called_serve_nothing` is expected to fail.
 
+If a move is given up and its machines start again, they stop each node of the cluster in use that restarts, until they are stopped. The tester of the fix found that.
+Sparing a folder that has been used since the move would also spare old machines that had run for a second.
+
 **Cost.** One call a second to each address that a node has left. A node at a new address registers up to two seconds later.

@@ -92,7 +92,7 @@ impl Link {
 fn has_twin(addr: &str) -> Error {
     error!(
         Conflict,
-        "this same node is running at {addr}, on a copy of this folder; if the node was moved \
-         there, remove this folder, and otherwise stop that copy"
+        "this same node is running at {addr}, on a copy of this folder; if that move has been \
+         given up, stop the copy, and otherwise leave this one stopped"
     )
 }
