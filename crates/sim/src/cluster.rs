@@ -51,6 +51,8 @@ pub struct Setup {
     pub work_delay: Duration,
     /// Whether some arrays get megabytes of labels.
     pub long_labels: bool,
+    /// The node whose reads of files to import never return.
+    pub stalled_mount: Option<usize>,
 }
 
 impl Setup {
@@ -64,6 +66,7 @@ impl Setup {
             dead_after: Duration::from_secs(20),
             work_delay: Duration::from_millis(2),
             long_labels: false,
+            stalled_mount: None,
         }
     }
 
@@ -83,6 +86,7 @@ impl Setup {
             work_delay: Duration::from_millis(pick(&[0, 3, 30])),
             long_labels: pick(&[0, 0, 0, 0, 0, 1]) == 1,
             seed: rng.u64(..),
+            stalled_mount: None,
         }
     }
 }
@@ -173,12 +177,13 @@ impl Cluster {
         };
         let seeds = self.machines[..3].iter().map(|seed| seed.addr().to_owned()).collect();
         let Setup { retention, dead_after, settings, .. } = self.setup.clone();
+        let files = Files { is_stalled: self.setup.stalled_mount == Some(node) };
         let config = Config::new(machine.addr().to_owned(), seeds, Digest::of(b"admin"));
         let config = Config { retention, work_retention: retention, dead_after, ..config };
         let config = Config { checks_invariants: true, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
-            let engine = Engine::start(platform, Arc::new(Files), config, settings).await;
+            let engine = Engine::start(platform, Arc::new(files), config, settings).await;
             match &engine {
                 Ok(engine) => machine.serve(wrap(engine.clone())),
                 Err(refusal) => info!(%refusal, "did not start"),

@@ -9,7 +9,10 @@ use halocline_engine::{Intake, Outside, Reading};
 use halocline_reference::Array;
 
 /// What every simulated node has outside it.
-pub struct Files;
+pub struct Files {
+    /// Whether reads of cells never return.
+    pub is_stalled: bool,
+}
 
 /// The plan for importing an array from files of this grain.
 pub fn plan(array: &Array, grain: &[u64]) -> Vec<u8> {
@@ -21,6 +24,7 @@ struct Series {
     whole: Region,
     grain: Vec<u64>,
     cells: Arc<[u8]>,
+    is_stalled: bool,
 }
 
 impl Series {
@@ -34,10 +38,15 @@ impl Series {
 
 impl Outside for Files {
     fn intake(&self, plan: Vec<u8>) -> BoxFuture<'static, Result<Box<dyn Intake>>> {
+        let is_stalled = self.is_stalled;
         Box::pin(async move {
             let (shape, grain, cells): (Vec<u64>, _, Vec<u8>) = postcard::from_bytes(&plan)?;
-            Ok(Box::new(Series { whole: Region::of_shape(&shape), grain, cells: cells.into() })
-                as _)
+            Ok(Box::new(Series {
+                whole: Region::of_shape(&shape),
+                grain,
+                cells: cells.into(),
+                is_stalled,
+            }) as _)
         })
     }
 
@@ -62,6 +71,9 @@ impl Intake for Series {
 
     fn reading(&self, _: Arc<std::sync::atomic::AtomicU64>) -> Reading {
         let series = self.clone();
-        Arc::new(move |region| std::future::ready(Ok(series.read(&region))).boxed())
+        Arc::new(move |region| match series.is_stalled {
+            true => std::future::pending().boxed(),
+            false => std::future::ready(Ok(series.read(&region))).boxed(),
+        })
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! Work that makes no brick, such as an export, is shared out as [chores](Chore).
 
+mod laggards;
 mod lots;
 mod spool;
 mod supply;
@@ -16,6 +17,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{Digest, Packing, Region, Result};
+pub(crate) use laggards::Laggards;
 pub(crate) use spool::clear;
 pub(crate) use supply::Supply;
 

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 
 use super::{
-    Intake, Outside, Reading,
+    Intake, Laggards, Outside, Reading,
     lots::{Load, Lots},
     spool::Spool,
 };
@@ -61,6 +61,7 @@ pub struct Supply {
     crosscheck: Arc<CrossCheck>,
     /// The nodes that may read a box of the files again, to check this one.
     witnesses: Vec<Peer>,
+    late_witnesses: Laggards,
     /// Lots queue here, and not ahead of other jobs for the node's buffers.
     memory: Budget,
     spool_bytes: u64,
@@ -96,6 +97,7 @@ impl Supply {
             account,
             crosscheck,
             witnesses,
+            late_witnesses: Laggards::default(),
         })
     }
 
@@ -185,13 +187,13 @@ impl Supply {
                 self.failure.get_or_init(|| cause.into_final()).clone()
             })
         };
-        let claim = Claim {
-            subject: Subject::Imported(region.clone()),
-            rests_on_balance: false,
-            witnesses: self.witnesses.clone(),
-            max_wait: timeouts::SLOW_IMPORT_WITNESS,
+        let (subject, max_wait) =
+            (Subject::Imported(region.clone()), timeouts::SLOW_IMPORT_WITNESS);
+        let check = |witnesses| {
+            let claim = Claim { subject, rests_on_balance: false, witnesses, max_wait };
+            self.crosscheck.check(Role::Author, claim, own, |it| it.hash)
         };
-        let mut grain = self.crosscheck.check(Role::Author, claim, own, |it| it.hash).await?;
+        let mut grain = self.late_witnesses.last(self.witnesses.clone(), max_wait, check).await?;
         self.local.platform.host.computed("held import", &mut grain.cells);
         Ok(grain)
     }

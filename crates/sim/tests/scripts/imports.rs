@@ -1,16 +1,21 @@
 //! Imports that the nodes read, and chores that they share.
 
+mod open;
+
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::TryStreamExt;
 use halocline_engine::Chore;
 use halocline_platform::sim::Machine;
+use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 
 use crate::{SECOND, committed, noise, on_reached, play};
@@ -127,4 +132,24 @@ fn every_chore_is_done_although_a_node_dies_at_one() {
         );
         boot_all(&cluster);
     });
+}
+
+/// How long an import of many bricks takes while one node's reads of the files never return.
+fn time_beside_a_stalled_mount() -> Duration {
+    let cluster = Cluster::new(Setup { stalled_mount: Some(1), ..Setup::new(3) });
+    let taken = Cell::default();
+    play(&cluster, async |client, _| {
+        let cells = noise(3).bytes.repeat(16);
+        let array = Array::from_bytes(&["time", "y"], "float64", &[1024, 8], &[4, 8], cells);
+        let start = cluster.now();
+        committed(client, client.import("b", array.unwrap(), &GRAIN).await).await;
+        taken.set(cluster.now() - start);
+    });
+    taken.get()
+}
+
+#[test]
+fn an_import_waits_for_a_stalled_mount_only_once() {
+    let taken = time_beside_a_stalled_mount();
+    assert!(taken < 450 * SECOND, "{taken:?} of simulated time");
 }

@@ -11,7 +11,7 @@ use crate::{
     Outside, Phase,
     crosscheck::CrossCheck,
     local::STEP_TILES,
-    outside::Supply,
+    outside::{Laggards, Supply},
     timeouts,
     wire::{EncodedCells, GetImported},
     worker::{
@@ -36,6 +36,7 @@ pub struct ImportMaker {
     files: Vec<Digest>,
     /// This node's reader of those files, which is opened when first needed.
     supply: OnceCell<Supply>,
+    late_readers: Laggards,
 }
 
 impl ImportMaker {
@@ -47,7 +48,15 @@ impl ImportMaker {
         files: Vec<Digest>,
     ) -> Self {
         let crosscheck = Arc::new(crosscheck);
-        Self { context, reuse, crosscheck, outside, files, supply: OnceCell::new() }
+        Self {
+            context,
+            reuse,
+            crosscheck,
+            outside,
+            files,
+            supply: OnceCell::new(),
+            late_readers: Laggards::default(),
+        }
     }
 
     async fn supply(&self) -> Result<&Supply> {
@@ -149,7 +158,8 @@ impl ImportMaker {
             let tiles = places.iter().map(|&place| tiles[place].clone()).collect();
             let call = GetImported { run: *id, tiles, taker: local.me().id };
             let account = resources.output_account();
-            let sent = local.peers.any(readers, &call, timeouts::SLOW_IMPORT, account).await?;
+            let ask = |readers| local.peers.any(readers, &call, timeouts::SLOW_IMPORT, account);
+            let sent = self.late_readers.last(readers, timeouts::SLOW_IMPORT, ask).await?;
             ensure!(sent.len() == places.len(), Corrupt, "a reader sent too few tiles");
             Result::<_>::Ok(places.into_iter().zip(sent))
         };
