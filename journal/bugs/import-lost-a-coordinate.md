@@ -21,6 +21,7 @@ The clients' tester added these.
 | An unwritten float64 cell of such a store, which read as 9.97e36 | Its `fill_value` has only six digits | Masked |
 
 **Wrong guesses.** Filling the gaps in a series' coordinate with NaN would keep it, but every later append would then have to have it.
+The connectors' tester found that the first fix gave a variable what only a group below it named, and refused a file whose further scale was 2-D or compound.
 
 **Tests.** `test_lost_parts.py`.
 

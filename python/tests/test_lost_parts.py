@@ -157,7 +157,9 @@ def test_every_scale_on_an_axis_is_a_coordinate(files: Importer) -> None:
 
 
 @pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF4", "zarr"])
-@pytest.mark.parametrize(("encoding", "word"), [("latin9", "œ€"), ("ISO-8859-1", "½¤")])
+@pytest.mark.parametrize(
+    ("encoding", "word"), [("latin9", "œ€"), ("ISO-8859-1", "½¤"), ("utf-16-le", "Ω")]
+)
 def test_text_is_read_in_its_encoding(files: Importer, form: Any, encoding: str, word: str) -> None:
     names = ["Tromsø", word]
     stored = ("x", np.char.encode(names, encoding), {"_Encoding": encoding})
@@ -220,3 +222,22 @@ def test_a_sign_is_not_lost_from_a_label(files: Importer, label: str, texts: lis
         cells = days(day, day + 1).v.assign_attrs({"long_name": "rain", label: text})
         cells.rename(f"v{day}").to_netcdf(folder / f"{day}.nc")
     assert "does not fit" in files.refusal(folder / "*")
+
+
+def test_what_a_group_below_names_is_not_inherited(files: Importer) -> None:
+    with netCDF4.Dataset(path := files.path(".nc"), "w") as file:
+        file.createDimension("x", 2)
+        for name in ("height", "sst", "air/tas"):
+            file.createVariable(name, "f4", ("x",))[:] = 2
+        file["air/tas"].coordinates = "height"
+    assert not list(files.load(path, "--variable", "sst").coords)
+
+
+@pytest.mark.parametrize("odd", [np.zeros((3, 2)), np.zeros(3, "f4,i4")])
+def test_a_further_scale_that_is_no_coordinate_is_passed_over(files: Importer, odd: Any) -> None:
+    with h5py.File(path := files.path(".h5"), "w") as file:
+        cells = file.create_dataset("v", data=np.ones(3))
+        for name, labels in [("x", np.arange(3)), ("odd", odd)]:
+            file.create_dataset(name, data=labels).make_scale()
+            cells.dims[0].attach_scale(file[name])
+    assert list(files.load(path, "--variable", "v").coords) == ["x"]

@@ -3,7 +3,10 @@
 //! `netcdf-reader` does that too. But it follows a cycle of links until the stack overflows, names a
 //! dimension after its scale's label, and refuses a whole file for one odd dataset.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halocline_core::{Attrs, DType, Result, ensure, error};
 use hdf5_reader::{
@@ -77,6 +80,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         }
         cells.insert(path, member.cells.clone());
     }
+    keep_plain_scales(&mut variables);
     netcdf::join_characters(&mut variables, |it| is_characters(&cells[&it.path]));
     let attrs = |(path, group)| Ok((path, group_attrs(&hdf5, &group)?));
     Ok(Dataset {
@@ -85,6 +89,13 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         damaged: unreadable,
         file: Box::new(Netcdf4 { file, hdf5, cells }),
     })
+}
+
+/// HDF5 lets anything be a scale, but only a row of numbers or texts can label an axis.
+fn keep_plain_scales(variables: &mut [Variable]) {
+    let is_plain = |it: &&Variable| it.dims.len() == 1 && !matches!(it.content, Content::Other(_));
+    let plain = BTreeSet::from_iter(variables.iter().filter(is_plain).map(|it| it.path.clone()));
+    variables.iter_mut().for_each(|it| it.scales.retain(|path| plain.contains(path)));
 }
 
 /// HDF5 sets a flag as it opens a file to write, and clears it last of all.

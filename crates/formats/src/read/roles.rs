@@ -15,7 +15,7 @@ pub fn choose<'a>(
     wanted: Option<&str>,
 ) -> Result<&'a Variable> {
     let all: Vec<_> = dataset.variables.iter().filter(|v| is_within(&v.path, folder)).collect();
-    let coords = coordinate_paths(dataset);
+    let coords = coordinate_paths(dataset, |_| true);
     let describers = dataset.variables.iter().flat_map(|variable| {
         DESCRIBERS.iter().flat_map(|attr| named(variable.group(), &variable.attrs, attr))
     });
@@ -69,11 +69,11 @@ pub fn choose<'a>(
 
 /// The coordinates that lie along a variable's dimensions, from its group and those above it.
 pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Variable>> {
-    let paths = coordinate_paths(dataset);
     // An export is whole by itself, even if it lies inside another store.
     let is_export = dataset.file.records(of).is_some();
     let is_seen =
         |group: &str| if is_export { group == of.group() } else { is_within(of.group(), group) };
+    let paths = coordinate_paths(dataset, is_seen);
     // What it names itself may lie in any group.
     let existing = existing(dataset);
     let is_apart = |path: &&String| path.rsplit_once('/').is_some_and(|(group, _)| !is_seen(group));
@@ -117,11 +117,13 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
     Ok(coords)
 }
 
-/// As in xarray, what any variable of a group calls a coordinate is one for all of them.
-pub fn coordinate_paths(dataset: &Dataset) -> BTreeSet<String> {
+/// As in xarray, what any variable of a group calls a coordinate is one for all of them. Only the
+/// groups that are `heard` count.
+pub fn coordinate_paths(dataset: &Dataset, heard: impl Fn(&str) -> bool) -> BTreeSet<String> {
     let indexes = dataset.variables.iter().filter(|v| v.dims.iter().any(|dim| dim == v.name()));
-    let scales = dataset.variables.iter().flat_map(|v| v.scales.iter().cloned());
-    let listed = listed_by(dataset, |_| true, |_| true).into_iter();
+    let near = dataset.variables.iter().filter(|v| heard(v.group()));
+    let scales = near.flat_map(|v| v.scales.iter().cloned());
+    let listed = listed_by(dataset, &heard, &heard).into_iter();
     listed.chain(scales).chain(indexes.map(|v| v.path.clone())).collect()
 }
 

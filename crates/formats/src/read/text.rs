@@ -17,7 +17,11 @@ pub fn decode<'a>(attrs: &Attrs, texts: impl Iterator<Item = &'a [u8]>) -> Resul
             ("utf8" | "ascii" | "usascii", _) => String::from_utf8_lossy(bytes),
             // The library takes these for Windows-1252, as browsers do.
             ("latin" | "latin1" | "l1" | "iso88591", _) => encoding_rs::mem::decode_latin1(bytes),
-            (_, Some(encoding)) => encoding.decode(bytes).0,
+            // NumPy drops the zero that UTF-16 may end with.
+            (_, Some(encoding)) => {
+                let even = [bytes, &[0][..bytes.len() % 2]].concat();
+                encoding.decode(&even).0.into_owned().into()
+            }
             (_, None) => str::from_utf8(bytes).map_err(unknown)?.into(),
         };
         Ok(text.trim_end_matches('\0').to_owned())
@@ -33,6 +37,9 @@ fn label(letters: &str) -> &str {
         "latin9" => "iso885915",
         "latin10" | "l10" | "iso885916" => "iso-8859-16",
         "macroman" => "macintosh",
+        "maccyrillic" => "x-mac-cyrillic",
+        "utf16" | "utf16le" => "utf-16le",
+        "utf16be" => "utf-16be",
         "cp932" | "shiftjis" => "sjis",
         "cp936" => "gbk",
         "cp949" | "euckr" => "euc-kr",

@@ -107,7 +107,7 @@ fn lost_coordinates(
     folders: &[String],
     dead_links: &[String],
 ) -> Result<Vec<(String, Error)>> {
-    let mut due = roles::coordinate_paths(dataset);
+    let mut due = roles::coordinate_paths(dataset, |_| true);
     for variable in &dataset.variables {
         due.extend(variable.dims.iter().map(|dim| child(variable.group(), dim)));
     }
