@@ -7,8 +7,11 @@
 **Fix.** Each node asks a voter to call it back. If that fails it asks them all, and counts as silent if three cannot, or all that answer.
 It is tested before its first heartbeat counts. The first try asked every two heartbeats, which doubled the calls of an idle crowd.
 
-**Tests.** `half_dead::a_node_that_cannot_be_called_is_replaced`, `a_new_node_that_cannot_be_called_gets_no_data`, and the history check's
+The call back also used an open connection, so a firewall that stopped only new ones went unnoticed. A caller now tries the port afresh every
+15 s, and closes its connection if that fails twice.
+
+**Tests.** `a_peer_that_takes_no_new_connections_is_soon_out_of_reach` in `transport`,
+`half_dead::a_node_that_cannot_be_called_is_replaced`, `a_new_node_that_cannot_be_called_gets_no_data`, and the history check's
 `close-port`.
 
-**Cost.** About 27 more calls a second in any large cluster. The test uses an open connection if there is one, so a firewall that stops only
-new connections shows once those have closed.
+**Cost.** About 27 more calls a second in any large cluster. One bare TCP connection every 15 s for each open one.

@@ -15,9 +15,10 @@ replicas, since it reads its base only when it is finished.
 - Only appends were redirected, one member at a time, and only once both sets were whole. The new node took the place of a maker, which cost a vote.
 - The leader took a node out of an upload without moving its parts. That could drop a part's only copy, and could not be done for a second node.
   It also waited until the node was sent no part of any upload.
+- An upload whose coordinator had died or passed it on, and whose client had gone, did not count as open. The core tester found that. It is now reopened.
 - Only settled members of the target were asked to copy. The backlog then grew ninefold while one of them was filling.
 
 **Tests.** The simulator's `half_dead::writers` and `half_dead::moves`.
 
-**Cost.** Two more kinds of step in the log. A job whose source has yet to move waits for one copy of those shards over the network, and that
+**Cost.** Three more kinds of step in the log. A job whose source has yet to move waits for one copy of those shards over the network, and that
 copy shares nothing with older versions. A draining node asks for the status every 5 s.

@@ -334,6 +334,11 @@ impl Catalog {
         self.write(change::ChangeReplicas(steps.collect())).await
     }
 
+    /// Has an upload wait for its client again, if `fence` is still its fence.
+    pub async fn reopen_upload(&self, job: JobId, fence: u64) -> Result<()> {
+        self.write(change::ChangeReplicas(vec![Step::Reopen { job, fence }])).await
+    }
+
     /// Takes this node, if it is draining, out of an open upload. Others must have its parts.
     pub async fn leave_upload(&self, job: JobId) -> Result<()> {
         self.write(change::ChangeReplicas(vec![Step::Relieve { job, node: self.me().id }])).await

@@ -134,11 +134,15 @@ impl Connection {
     /// Connects, and carries calls until the connection ends. Gives the reason that it ended.
     async fn run(&self, addr: &str, tls: &Tls) -> io::Result<io::Error> {
         let (socket, round_trip) = socket::dial(addr).await?;
+        let port = socket.peer_addr()?;
         socket.set_nodelay(true)?;
         socket::tune(&socket, round_trip);
         let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
         self.established.store(true, Relaxed);
-        Ok(self.link.run(stream, IDLE, |message| self.receive(message)).await)
+        tokio::select! {
+            cause = self.link.run(stream, IDLE, |message| self.receive(message)) => Ok(cause),
+            cause = socket::until_shut(port) => Ok(cause),
+        }
     }
 
     fn receive(&self, message: Message) -> io::Result<()> {

@@ -1,16 +1,18 @@
 //! TCP between peers, set up to notice a cut promptly and to recover from it promptly.
 
-use std::{io, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// The kernel waits ever longer to repeat a lost SYN, so another attempt is started this often.
 const REDIAL: Duration = Duration::from_millis(500);
 const DIALS: usize = 10;
+/// How often a port that this node has a connection to is tried afresh.
+const KNOCK_EVERY: Duration = Duration::from_secs(15);
 
 /// A connection, and how long it took to make. A refusal is reported at once.
 pub(crate) async fn dial(addr: &str) -> io::Result<(TcpStream, Duration)> {
@@ -25,6 +27,25 @@ pub(crate) async fn dial(addr: &str) -> io::Result<(TcpStream, Duration)> {
         }
     }
     Err(io::ErrorKind::TimedOut.into())
+}
+
+/// Ends once a port takes no new connections. A firewall may let the old ones live, and its node
+/// would then seem sound to the voters, although no new reader could reach its copies.
+pub(crate) async fn until_shut(port: SocketAddr) -> io::Error {
+    use io::ErrorKind::{ConnectionRefused, HostUnreachable, TimedOut};
+    let addr = port.to_string();
+    // Any other error is this node's own, as when it has run out of descriptors.
+    let is_shut =
+        |it: &io::Error| matches!(it.kind(), ConnectionRefused | HostUnreachable | TimedOut);
+    loop {
+        sleep(KNOCK_EVERY).await;
+        if dial(&addr).await.is_err_and(|cause| is_shut(&cause)) {
+            sleep(REDIAL).await;
+            if let Some(cause) = dial(&addr).await.err().filter(is_shut) {
+                return cause;
+            }
+        }
+    }
 }
 
 /// Sets the socket's options. If the kernel refuses one, the link still works, but more slowly.

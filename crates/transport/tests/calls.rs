@@ -202,3 +202,23 @@ async fn clients_get_in_past_stalled_handshakes_whatever_their_clocks() {
         assert_eq!(node.clients.accept().await.0.read_u8().await.unwrap(), b'P');
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_takes_no_new_connections_is_soon_out_of_reach() {
+    let (a, b) = pair().await;
+    let wall = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (walled, behind) = (wall.local_addr().unwrap().to_string(), b.addr.clone());
+    tokio::spawn(async move {
+        let (mut outer, _) = wall.accept().await.unwrap();
+        drop(wall);
+        let mut inner = TcpStream::connect(behind).await.unwrap();
+        tokio::io::copy_bidirectional(&mut outer, &mut inner).await
+    });
+    a.call(&walled, "hello").await.unwrap();
+    let (open, closed) = (a.call(&b.addr, "hang"), a.call(&walled, "hang"));
+    tokio::select! {
+        reply = open => panic!("a sound connection was closed: {reply:?}"),
+        reply = closed => assert_eq!(reply.unwrap_err().kind, ErrorKind::Unavailable),
+        () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the connection lives on"),
+    }
+}

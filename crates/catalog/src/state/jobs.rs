@@ -188,6 +188,25 @@ impl State {
         self.job(id).cloned()
     }
 
+    /// Takes an upload from its coordinator, which then cannot commit it.
+    pub(super) fn reopen(&mut self, id: JobId, fence: u64) {
+        if let Some(running) = self.running.get_mut(&id)
+            && self.jobs[&id].fence == fence
+            && self.jobs[&id].submission.is_upload()
+        {
+            running.holder = None;
+            let job = self.job_mut(id);
+            (job.coordinator, job.fence) = (None, fence + 1);
+        }
+    }
+
+    /// The uploads whose coordinator has restarted or been retired.
+    pub(super) fn orphaned_uploads(&self) -> impl Iterator<Item = &Arc<Job>> {
+        let has_gone = |it: Holder| self.incarnation(it.node) != Some(it.incarnation);
+        let orphans = self.running.iter().filter(move |(_, it)| it.holder.is_some_and(has_gone));
+        orphans.map(|(id, _)| &self.jobs[id]).filter(|job| job.submission.is_upload())
+    }
+
     /// A job's record, if this user may cancel it.
     pub(super) fn cancellable(&self, id: JobId, user: &User) -> Result<&Arc<Job>> {
         let job = self.job(id)?;

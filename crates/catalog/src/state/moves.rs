@@ -59,6 +59,8 @@ pub(crate) enum Step {
     Recruit { shard: ShardId, to: NodeId },
     /// Takes a draining node out of an open upload's replicas, once others have its parts.
     Relieve { job: JobId, node: NodeId },
+    /// Has an upload wait for its client again, since nobody is finishing it under this fence.
+    Reopen { job: JobId, fence: u64 },
 }
 
 impl Step {
@@ -107,6 +109,7 @@ impl State {
             Step::Excuse { job, node } => self.excuse(job, node),
             Step::Recruit { shard, to } => self.recruit(shard, to),
             Step::Relieve { job, node } => self.relieve(job, node),
+            Step::Reopen { job, fence } => self.reopen(job, fence),
             Step::Review(set) => self.review(set),
             Step::Grown(node) => drop(self.growing.remove(&node)),
         }

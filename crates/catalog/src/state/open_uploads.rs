@@ -1,7 +1,8 @@
 //! Keeping an upload that stays open from holding up drains and moves.
 //!
 //! Its client may have gone for good, and it ends only after a day. Until the client finishes it, it
-//! has no coordinator, and has read nothing.
+//! has no coordinator, and has read nothing. One that loses its coordinator is open again, since no
+//! other node could finish it without the client.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +16,9 @@ impl State {
     pub fn bypass_uploads(&self) -> Vec<Step> {
         let readers = self.unsettled.iter().flat_map(|id| &self.sets[id].readers);
         let readers: BTreeSet<_> = readers.copied().filter(|&job| self.is_open(job)).collect();
-        readers.into_iter().map(Step::Unpin).collect()
+        let orphans =
+            self.orphaned_uploads().map(|job| Step::Reopen { job: job.id, fence: job.fence });
+        readers.into_iter().map(Step::Unpin).chain(orphans).collect()
     }
 
     fn is_open(&self, job: JobId) -> bool {

@@ -63,6 +63,7 @@ impl Coordinator {
     pub(crate) fn start(local: LocalNode) -> Self {
         let coordinator = Self { local, jobs: Arc::default(), turns: Arc::default() };
         tokio::spawn(coordinator.clone().take_over_jobs());
+        tokio::spawn(coordinator.clone().reopen_idle_uploads());
         coordinator
     }
 
@@ -194,6 +195,21 @@ impl Coordinator {
                 sleep(timeouts::JOB_POLL).await;
             } else if heartbeats.changed().await.is_err() {
                 return;
+            }
+        }
+    }
+
+    /// Gives back each upload that this node was handed, and that no client has asked it to finish.
+    async fn reopen_idle_uploads(self) {
+        let mut idle = BTreeMap::new();
+        loop {
+            sleep(timeouts::RUN_LEASE / 2).await;
+            let before = std::mem::replace(&mut idle, self.assigned_jobs());
+            idle.retain(|id, _| !self.jobs.lock().contains_key(id));
+            for (&id, &fence) in &idle {
+                if before.get(&id) == Some(&fence) {
+                    drop(self.local.catalog.reopen_upload(id, fence).await);
+                }
             }
         }
     }

@@ -346,3 +346,30 @@ fn a_node_that_is_set_aside_counts_as_no_copy_until_it_is_cleared() {
         assert!(tolerates_two(&status(&cluster, 0).await));
     });
 }
+
+#[test]
+fn every_way_of_writing_ends_beside_two_stalled_disks() {
+    for way in 0..4 {
+        let cluster = Cluster::new(Setup { dead_after: 600 * SECOND, ..Setup::new(way) });
+        play(&cluster, async |client, mut version| {
+            cluster.machines[5..].iter().for_each(|machine| machine.set_stalled(true));
+            // The first starts before the nodes have noticed, and the second after.
+            for _ in 0..2 {
+                let (region, end) = (&version.schema.region, version.schema.region.0[0].end);
+                let write = async {
+                    let job = match way {
+                        0 => client.upload("c", noise(3)).await,
+                        1 => client.edit(&version, region.with(0, end..end + 9)).await.unwrap(),
+                        2 => client.import("c", noise(3), &[4, 8]).await,
+                        _ => client.generate("c", 1).await,
+                    };
+                    committed(client, job).await.0
+                };
+                let written = cluster.within(120 * SECOND, write).await;
+                version = written.unwrap_or_else(|| panic!("way {way} hangs"));
+                cluster.sleep(25 * SECOND).await;
+            }
+            cluster.machines[5..].iter().for_each(|machine| machine.set_stalled(false));
+        });
+    }
+}

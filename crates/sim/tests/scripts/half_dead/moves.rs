@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use halocline_catalog::{DesiredState, Phase, Status, Version};
-use halocline_core::Op;
+use halocline_catalog::{DesiredState, Job, Phase, Status, Version};
+use halocline_core::{Digest, Op};
 use halocline_platform::sim::Machine;
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, settled};
@@ -92,23 +92,28 @@ fn two_drains_end_beside_an_idle_upload() {
     });
 }
 
+async fn upload_with_all_parts(client: &Client<'_>) -> (Job, Vec<Digest>) {
+    let zeros = vec![0; 64 * 8 * 8];
+    let array = Array::from_bytes(&["time", "y"], "float64", &[64, 8], &[4, 8], zeros);
+    let job = client.create("c", Op::Upload, array.unwrap()).await;
+    let id = job.id;
+    let sending = client.cluster.ask(0, async move |engine| {
+        let mut hashes = Vec::new();
+        for part in engine.ingest().upload_parts(id).await? {
+            let cells = vec![0; 8 * part.region.cells() as usize].into();
+            hashes.push(engine.ingest().upload(id, part.brick, cells, Vec::new()).await?);
+        }
+        Ok(hashes)
+    });
+    (job, sending.await.unwrap())
+}
+
 #[test]
 fn the_parts_of_an_open_upload_outlast_the_drain_of_all_their_replicas() {
     let cluster = Cluster::new(Setup { nodes: 9, ..Setup::new(0) });
     play(&cluster, async |client, _| {
-        let zeros = vec![0; 64 * 8 * 8];
-        let array = Array::from_bytes(&["time", "y"], "float64", &[64, 8], &[4, 8], zeros);
-        let job = client.create("c", Op::Upload, array.unwrap()).await;
+        let (job, hashes) = upload_with_all_parts(client).await;
         let id = job.id;
-        let sending = cluster.ask(0, async move |engine| {
-            let mut hashes = Vec::new();
-            for part in engine.ingest().upload_parts(id).await? {
-                let cells = vec![0; 8 * part.region.cells() as usize].into();
-                hashes.push(engine.ingest().upload(id, part.brick, cells, Vec::new()).await?);
-            }
-            Ok(hashes)
-        });
-        let hashes = sending.await.unwrap();
         let replicas = job.submission.input.placement().unwrap().replicas(0);
         let leaving = Vec::from_iter(replicas.iter().map(|it| cluster.node_at(&it.addr)));
         let via = (0..9).find(|node| !leaving.contains(node)).unwrap();
@@ -126,4 +131,27 @@ fn the_parts_of_an_open_upload_outlast_the_drain_of_all_their_replicas() {
         assert_three_copies(&cluster, via, &committed(client, job).await.0).await;
         leaving.iter().for_each(|&node| cluster.boot(node));
     });
+}
+
+#[test]
+fn a_drain_ends_beside_an_upload_that_was_abandoned_as_it_was_being_finished() {
+    for restarts in [true, false] {
+        let cluster = Cluster::new(Setup::new(0));
+        play(&cluster, async |client, _| {
+            let victim = plain_node(client).await;
+            let (job, hashes) = upload_with_all_parts(client).await;
+            let id = job.id;
+            cluster.ask(0, async move |engine| engine.catalog().claim(id).await).await.unwrap();
+            if restarts {
+                cluster.boot(0);
+            }
+            assert!(client.set_desired_state(victim, DesiredState::Drain).await);
+            status_within(&cluster, 0, 60 * SECOND, is_drained).await;
+            cluster
+                .ask(0, async move |it| it.ingest().finish_upload(id, hashes).await)
+                .await
+                .unwrap();
+            committed(client, job).await;
+        });
+    }
 }
