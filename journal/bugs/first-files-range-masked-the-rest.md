@@ -4,8 +4,10 @@
 
 **Cause.** xarray keeps the first file's attributes and encoding, and an encoding was taken as proof that the range described the cells.
 
-**Fix.** A range that would mask cells is refused if the variable has more cells than its file, or Dask reads it from several. The other files' ranges are lost by then,
+**Fix.** A range that would mask cells is refused if Dask reads the variable from several files, or it is loaded and has more cells than its file. The other files' ranges are lost by then,
 so no right answer can be given. An import applies each file's own.
+
+**Wrong at first.** Two variables of one file counted as two files, as the tester of this fix showed.
 
 **Test.** `test_told.py`.
 

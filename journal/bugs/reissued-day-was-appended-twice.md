@@ -12,6 +12,9 @@ Two sound cases that were refused now pass: a missing auxiliary time in other un
 
 **Rejected.** Refusing every repeated time would refuse stations, members and forecasts. Their values look like a reissue's, so only names can decide.
 
+**Wrong at first.** The tester of this fix showed that a file's own `start_time` passed for a forecast's start, so that overlapping days went in. It also refused a
+second `receiver`, files beside a constant `epoch`, and a float32 that was next to the last one.
+
 **Tests.** `test_repeats.py`.
 
 **Cost.** Some doubtful appends along `record` are refused, with the way to label them. A stamp whose name says nothing is taken to tell steps apart along a dimension

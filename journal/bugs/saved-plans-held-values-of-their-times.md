@@ -11,6 +11,9 @@ label of the times that were read, so weights from a fixed year still run.
 **Rejected.** A subclass of DataArray could carry its origin, but fails `xarray.testing`'s comparisons and is lost in `int()`. A marking coordinate or attribute would
 show in results. Guarding every plan of a user who has looked at the times would refuse most sound ones.
 
+**Wrong at first.** The tester of this fix showed that sound plans were refused once the user had looked at the times: a fixed period's weights, constants that came
+through NumPy or a helper function, and attributes that looked like years.
+
 **Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. `test_open_labels.py` shows it.
 
 **Tests.** `test_saved.py`.

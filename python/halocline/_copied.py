@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -19,7 +19,7 @@ import numpy as np
 
 from ._graph import Step
 from ._select import label
-from ._typed import is_typed, is_typed_date
+from ._typed import digits, is_typed, is_typed_date
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -44,6 +44,7 @@ class Reading:
     step: Step
     name: str
     dims: tuple[str, ...]
+    shape: tuple[int, ...]
     #: Its last label, as `label` writes it.
     last: object
     #: The plain values that are commonly taken from its end, such as the year and the length.
@@ -53,6 +54,12 @@ class Reading:
         """Whether a DataArray bears its last label as a scalar, as `time[-1].dt.year` does."""
         coord = getattr(value, "coords", {}).get(self.name)
         return coord is not None and not coord.ndim and label(coord) == self.last
+
+    def labels(self, value: Any) -> bool:
+        """Whether a DataArray lies along all of it, and no more."""
+        coord = getattr(value, "coords", {}).get(self.name)
+        is_as_long = coord is not None and coord.ndim > 0 and coord.shape == self.shape
+        return is_as_long and label(value[self.name].values.flat[-1]) == self.last
 
     def names(self, value: Any) -> bool:
         """Whether a DataArray is named or labelled as those are that xarray computes from it."""
@@ -73,7 +80,9 @@ class Reading:
             return False
         written = label(value)
         if isinstance(written, str) and (year := _year(written)) is not None:
-            return year + 1 >= (_year(str(self.last)) or math.inf)
+            if dim is None:
+                return digits(str(self.last)).startswith(digits(written))
+            return abs(year - (_year(str(self.last)) or math.inf)) <= 1
         if dim is not None and isinstance(written, int | np.integer):
             # An index may count from the end, or be a month less one.
             return not self.figures.isdisjoint({written, -int(written), int(written) + 1})
@@ -103,7 +112,8 @@ def readings(step: Step, outline: xr.DataArray, given: xr.DataArray) -> Iterator
         if coord.size and (is_time or (is_asked_for and not dims.isdisjoint(coord.dims))):
             first, last = coord.values.flat[0], coord.values.flat[-1]
             figures = frozenset({*coord.shape, label(last), *_figures(first, last)})
-            yield Reading(step, str(name), tuple(map(str, coord.dims)), label(last), figures)
+            along = tuple(map(str, coord.dims))
+            yield Reading(step, str(name), along, coord.shape, label(last), figures)
 
 
 def remember(known: dict[object, Reading], reading: Reading) -> None:
@@ -114,10 +124,13 @@ def remember(known: dict[object, Reading], reading: Reading) -> None:
         known.pop(old, None)
 
 
-def copies(known: Iterable[Reading], value: Any, dim: str | None) -> Iterator[Copy]:
+def copies(known: list[Reading], value: Any, dim: str | None) -> Iterator[Copy]:
     """Each way in which a value may have been copied."""
     # This reads the calling code, so it is asked only of a value that matches, and only once.
     typed = cache(lambda: _is_written_out(value))
+    if getattr(value, "name", None) in PARTS:
+        # The parts of just the dates that were read, as of a fixed period, need no others.
+        known = [it for it in known if it.labels(value)] or known
     for reading in known:
         is_sure = reading.ends(value)
         if is_sure or reading.names(value):

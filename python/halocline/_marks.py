@@ -134,8 +134,11 @@ def _is_joined(variable: Variable) -> bool:
     """Whether it has cells of other files than the one that its encoding describes."""
     shape = variable.encoding.get("original_shape")
     layers = getattr(variable.__dask_graph__(), "layers", ())
-    files = sum(str(name).startswith("open_dataset-") for name in layers)
-    return files > 1 or (shape is not None and variable.size > math.prod(shape))
+    # Each variable of each file has a layer, whose name ends in a token.
+    names = [str(it).rpartition("-")[0] for it in layers if str(it).startswith("open_dataset-")]
+    if names:
+        return len(set(names)) < len(names)
+    return shape is not None and variable.size > math.prod(shape)
 
 
 def masked_coord(name: str, variable: Variable, marks: Marks, valid_range: bool) -> Variable:

@@ -95,7 +95,13 @@ def warn_of_fixed_times(plan: Plan) -> None:
         for it in _copies(plan._step)
         if it.guess
     )
-    for message in messages or dict.fromkeys(guesses):
+    wholes = (
+        f"the saved plan holds values of the coordinate {it.reading.name!r}, so it will be refused "
+        "once the array has grown"
+        for it in _copies(plan._step)
+        if it.reading.step.stored
+    )
+    for message in messages or dict.fromkeys(guesses) or dict.fromkeys(wholes):
         warnings.warn(message, stacklevel=3)
 
 

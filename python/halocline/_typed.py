@@ -8,13 +8,15 @@ import re
 import sys
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import numpy as np
 
 #: What a date that is given only in part is filled up with.
-START = "0000-01-01T00:00:00.000000000"
+START = "00000101000000000000000"
+#: The instructions that use a name.
+NAMES = ("LOAD_FAST", "LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF")
 
 
 def is_typed(value: Any) -> bool:
@@ -22,8 +24,8 @@ def is_typed(value: Any) -> bool:
     # Python has one object for each small integer, wherever that comes from.
     if isinstance(value, np.number | np.bool_) or (isinstance(value, int) and abs(value) <= 1024):
         # `tail` turns the sign of a count.
-        size = abs(np.asarray(value).astype(float))
-        return any(isinstance(it, int | float) and abs(it) == size for it in _nearby())
+        number = float(value)
+        return any(isinstance(it, int | float) and it in (number, abs(number)) for it in _nearby())
     return any(it is value for frame in _frames() for it in _flat(frame.f_code.co_consts))
 
 
@@ -32,26 +34,55 @@ def is_typed_date(date: Any, written: str) -> bool:
     if isinstance(date, str):
         return False
     nearby = list(_nearby())
-    texts = (it.replace(" ", "T") for it in nearby if isinstance(it, str))
-    numbers = (int(it) for it in re.findall(r"\d+", written)[:3])
-    return any(it + START[len(it) :] == written for it in texts) or all(
-        it in nearby for it in numbers
-    )
+    texts = (digits(it) for it in nearby if isinstance(it, str))
+    if any(it + START[len(it) :] == digits(written) for it in texts):
+        return True
+    return all(int(it) in nearby for it in re.findall(r"\d+", written)[:3])
+
+
+def digits(date: str) -> str:
+    """A date without whatever stands between its parts."""
+    return re.sub(r"\D", "", date)
 
 
 def _nearby() -> Iterator[object]:
-    """The constants in the user's call, and those that the code around it gives names to."""
-    for frame in _frames():
+    """The constants in the calls under way, in what defines the names they use, and in defaults."""
+    names: set[object] = set()
+    for frame in _own_frames():
         code = list(dis.get_instructions(frame.f_code))
-        call = next(it for it in reversed(code) if it.offset <= frame.f_lasti).positions
-        lines = range(call.lineno or 0, (call.end_lineno or 0) + 1) if call else range(0)
-        for load, after in pairwise(code):
-            is_in_call = load.positions is not None and load.positions.lineno in lines
-            is_named = after.opname.startswith("STORE_")
-            if load.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and (is_in_call or is_named):
-                yield from _flat([load.argval])
-        if frame.f_globals.get("__package__") != __package__:
-            return
+        call = next(it for it in reversed(code) if it.offset <= frame.f_lasti)
+        lines = set(_lines(call))
+        used = (it for it in code if it.opname.startswith(NAMES) and _lines(it).start in lines)
+        names.update(it for it in _flat(it.argval for it in used) if not _is_ours(frame, str(it)))
+        for value, after in pairwise(code):
+            if after.opname.startswith("STORE_") and not names.isdisjoint(_flat([after.argval])):
+                lines.update(_lines(value))
+            elif isinstance(after.argval, CodeType) and names & set(after.argval.co_varnames):
+                lines.add(after.argval.co_firstlineno)
+        loads = (it for it in code if it.opname in ("LOAD_CONST", "LOAD_SMALL_INT"))
+        yield from _flat(it.argval for it in loads if _lines(it).start in lines)
+
+
+def _is_ours(frame: FrameType, name: str) -> bool:
+    """Whether a name stands for a plan or a client, whose definition is not that of a value."""
+    value = frame.f_locals.get(name, frame.f_globals.get(name))
+    return type(value).__module__.startswith(f"{__package__}.")
+
+
+def _lines(instruction: dis.Instruction) -> range:
+    at = instruction.positions
+    return range(at.lineno, at.end_lineno + 1) if at and at.lineno and at.end_lineno else range(0)
+
+
+def _own_frames() -> Iterator[FrameType]:
+    """The calls in this package, and in the module that is using it."""
+    module = None
+    for frame in _frames():
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if module is None and package not in (__package__, "numpy", "pandas", "xarray"):
+            module = frame.f_globals
+        if package == __package__ or frame.f_globals is module:
+            yield frame
 
 
 def _frames() -> Iterator[FrameType]:

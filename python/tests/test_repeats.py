@@ -145,6 +145,8 @@ SOUND = {
     "unnamed runs": [steps(time=DAYS[n : n + 3], t0=DAYS[n]) for n in range(3)],
     "one run": [steps(lead=[HOUR * n], reference_time=DAYS[0]) for n in range(3)],
     "stations": [steps(time=DAYS[:2], station=[it] * 2, product_time=DAYS[5]) for it in "abc"],
+    "receivers": [steps("obs", time=DAYS[n : n + 2], receiver=[n, n]) for n in range(3)],
+    "an epoch": [steps("time", product_time=DAYS[n], epoch=DAYS[9]) for n in range(3)],
     "members": [steps("member", init=DAYS[:1], file=[it]) for it in "abc"],
     "late days": [steps(time=DAYS[[n]], product_time=DAYS[[9]]) for n in (0, 2, 1)],
     "missing times": [steps(time=[NAT, DAYS[n]], product_time=DAYS[n]) for n in range(3)],
@@ -227,3 +229,28 @@ def test_later_parts_agree_on_coordinates_that_the_array_lacks(client: halocline
         with pytest.raises(halocline.Invalid, match="other values than an earlier part's"):
             archive.takes(moved)
     archive.takes(day(2, lat=np.array([0.1, 0.2], "f4"), depth=1))
+
+
+@pytest.mark.parametrize("label", ["start_time", "base_time"])
+def test_a_files_first_time_does_not_make_it_a_forecast(
+    client: halocline.Client, label: str
+) -> None:
+    def days(start: int, stop: int) -> xr.DataArray:
+        return steps("record", time=(DAYS[start:stop], DECLARED), **{label: DAYS[start]})
+
+    archive = Archive(client, days(0, 3))
+    archive.takes(days(3, 6))
+    archive.refuses(days(4, 6))
+    archive.refuses(days(5, 8))
+
+
+def test_the_next_float32_is_another_time(client: halocline.Client) -> None:
+    def minute(number: int) -> xr.DataArray:
+        counts = np.array([15_778_080 + number], "f4")
+        return steps("time", time=(counts, {"units": "minutes since 1990-01-01"}))
+
+    archive = Archive(client, minute(0))
+    for number in (1, 2):
+        archive.takes(last := xr.decode_cf(minute(number).to_dataset()).rain)
+        archive.refuses(last)
+    assert client.put(archive.name, 2 * last, region="auto").read().tolist() == [1, 1, 2]

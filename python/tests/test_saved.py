@@ -44,6 +44,15 @@ def monthly(x: Any) -> Any:
     return x.groupby("time.month").mean()
 
 
+def last_months(x: Any, count: int) -> Any:
+    return x.tail(time=count) + 0
+
+
+def since_spring(x: Any) -> Any:
+    start = pd.Timestamp("20200301")
+    return x.sel(time=slice(start, None)) + 0
+
+
 def by_days(x: Any) -> Any:
     return x.weighted(x.time.dt.days_in_month).mean("time")
 
@@ -63,6 +72,7 @@ def by_days(x: Any) -> Any:
         lambda x, t: x - x.lat * t[-1].dt.year,
         lambda x, t: x - int(t[-1].dt.year),
         lambda x, t: x - t.to_index()[-1].month,
+        lambda x, t: x - t.to_index()[-1].day,
         lambda x, t: x.sum("time") / len(t),
         lambda x, t: halocline.where(x > 5, t[-1].dt.year, 0),
         lambda x, t: x.where(t[-1].dt.month == 12),
@@ -96,6 +106,11 @@ def test_a_value_of_its_day_is_refused_later(rerun: Rerun, recipe: Recipe) -> No
         lambda x, t: x.tail(time=3) * xr.DataArray([1, 2, 1], dims="time"),
         lambda x, t: x.groupby(t.dt.month) - monthly(x),
         lambda x, t: monthly(x).sel(month=12),
+        lambda x, t: x - by_days(x.sel(time="2019")),
+        lambda x, t: np.clip(x, 0, 1),
+        lambda x, t: last_months(x, 12),
+        lambda x, t: since_spring(x),
+        lambda x, t: x.assign_attrs(epsg=str(4326), made=str(datetime.date(2021, 1, 5))),
         lambda x, t: x.where(x.isel(time=0).compute() > 1),
     ],
 )

@@ -29,7 +29,7 @@ pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::{portable, shield_missing_times, unshield};
-pub use purpose::{Purpose, is_record_name, lists_things};
+pub use purpose::{Purpose, is_lead_name, is_record_name, lists_things};
 pub use spans::{Rounding, Span, first_repeat, same_but_for_nanoseconds, spans};
 pub use ticks::Ticks;
 pub use time::{TimeUnits, duration};

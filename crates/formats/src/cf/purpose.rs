@@ -8,12 +8,16 @@ use halocline_core::Coord;
 use super::{counts_time, is_declared_time, is_time, is_time_name, text};
 
 // Lists of words. One that ends in `*` stands for every word that starts so.
-const MAKING: &str = "product* prod process* proc creat* modif* updat* ingest* generat* receiv* \
-    download* upload* publish* publicat* reissu* reprocess* written mtime revis* version* \
-    file* path url history checksum uuid";
-const RUNS: &str = "ref reftime reference init* start* base* run runtime cycle analysis issue \
-    forecast* fcst frt";
-const THINGS: &str = "member* ens ensemble realization realisation number station* stn site* \
+const MAKING: &str = "production processing processed created creation modified updated ingested \
+    generated generation received downloaded uploaded published reissu* reprocess* written mtime \
+    revis* version* file* url history checksum uuid";
+/// These mean the same only in the name of a time. A receiver or a product is a thing.
+const EVENTS: &str = "product* prod process* proc creat* modif* updat* ingest* generat* receiv* \
+    receipt download* upload* publish* publicat*";
+const RUNS: &str =
+    "ref reftime reference init* run runtime cycle analysis issue forecast* fcst frt";
+const THINGS: &str = "receiver* member* \
+    ens ensemble realization realisation number station* stn site* \
     platform* sensor* instrument* satellite* buoy* ship* float* wmo profile* traj* track* orbit* \
     pass swath* tile* region* model* scenario* experiment* variable* band* channel* id name \
     lat latitude lon longitude x y z depth height altitude lev level plev pressure";
@@ -40,9 +44,10 @@ impl Purpose {
         let names = [&coord.name, text(&coord.attrs, "standard_name").unwrap_or_default()];
         let has = |list| names.iter().any(|name| has_word(name, list));
         let is_duration = counts_time(coord) && !is_time(&coord.attrs);
+        let is_event = has(EVENTS) && (is_time(&coord.attrs) || has("time* date*"));
         if is_declared_time(coord) {
             Self::Identity
-        } else if has(MAKING) && names[0] != "product" && names[1] != "forecast_reference_time" {
+        } else if (has(MAKING) || is_event) && names[1] != "forecast_reference_time" {
             Self::Making
         } else if has(RUNS) && !is_duration {
             Self::Run
@@ -52,6 +57,11 @@ impl Purpose {
             Self::Unknown
         }
     }
+}
+
+/// Whether a duration of this name is the time since a forecast's start.
+pub fn is_lead_name(name: &str) -> bool {
+    has_word(name, "lead* step horizon forecast* fcst")
 }
 
 /// Whether a dimension of this name has one step for each time.

@@ -22,11 +22,13 @@ pub struct Span {
     time: Option<Written>,
 }
 
+/// The low bits of a time's origin, its unit, and the digits of its float.
+type Form = (i64, i64, Option<u32>);
+
 /// How a time was written. Two that were written differently have each been rounded in their own way.
 #[derive(Clone, Copy)]
 struct Written {
-    /// The origin, the unit, and the digits of a float.
-    form: (i128, i128, Option<u32>),
+    form: Form,
     /// The most nanoseconds by which writing and reading can have moved it.
     error: f64,
     /// Whether its coordinate may have been rounded to microseconds.
@@ -39,7 +41,10 @@ impl Span {
         let distance = self.distance(other);
         let is_rewritten = |(a, b): (Written, Written)| {
             let is_cut = (a.is_coarse || b.is_coarse) && distance < READING;
-            a.form != b.form && (is_cut || distance <= a.error + b.error)
+            // Two floats that are a whole place apart are neighbours.
+            let are_single = [a, b].iter().all(|it| it.form.2 == Some(f32::MANTISSA_DIGITS));
+            let most = a.error + b.error - if are_single { 2.0 * READING } else { 0.0 };
+            a.form != b.form && (is_cut || distance <= most)
         };
         distance == 0.0
             || distance < self.slack.max(other.slack)
@@ -70,7 +75,12 @@ pub fn spans(coord: &Coord, like: &Coord) -> Result<Vec<Span>> {
         let power = f64::from_bits((whole as f64 + part).to_bits() & f64::INFINITY.to_bits());
         let half_place = digits.map_or(0.0, |it| power / 2f64.powi(it as i32) * step as f64);
         let error = roundings * half_place + reading / 2.0;
-        let time = units.map(|it| Written { form: (it.origin, step, digits), error, is_coarse });
+        let time = units.map(|units| {
+            // Two calendars give one origin different numbers.
+            let shift = position.0.wrapping_sub(units.instant(whole, part));
+            let form = (units.origin.wrapping_add(shift) as i64, step as i64, digits);
+            Written { form, error, is_coarse }
+        });
         Span { position, slack: half_place + reading, time }
     };
     Ok(positions.into_iter().zip(counts(coord)?.into_iter().flatten()).map(span).collect())
@@ -102,6 +112,8 @@ pub struct Rounding {
     last: i64,
     /// The most nanoseconds by which one was moved.
     error: u64,
+    /// How they were written. If they differ in that, it is like no form.
+    form: Form,
 }
 
 impl Rounding {
@@ -110,7 +122,8 @@ impl Rounding {
         let CoordValues::Numbers(DType::Float32, _) = part.values else { return None };
         let one = |span: Span| {
             let second = i64::try_from(span.position.0 / SECOND).ok()?;
-            Some(Self { first: second, last: second, error: span.time?.error.ceil() as u64 })
+            let Written { form, error, .. } = span.time?;
+            Some(Self { first: second, last: second, error: error.ceil() as u64, form })
         };
         spans(&without_gaps(part).ok()?, like).ok()?.into_iter().filter_map(one).reduce(Self::and)
     }
@@ -118,7 +131,8 @@ impl Rounding {
     /// One that covers both.
     pub fn and(self, other: Self) -> Self {
         let (first, last) = (self.first.min(other.first), self.last.max(other.last));
-        Self { first, last, error: self.error.max(other.error) }
+        let form = if self.form == other.form { self.form } else { (0, 0, self.form.2) };
+        Self { first, last, error: self.error.max(other.error), form }
     }
 
     /// Gives a label the uncertainty that it came with.
@@ -127,8 +141,7 @@ impl Rounding {
         if let Some(time) = &mut span.time
             && seconds.contains(&(span.position.0 / SECOND))
         {
-            // Its units are not recorded, so its form is like no other.
-            (time.form, time.error) = ((0, 0, None), time.error.max(self.error as f64));
+            (time.form, time.error) = (self.form, time.error.max(self.error as f64));
         }
     }
 }

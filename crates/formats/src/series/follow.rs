@@ -56,7 +56,11 @@ fn check_labels(parts: &[Part; 2], joined: &[Coord], dim: &str) -> Result<()> {
     {
         return Err(repeated(time, step));
     }
-    if indexes.is_empty() { check_other_times(parts, &times, &along, dim) } else { Ok(()) }
+    if indexes.is_empty() {
+        check_other_times(parts, &times, &along, dim, along.is_empty())
+    } else {
+        Ok(())
+    }
 }
 
 /// As [`check_other_times`], without the labels that only say when or how the cells were made.
@@ -72,22 +76,36 @@ fn check_unstamped(parts: &[Part; 2], times: &[&Coord], along: &[&Coord], dim: &
     };
     let is_dated = stamps.iter().any(dates_steps) && !along.iter().any(|it| cf::counts_time(it));
     let counts = |it: &&Coord| !(is_stamp(it) || is_dated && it.dims.is_empty());
-    check_other_times(parts, &Vec::from_iter(times.iter().copied().filter(counts)), &along, dim)
+    check_other_times(
+        parts,
+        &Vec::from_iter(times.iter().copied().filter(counts)),
+        &along,
+        dim,
+        false,
+    )
 }
 
-/// With no time along the dimension alone, there may be one along several, or a scalar.
+/// With no time along the dimension alone, there may be one along several, or a scalar. The dimension
+/// `is_bare` if it has no labels at all.
 fn check_other_times(
     parts: &[Part; 2],
     times: &[&Coord],
     along: &[&Coord],
     dim: &str,
+    is_bare: bool,
 ) -> Result<()> {
     if !along.is_empty() && repeated_step(parts, along)?.is_none() {
         return Ok(());
     }
-    let runs_in_time = along.iter().any(|it| cf::counts_time(it)) || cf::is_record_name(dim);
+    let has_leads = along.iter().any(|it| cf::counts_time(it));
+    // A scalar that several steps share already is not what dates them.
+    let dates_step = |it: &Coord| {
+        let is_named = cf::is_time_name(&it.name) || Purpose::of(it) != Purpose::Unknown;
+        is_named && parts[0].steps == 1 && cf::is_record_name(dim)
+    };
     let times = times.iter().filter(|it| match &it.dims[..] {
-        [] => runs_in_time && !cf::lists_things(dim),
+        [] if is_bare && cf::is_time_name(dim) => true,
+        [] => (has_leads || dates_step(it)) && !cf::lists_things(dim),
         dims => dims.iter().any(|own| own == dim),
     });
     check_any(times.map(|time| {
@@ -106,7 +124,12 @@ fn check_other_times(
 
 /// Whether the steps are those of several forecasts, whose valid times may then overlap.
 fn has_forecasts(parts: &[Part; 2], along: &[&Coord]) -> bool {
-    let mut starts = along.iter().filter(|it| Purpose::of(it) == Purpose::Run);
+    // Without leads, a time such as `start_time` may be only the first of each file.
+    let has_leads = along.iter().any(|it| cf::counts_time(it) && cf::is_lead_name(&it.name));
+    let mut starts = along.iter().filter(|it| match Purpose::of(it) {
+        Purpose::Unknown => has_leads,
+        purpose => purpose == Purpose::Run,
+    });
     let is_shared = |keys: Vec<Vec<_>>| {
         let runs = BTreeSet::from_iter(keys.concat()).len();
         1 < runs && runs < parts[0].steps + parts[1].steps
