@@ -14,7 +14,8 @@ show in results. Guarding every plan of a user who has looked at the times would
 **Wrong at first.** The tester of this fix showed that sound plans were refused once the user had looked at the times: a fixed period's weights, constants that came
 through NumPy or a helper function, and attributes that looked like years.
 
-**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. `test_open_labels.py` shows it.
+**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. So is a length from `sizes` or `len`, since guessing at
+those would refuse sound plans. `test_open_labels.py` shows it.
 
 **Tests.** `test_saved.py`.
 

@@ -108,8 +108,7 @@ def readings(step: Step, outline: xr.DataArray, given: xr.DataArray) -> Iterator
     dims = {dim for name in times for dim in outline[name].dims}
     for name, coord in given.coords.items():
         is_asked_for = name == given.name
-        is_time = name in times and (coord.ndim or is_asked_for)
-        if coord.size and (is_time or (is_asked_for and not dims.isdisjoint(coord.dims))):
+        if coord.size and (name in times or (is_asked_for and not dims.isdisjoint(coord.dims))):
             first, last = coord.values.flat[0], coord.values.flat[-1]
             figures = frozenset({*coord.shape, label(last), *_figures(first, last)})
             along = tuple(map(str, coord.dims))

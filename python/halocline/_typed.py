@@ -17,6 +17,7 @@ import numpy as np
 START = "00000101000000000000000"
 #: The instructions that use a name.
 NAMES = ("LOAD_FAST", "LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF")
+CONSTANTS = ("LOAD_CONST", "LOAD_SMALL_INT")
 
 
 def is_typed(value: Any) -> bool:
@@ -48,6 +49,7 @@ def digits(date: str) -> str:
 def _nearby() -> Iterator[object]:
     """The constants in the calls under way, in what defines the names they use, and in defaults."""
     names: set[object] = set()
+    is_outer = False
     for frame in _own_frames():
         code = list(dis.get_instructions(frame.f_code))
         call = next(it for it in reversed(code) if it.offset <= frame.f_lasti)
@@ -56,11 +58,15 @@ def _nearby() -> Iterator[object]:
         names.update(it for it in _flat(it.argval for it in used) if not _is_ours(frame, str(it)))
         for value, after in pairwise(code):
             if after.opname.startswith("STORE_") and not names.isdisjoint(_flat([after.argval])):
-                lines.update(_lines(value))
+                lines.update(_lines(value) if value.opname in CONSTANTS or not is_outer else ())
             elif isinstance(after.argval, CodeType) and names & set(after.argval.co_varnames):
-                lines.add(after.argval.co_firstlineno)
-        loads = (it for it in code if it.opname in ("LOAD_CONST", "LOAD_SMALL_INT"))
+                yield from _flat([value.argval] if value.opname in CONSTANTS else [])
+        loads = (it for it in code if it.opname in CONSTANTS)
         yield from _flat(it.argval for it in loads if _lines(it).start in lines)
+        if frame.f_globals.get("__package__") != __package__:
+            is_outer = True
+        elif not is_outer:
+            names.clear()
 
 
 def _is_ours(frame: FrameType, name: str) -> bool:

@@ -154,7 +154,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""
         if not self._operation:
             check_small(self.nbytes)
-            return self._labelled().load()
+            return self.to_xarray().load()
         job = self._submit()
         try:
             result = job.result()._labelled().load()
@@ -162,6 +162,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
             with suppress(HaloclineError), briefly():
                 job._discard()
         result.name, result.encoding = self._source["name"], {}
+        self._note_given(result, outline=result)
         return result
 
     load = compute

@@ -15,12 +15,14 @@ from support import fresh, sea
 @pytest.mark.xfail(
     reason="a bare number does not show its origin", raises=AssertionError, strict=True
 )
-def test_a_number_calculated_from_the_last_date_is_refused_later(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path
+@pytest.mark.parametrize("origin", ["date", "shape"])
+def test_a_number_calculated_from_the_array_is_refused_later(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, origin: str
 ) -> None:
     data = sea(4, 2, 2)
     sst = client.put(fresh(), data[:3])
-    (sst * math.sin(sst.time[-1].dt.dayofyear.item() / 58)).save(path := tmp_path / "plan.json")
+    number = len(sst) if origin == "shape" else math.sin(sst.time[-1].dt.dayofyear.item() / 58)
+    (sst * number).save(path := tmp_path / "plan.json")
     client.put(sst.name, data[3:], append_dim="time")
     assert cluster.run("run", path, fresh(), check=False).returncode
 

@@ -82,6 +82,7 @@ def by_days(x: Any) -> Any:
         lambda x, t: x.isel(time=t.size - 1) + 0,
         lambda x, t: monthly(x).sel(month=t[-1].dt.month),
         lambda x, t: monthly(x).sel(month=t[-1].dt.month.item()),
+        lambda x, t: x - x.resample(time="YS").max().compute().time[-1].dt.year.rename("y"),
         lambda x, t: x.max("time").assign_coords(year=t[-1].dt.year),
         lambda x, t: x.max("time").assign_attrs(until=str(t.values[-1])),
     ],
@@ -144,3 +145,12 @@ def test_a_value_that_only_resembles_the_last_date_is_named(
     sst = client.put(fresh(), SEA)
     with pytest.warns(UserWarning, match="2021 seems to be taken from"):
         (sst - int(sst.time[-1].dt.year)).save(tmp_path / "plan.json")
+
+
+def test_a_month_of_a_computed_day_is_refused_later(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path
+) -> None:
+    sst, path = client.put(fresh(), SEA[:24]), tmp_path / "plan.json"
+    monthly(sst).sel(month=sst.isel(time=-1).compute().time.dt.month).save(path)
+    client.put(sst.name, SEA[24:], append_dim="time")
+    assert "make the plan again" in cluster.run("run", path, fresh(), check=False).stderr
