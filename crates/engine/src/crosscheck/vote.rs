@@ -179,6 +179,7 @@ mod tests {
         assert_eq!(ballot("aabb", &one).winner(0), Some('b'));
         let both = [Sanction::SetAside; 2];
         assert_eq!(ballot("aa", &both).winner(1), None);
+        assert_eq!(ballot("aa", &both).close(1, 5), Agreed('a'));
         assert_eq!(ballot("aab", &both).close(0, 3), Tied);
         assert_eq!(ballot("aba", &both).winner(0), Some('a'));
     }

@@ -259,7 +259,8 @@ fn a_wrong_total_of_a_cancelled_job_is_not_reused_unchecked() {
         // With no report the coordinator draws no balance, so nobody notices the wrong total.
         hold_reports(true);
         let job = client.derive(&source, &cumsum(), "b").await.unwrap();
-        cluster.until(|| culprit().is_some()).await;
+        let flipped = cluster.until(|| culprit().is_some());
+        cluster.within(60 * SECOND, flipped).await.expect("the bit is flipped");
         cluster.sleep(SECOND / 10).await;
         let cancelled = client.cancel(&job).await;
         assert_eq!((cancelled.state, cancelled.scrutiny.epoch), (JobState::Cancelled, 0));

@@ -111,7 +111,8 @@ fn wrong_bricks_of_a_cancelled_job_do_not_win_once_the_third_replica_is_down() {
         hold_reports(true);
         let job = client.derive(&source, &cumsum(), "b").await.unwrap();
         let output = halocline_core::StageId { job: job.id, index: 0 };
-        cluster.until(|| wrong.iter().all(|machine| !bricks(machine, output).is_empty())).await;
+        let made = cluster.until(|| wrong.iter().all(|it| !bricks(it, output).is_empty()));
+        cluster.within(60 * SECOND, made).await.expect("both make their bricks");
         assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
         cluster.sleep(SECOND).await;
         hold_reports(false);

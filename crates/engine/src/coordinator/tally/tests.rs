@@ -141,6 +141,19 @@ fn a_failed_task_excuses_no_vote_even_if_the_catalog_misses_its_node() {
 }
 
 #[test]
+fn a_lost_source_excuses_a_vote_once_no_other_node_can_give_it() {
+    let mut tally = tally(Instant::now());
+    tally.staffed(&[3, 4], Duration::ZERO);
+    tally.seal(0, "unconfirmed");
+    tally.hear(2, TaskState::Failed { error: error!(Full, "full"), unfinished: Vec::new() });
+    for id in [1, 2] {
+        assert!(!tally.is_agreed());
+        tally.lose_source(id);
+    }
+    assert!(tally.is_agreed());
+}
+
+#[test]
 fn a_replica_that_answers_and_fails_is_excused_if_others_cannot_reach_it() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "unconfirmed");
