@@ -39,6 +39,7 @@ class Cluster:
             capture_output=True,
             text=True,
             check=False,
+            timeout=600,
         )
         assert done.returncode == 0 or not check, done.stderr
         return done
