@@ -12,10 +12,10 @@ label of the times that were read, so weights from a fixed year still run.
 show in results. Guarding every plan of a user who has looked at the times would refuse most sound ones.
 
 **Wrong at first.** The tester of this fix showed that sound plans were refused once the user had looked at the times: a fixed period's weights, constants that came
-through NumPy or a helper function, and attributes that looked like years.
+through NumPy or a helper function, and attributes that looked like years. It also missed times from `compute()`, and lengths from `sizes`.
 
-**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. So is a length from `sizes` or `len`, since guessing at
-those would refuse sound plans. `test_open_labels.py` shows it.
+**Still open.** A value that keeps no trace of the times, such as `math.sin(int(day))`, is saved as a constant. So is `len(sst) - 7`, since guessing at
+such numbers would refuse sound plans. `test_open_labels.py` shows it.
 
 **Tests.** `test_saved.py`.
 

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -45,7 +45,7 @@ class Reading:
     name: str
     dims: tuple[str, ...]
     shape: tuple[int, ...]
-    #: Its last label, as `label` writes it.
+    #: Its last label, as `label` writes it, or None if the user was given only its length.
     last: object
     #: The plain values that are commonly taken from its end, such as the year and the length.
     figures: frozenset[object]
@@ -115,9 +115,16 @@ def readings(step: Step, outline: xr.DataArray, given: xr.DataArray) -> Iterator
             yield Reading(step, str(name), along, coord.shape, label(last), figures)
 
 
+def lengths(step: Step, sizes: Mapping[str, int]) -> Iterator[Reading]:
+    """The lengths of a step's dimensions of time."""
+    for dim, length in sizes.items():
+        if "time" in dim.lower() and step.followed():
+            yield Reading(step, dim, (dim,), (length,), None, frozenset({length}))
+
+
 def remember(known: dict[object, Reading], reading: Reading) -> None:
     """Makes a reading the latest. Other threads may be doing the same."""
-    known.pop(key := (reading.step.text, reading.name), None)
+    known.pop(key := (reading.step.text, reading.name, reading.last is None), None)
     known[key] = reading
     for old in list(known)[:-REMEMBERED]:
         known.pop(old, None)
@@ -131,6 +138,8 @@ def copies(known: list[Reading], value: Any, dim: str | None) -> Iterator[Copy]:
         # The parts of just the dates that were read, as of a fixed period, need no others.
         known = [it for it in known if it.labels(value)] or known
     for reading in known:
+        if reading.last is None and not isinstance(value, int | float | np.number):
+            continue
         is_sure = reading.ends(value)
         if is_sure or reading.names(value):
             yield Copy(reading, is_sure, None)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import re
+import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property
@@ -16,7 +17,7 @@ from numpy.typing import DTypeLike, NDArray
 from . import _graph, _html, _read, _select
 from ._builder import Operand
 from ._conversion import check_not_for_xarray, check_small
-from ._copied import readings, remember
+from ._copied import lengths, readings, remember
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
@@ -59,11 +60,13 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     @property
     def shape(self) -> tuple[int, ...]:
         """The length of each axis."""
+        self._note_lengths()
         return tuple(self._schema["shape"])
 
     @property
     def sizes(self) -> dict[str, int]:
         """The length of each dimension, by name."""
+        self._note_lengths()
         return frozen(dict(zip(self.dims, self.shape, strict=True)))
 
     @property
@@ -247,6 +250,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     def __len__(self) -> int:
         if not self.dims:
             raise TypeError("a plan with no dimensions has no len()")
+        self._note_lengths()
         return self.shape[0]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
@@ -332,6 +336,13 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Remembers that the user has these times, and may put values of them into a plan."""
         for reading in readings(self._step, self._outline if outline is None else outline, given):
             remember(self._session.readings, reading)
+
+    def _note_lengths(self) -> None:
+        """As `_note_given`, unless it is this package that asks for them."""
+        caller = sys._getframe(1).f_back
+        if caller and caller.f_globals.get("__package__") != __package__:
+            for reading in lengths(self._step, self.sizes):
+                remember(self._session.readings, reading)
 
     def _ask(self, **query: object) -> Json:
         return dict(self._session.call("POST", route("plan", **query), _graph.request(self._step)))

@@ -21,7 +21,11 @@ def test_a_number_calculated_from_the_array_is_refused_later(
 ) -> None:
     data = sea(4, 2, 2)
     sst = client.put(fresh(), data[:3])
-    number = len(sst) if origin == "shape" else math.sin(sst.time[-1].dt.dayofyear.item() / 58)
+    number = (
+        math.sqrt(len(sst))
+        if origin == "shape"
+        else math.sin(sst.time[-1].dt.dayofyear.item() / 58)
+    )
     (sst * number).save(path := tmp_path / "plan.json")
     client.put(sst.name, data[3:], append_dim="time")
     assert cluster.run("run", path, fresh(), check=False).returncode

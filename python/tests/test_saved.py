@@ -108,6 +108,7 @@ def test_a_value_of_its_day_is_refused_later(rerun: Rerun, recipe: Recipe) -> No
         lambda x, t: x.groupby(t.dt.month) - monthly(x),
         lambda x, t: monthly(x).sel(month=12),
         lambda x, t: x - by_days(x.sel(time="2019")),
+        lambda x, t: x.sum("lat") / x.sizes["lat"] * 24,
         lambda x, t: np.clip(x, 0, 1),
         lambda x, t: last_months(x, 12),
         lambda x, t: since_spring(x),
@@ -147,10 +148,19 @@ def test_a_value_that_only_resembles_the_last_date_is_named(
         (sst - int(sst.time[-1].dt.year)).save(tmp_path / "plan.json")
 
 
-def test_a_month_of_a_computed_day_is_refused_later(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path
+@pytest.mark.filterwarnings("ignore:.*saved plan")
+@pytest.mark.parametrize(
+    "recipe",
+    [
+        lambda x: monthly(x).sel(month=x.isel(time=-1).compute().time.dt.month),
+        lambda x: x.sum("time") / x.sizes["time"],
+        lambda x: x.isel(time=len(x) - 1),
+    ],
+)
+def test_a_value_of_a_result_or_a_shape_is_refused_later(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path, recipe: Callable[[Any], Any]
 ) -> None:
     sst, path = client.put(fresh(), SEA[:24]), tmp_path / "plan.json"
-    monthly(sst).sel(month=sst.isel(time=-1).compute().time.dt.month).save(path)
+    recipe(sst).save(path)
     client.put(sst.name, SEA[24:], append_dim="time")
     assert "make the plan again" in cluster.run("run", path, fresh(), check=False).stderr
