@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from history.checker.ledger import Key, Ledger, Violation, key_of, replaced_by
 from history.checker.oracle import Oracle
+from history.checker.versions import is_archive
 from history.log import Call, Json, was_thwarted
 from history.reference import Array
 
@@ -124,11 +125,10 @@ def _has_cause(ledger: Ledger, oracle: Oracle, starter: Call, job: Json) -> bool
         if any(commit.start <= ended for commit in later):
             return True
         since = min(since, source.start)
-    elif starter.op == "resubmit":
+    elif starter.op == "resubmit" and base is None:
         # It has no overwrite, so it spares cells from outside that are committed while it runs.
         rivals = [c for key, c in ledger.commits.items() if key[0] == name and c.start <= ended]
-        has_archive = any(c.job["request"]["kind"] not in ("derive", "generate") for c in rivals)
-        if has_archive and any(commit.end >= since for commit in rivals):
+        if any(rival.end >= since and is_archive(ledger, rival.job) for rival in rivals):
             return True
     return any(r.end >= since and r.start <= ended for r in ledger.removals[name])
 

@@ -111,20 +111,20 @@ def _may_drop_times(ledger: Ledger, resubmit: Call, parent: Json) -> bool:
     commits = {key[1]: commit for key, commit in ledger.commits.items() if key[0] == name}
     oldest = max((number for number, commit in commits.items() if commit.end < sent), default=0)
     return any(
-        _is_archive(ledger, commit.job)
+        is_archive(ledger, commit.job)
         for number, commit in commits.items()
         if number >= oldest and commit.start <= resubmit.end and commit.end >= submitted
         if not any(r.start > commit.end and r.end < sent for r in ledger.removals[name])
     )
 
 
-def _is_archive(ledger: Ledger, job: Json) -> bool:
+def is_archive(ledger: Ledger, job: Json) -> bool:
     """Whether a job's cells came from outside the cluster, or changed such cells in place."""
     if job["request"]["kind"] in ("upload", "import", "edit"):
         return True
     base = replaced_by(job)
     changed = None if base is None else ledger.commits.get((job["output"], base))
-    return changed is not None and _is_archive(ledger, changed.job)
+    return changed is not None and is_archive(ledger, changed.job)
 
 
 def _copies(call: Call, status: Json | None) -> Iterator[Violation]:

@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import pytest
 
+from history.checker.jobs import _has_cause
 from history.checker.ledger import Ledger
+from history.checker.oracle import Oracle
 from history.log import Call
 from history.tests.planting import MAP, SEA, SOFT, SUM, broken, last
 
@@ -35,3 +37,24 @@ def test_a_resubmit_is_refused_only_for_a_later_archive(
     args = {"id": number, "request_id": "planted again"}
     resubmit = Call("resubmit", args, ended + 2, ended + 2, status=409, reply=refusal)
     assert broken([*calls, submit, resubmit]) == rules
+
+
+@pytest.mark.parametrize("overlaps_upload", [True, False])
+def test_a_resubmit_fails_only_for_an_archive_that_came_while_it_ran(
+    calls: list[Call], overlaps_upload: bool
+) -> None:
+    """Plants a job that replaces an upload, and a resubmit that overlaps that job and fails."""
+    ledger, ended = Ledger(calls), max(call.end for call in calls)
+    number, version = max(ledger.jobs) + 1, max(key[1] for key in ledger.commits) + 1
+    submit = replace(copy.deepcopy(last(calls, "submit", output=SUM)), start=0.0, end=ended + 2)
+    submit.args |= {"output": SEA, "source": MAP, "version": 1, "request_id": "planted"}
+    submit.reply |= copy.deepcopy(ledger.ending(submit.reply["id"])[1])
+    submit.reply |= {"id": number, "output": SEA}
+    submit.reply["request"] |= {"source": MAP, "version": 1}
+    submit.reply["result"] |= {"name": SEA, "version": version}
+    failed = submit.reply | {"id": number + 1, "state": "failed", "result": None}
+    failed |= {"error": {"kind": "conflict", "message": "?"}}
+    args, start = {"id": number, "request_id": "again"}, 0.0 if overlaps_upload else ended + 1
+    resubmit = Call("resubmit", args, start, ended + 3, status=200, reply=failed)
+    planted = Ledger([*calls, submit, resubmit])
+    assert _has_cause(planted, Oracle(ledger), resubmit, failed) == overlaps_upload

@@ -20,5 +20,6 @@ were last used by an earlier release. `open_old_machines_that_cannot_be_called_s
 
 If a move is given up and its machines start again, they stop each node of the cluster in use that restarts, until they are stopped. The tester of the fix found that.
 Sparing a folder that has been used since the move would also spare old machines that had run for a second.
+`open_a_node_restarts_beside_the_machines_of_a_move_that_was_given_up` is expected to fail.
 
 **Cost.** One call a second to each address that a node has left. A node at a new address registers up to two seconds later.

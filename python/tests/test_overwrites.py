@@ -297,10 +297,18 @@ def test_a_resubmit_spares_an_older_archive_if_its_job_had_no_overwrite(
     assert "drop times" in site.run("resubmit", job.id, check=False).stderr
 
 
-def test_a_job_spares_an_archive_that_is_committed_while_it_runs(client: halocline.Client) -> None:
-    name, shape = fresh(), {"dims": ["time", "lat", "lon"], "shape": [512, 256, 256]}
-    request = {"request_id": name, "output": name} | shape
+@pytest.mark.parametrize("kind", ["generate", "derive"])
+def test_a_job_spares_an_archive_that_is_committed_while_it_runs(
+    client: halocline.Client, kind: str
+) -> None:
+    source, name = fresh(), fresh()
+    output = name if kind == "generate" else source
+    shape = {"dims": ["time", "lat", "lon"], "shape": [512, 256, 256]}
+    request = {"request_id": name, "output": output} | shape
     job = client.job(client._session.call("POST", "/v1/generate", request)["id"])
+    if kind == "derive":
+        smooth = job.result(timeout=120).rolling(time=31).std().rolling(lat=31).std()
+        job = smooth.rolling(lon=31).std().sum("lon").submit(name, reuse=False)
     client.put(name, sea(3, 2, 2), overwrite=True)
     with suppress(halocline.JobFailed):
         job.result(timeout=120)

@@ -144,7 +144,7 @@ def test_an_incomplete_backup_takes_nothing_from_the_live_cluster(tmp_path: Path
         drill.put_back(*range(3))
         drill.start(*range(3))
         drill.restore()
-        for _ in range(16):
+        for _ in range(40):
             assert not any(drill.folder.glob("data*/shards/*/*")), "these were in no backup"
             time.sleep(0.5)
     finally:

@@ -129,3 +129,20 @@ async fn open_old_machines_that_cannot_be_called_serve_nothing() {
     sleep(seconds(20)).await;
     assert!(!rig.is_serving(0).await, "the old catalog is served");
 }
+
+/// A known issue: such a node looks the same as an old machine that has started by mistake.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it gave way")]
+async fn open_a_node_restarts_beside_the_machines_of_a_move_that_was_given_up() {
+    let (mut rig, _) = Rig::with_spares(31, 5).await;
+    rig.move_cluster(0, 5).await;
+    sleep(seconds(3)).await;
+    rig.cut_power(5..10);
+    rig.start_site(0, 5).await;
+    rig.healthy().await;
+    rig.start_site(5, 5).await;
+    sleep(seconds(20)).await;
+    rig.crash(0);
+    rig.start_site(0, 1).await;
+    assert!(timeout(seconds(5), rig.node(0).refused()).await.is_err(), "it gave way");
+}
