@@ -11,6 +11,7 @@ mod failure;
 mod gate;
 mod grant;
 mod history;
+mod loan;
 mod monitor;
 mod outdated;
 mod picture;

@@ -11,6 +11,8 @@ use halocline_core::{Labels, Result};
 use halocline_engine::{Budget, Engine, Reservation};
 use parking_lot::Mutex;
 
+use crate::loan::Loan;
+
 /// Work that takes no more than this never waits for room, unless it is for cells.
 pub const FREE_BYTES: u64 = 1 << 20;
 /// About what one value of JSON takes once it is parsed, with the copies that a request makes.
@@ -65,13 +67,13 @@ impl Room {
         Self { engine, shares: Mutex::default(), own, witness }
     }
 
-    /// Waits for room for a body or an answer. A client may hold that for as long as it likes by being
-    /// slow, so each user queues for their own share first, and always leaves some for the others.
-    pub async fn for_client(&self, user: &str, bytes: u64) -> Reservation {
+    /// Waits for room for a body or an answer. Each user queues for their own share first, which
+    /// a slow client may hold for as long as it likes.
+    pub async fn for_client(&self, user: &str, bytes: u64) -> Loan {
         let new = || Arc::new(Budget::new(self.engine.memory_bytes() / 4));
         let share = self.shares.lock().entry(user.into()).or_insert_with(new).clone();
         let bytes = bytes.min(share.bytes());
-        share.reserve(bytes).await.and(self.engine.reserve(bytes).await)
+        Loan::take(&self.engine, share.reserve(bytes).await, bytes).await
     }
 
     /// A version's stored labels, with room for an answer whose size they decide. It does not hold
@@ -81,7 +83,7 @@ impl Room {
         user: &str,
         version: &Version,
         bytes: impl FnOnce(&Labels) -> u64,
-    ) -> Result<(Arc<Labels>, Reservation)> {
+    ) -> Result<(Arc<Labels>, Loan)> {
         let load = || self.engine.catalog().labels(&version.labels);
         let bytes = bytes(&*load().await?);
         let room = self.for_client(user, bytes).await;

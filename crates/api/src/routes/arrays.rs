@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::stream;
 use halocline_catalog::{Act, User, Version};
 use halocline_core::{CoordValues, Region, Result, ensure, limits};
-use halocline_engine::Reservation;
 use halocline_formats::{Ticks, is_time};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -47,17 +46,21 @@ pub async fn info(
     let version = api.catalog().open(&name, which.version).await?;
     let attrs_bytes =
         |stored: &halocline_core::Labels| 2 * halocline_core::attrs_bytes(&stored.attrs);
-    let (mut stored, mut room) =
-        (api.catalog().labels(&version.labels).await?, Reservation::default());
+    let (mut stored, mut room) = (api.catalog().labels(&version.labels).await?, None);
     // Opening an array is the first step of all else, so it queues only for unusual attributes.
     if attrs_bytes(&stored) > FREE_BYTES {
         drop(stored);
-        (stored, room) = api.room.with_labels(&user.name, &version, attrs_bytes).await?;
+        let (again, loan) = api.room.with_labels(&user.name, &version, attrs_bytes).await?;
+        (stored, room) = (again, Some(loan));
     }
     let attrs = Some(present::attrs(&version, &stored)?);
     let json = serde_json::to_vec(&ArrayInfo { attrs, ..present::array(&version)? });
     let json = json.expect("plain data always serialises");
-    Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json)))
+    let answer = ([(header::CONTENT_TYPE, "application/json")], json);
+    Ok(match room {
+        Some(room) => room.send(answer).await,
+        None => answer.into_response(),
+    })
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -97,7 +100,7 @@ pub async fn labels(
         let labels = if which.dates { with_dates(labels) } else { labels.into() };
         Ok(serde_json::to_vec(&labels).expect("plain data always serialises"))
     });
-    Ok(([(header::CONTENT_TYPE, "application/json")], room.attach(json.await?)))
+    Ok(room.send(([(header::CONTENT_TYPE, "application/json")], json.await?)).await)
 }
 
 /// Labels for a client, with the dates that each time coordinate stands for.
@@ -163,12 +166,12 @@ pub async fn cells(
     Extension(user): Extension<User>,
     Path(name): Path<String>,
     Query(read): Query<Read>,
-) -> Reply<Bytes> {
+) -> Reply<impl IntoResponse> {
     let (api, user, read) = (&api, &user, &read);
     let cells = |version: Version| async move {
         let (region, bytes) = read.limited(&version)?;
         let room = api.room.for_client(&user.name, bytes).await;
-        Ok(room.attach(api.engine.reader().read(&user.name, &version, &region).await?))
+        Ok(room.send(api.engine.reader().read(&user.name, &version, &region).await?).await)
     };
     Ok(while_opening(api, (&name, read.version), cells).await?)
 }
@@ -188,15 +191,11 @@ pub async fn tiles(
         let sides = region.shape().into_iter().zip(&version.layout.cuts);
         let count: u64 = sides.map(|(len, cut)| len.min(len / cut.tile + 2)).product();
         let room = api.room.for_client(&user.name, bytes + count * PIECE_BYTES).await;
-        let mut runs = api.engine.reader().read_pieces(&user.name, &version, &region).await?;
-        let last = runs.pop().expect("a box has cells");
-        runs.push(room.attach(last));
-        Ok(runs)
+        let runs = api.engine.reader().read_pieces(&user.name, &version, &region).await?;
+        let body = Body::from_stream(stream::iter(runs.into_iter().map(Ok::<Bytes, Infallible>)));
+        Ok(room.send(([(header::CONTENT_TYPE, "application/octet-stream")], body)).await)
     };
-    let runs: Vec<Bytes> = while_opening(api, (&name, read.version), tiles).await?;
-    let length = [(header::CONTENT_LENGTH, runs.iter().map(Bytes::len).sum::<usize>())];
-    let body = Body::from_stream(stream::iter(runs.into_iter().map(Ok::<_, Infallible>)));
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], length, body))
+    Ok(while_opening(api, (&name, read.version), tiles).await?)
 }
 
 /// The leader must say that a version has not been purged, but it can do so while that is read.

@@ -1,7 +1,11 @@
 //! Colour maps and point histories.
 
-use axum::{Extension, extract::State, http::header, response::IntoResponse};
-use bytes::Bytes;
+use axum::{
+    Extension,
+    extract::State,
+    http::header,
+    response::{IntoResponse, Response},
+};
 use halocline_catalog::User;
 use halocline_core::{Region, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -123,7 +127,7 @@ impl Subject<'_> {
         api: &Api,
         user: &User,
         draw: impl FnOnce(Picture) -> Result<Vec<u8>> + Send + 'static,
-    ) -> Result<Bytes> {
+    ) -> Result<Response> {
         let version = api.catalog().open(self.name, self.version).await?;
         let shape = version.schema.shown().region.shape();
         let whole = Region::of_shape(&shape);
@@ -144,7 +148,7 @@ impl Subject<'_> {
         let drawing = blocking(move || {
             draw(Picture::new(&version, &present::labels(&version, &stored)?, &grid, &cells))
         });
-        Ok(room.attach(drawing.await?))
+        Ok(room.send(drawing.await?).await)
     }
 }
 

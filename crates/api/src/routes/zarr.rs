@@ -68,26 +68,32 @@ pub async fn item(
     Path((grant, key)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Response {
-    match fetch(&api, &grant, &key).await {
-        Ok(Some(bytes)) => ranged(bytes, headers.typed_get()),
+    match fetch(&api, &grant, &key, headers.typed_get()).await {
+        Ok(Some(answer)) => answer,
         Ok(None) => Failure::from(error!(NotFound, "the group has no key {key:?}")).into_response(),
         Err(error) => refusal(error),
     }
 }
 
-async fn fetch(api: &Api, sealed: &str, key: &str) -> Result<Option<Bytes>> {
+async fn fetch(
+    api: &Api,
+    sealed: &str,
+    key: &str,
+    range: Option<Range>,
+) -> Result<Option<Response>> {
     let share = grant::open(sealed, &api.secrets.signing_key())?;
     let SharedVersion { user, version } = api.catalog().shared(share).await?;
     let view = view(api, &version).await?;
     let region = match view.get(key) {
         None => return absent(&version.name, key).map(|()| None),
-        Some(ZarrItem::Bytes(bytes)) => return Ok(Some(bytes)),
+        Some(ZarrItem::Bytes(bytes)) => return Ok(Some(ranged(bytes, range))),
         Some(ZarrItem::Cells(region)) => region,
     };
     let schema = &version.schema;
     let room = api.room.for_client(&user, region.cells() * schema.dtype.size() as u64).await;
     let cells = api.engine.reader().read(&user, &version, &schema.stored(&region)).await?;
-    Ok(Some(room.attach(blocking(move || view.pad(&region, cells)).await)))
+    let chunk = blocking(move || view.pad(&region, cells)).await;
+    Ok(Some(room.send(ranged(chunk.into(), range)).await))
 }
 
 /// Refuses an unknown key unless it is a probe for metadata or lies outside the array's grid.

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{Digest, Packing, Region, Result};
 pub(crate) use laggards::Laggards;
+pub(crate) use spool::FOLDER as SPOOL_FOLDER;
 pub(crate) use spool::clear;
 pub(crate) use supply::Supply;
 

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 
 use crate::wire::EncodedCells;
 
-const FOLDER: &str = "spool";
+/// For files that nothing needs after a restart.
+pub const FOLDER: &str = "spool";
 
 /// Deletes what a crash left.
 pub fn clear(disk: &dyn Disk) {

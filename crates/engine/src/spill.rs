@@ -1,0 +1,89 @@
+//! Bytes that wait on the disk for a slow client, so that their memory can go to others.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use halocline_core::{Digest, Result, ensure, error};
+use halocline_kernels::tile;
+use halocline_platform::{Access, File, Platform};
+use tokio::time::timeout;
+
+use crate::{Engine, outside::SPOOL_FOLDER};
+
+/// The longest wait for the disk, which may have stalled.
+const DISK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A queue of pieces, in a file that has no name. It is never synced.
+pub struct Spill {
+    platform: Platform,
+    file: Option<Arc<dyn File>>,
+    /// The offset, length and hash of each piece that has yet to be taken.
+    pieces: VecDeque<(u64, usize, Digest)>,
+    end: u64,
+}
+
+impl Spill {
+    /// The length of a whole piece.
+    pub const PIECE_BYTES: usize = 256 << 10;
+
+    /// An empty queue. It fails if `bytes` more would leave the disk short of space.
+    pub async fn new(engine: &Engine, bytes: u64) -> Result<Self> {
+        let platform = engine.local.platform.clone();
+        let path = format!("{SPOOL_FOLDER}/{:x}", platform.host.random());
+        let disk = platform.disk.clone();
+        let file = on_disk(&platform, move || {
+            let space = disk.space()?;
+            ensure!(space.free > space.total / 64 + bytes, Full, "the disk is nearly full");
+            disk.create_dir(SPOOL_FOLDER)?;
+            let file = disk.open(&path, Access::Write)?;
+            disk.remove_file(&path)?;
+            Ok(file)
+        });
+        Ok(Self { file: Some(file.await?), platform, pieces: VecDeque::new(), end: 0 })
+    }
+
+    /// Adds bytes at the end.
+    pub async fn push(&mut self, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(Self::PIECE_BYTES).map(<[u8]>::to_vec) {
+            let (file, offset, len) = (self.file(), self.end, piece.len());
+            let write = move || Ok(file.write_at(&piece, offset).map(|()| tile::hash(&piece))?);
+            self.pieces.push_back((offset, len, on_disk(&self.platform, write).await?));
+            self.end += len as u64;
+        }
+        Ok(())
+    }
+
+    /// Takes the first piece, if one is left.
+    pub async fn pop(&mut self) -> Result<Option<Vec<u8>>> {
+        let Some((offset, len, hash)) = self.pieces.pop_front() else { return Ok(None) };
+        let file = self.file();
+        let read = move || {
+            let mut piece = vec![0; len];
+            file.read_at(&mut piece, offset)?;
+            ensure!(tile::hash(&piece) == hash, Corrupt, "a piece failed its checksum");
+            Ok(Some(piece))
+        };
+        on_disk(&self.platform, read).await
+    }
+
+    fn file(&self) -> Arc<dyn File> {
+        self.file.clone().expect("it is open until it is dropped")
+    }
+}
+
+impl Drop for Spill {
+    fn drop(&mut self) {
+        // Closing it frees its blocks, which may wait for the disk.
+        let file = self.file.take();
+        self.platform.workers.spawn_io(Box::new(move || drop(file)));
+    }
+}
+
+/// Any failure is this node's own, so it is one that a client tries again.
+async fn on_disk<T: Send + 'static>(
+    platform: &Platform,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let done = timeout(DISK_TIMEOUT, platform.workers.io(work)).await;
+    done.unwrap_or_else(|_| Err(error!(Unavailable, "the disk has stalled")))
+        .map_err(|cause| error!(Unavailable, "the node cannot keep a slow transfer: {cause}"))
+}
