@@ -29,6 +29,7 @@ mod layers;
 mod manifest;
 mod names;
 mod record;
+mod rivals;
 mod shards;
 mod survey;
 mod totals;

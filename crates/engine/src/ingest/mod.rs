@@ -6,6 +6,7 @@
 mod arrival;
 mod chores;
 mod leaving;
+mod resent;
 mod upload;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub struct Ingest {
     replicator: Replicator,
     outside: Arc<dyn Outside>,
     arrivals: Arc<Arrivals>,
+    surplus: Arc<resent::Surplus>,
 }
 
 impl Ingest {
@@ -47,8 +49,8 @@ impl Ingest {
         replicator: Replicator,
         outside: Arc<dyn Outside>,
     ) -> Self {
-        let ingest =
-            Self { local, coordinator, reader, replicator, outside, arrivals: Arc::default() };
+        let (arrivals, surplus) = Default::default();
+        let ingest = Self { local, coordinator, reader, replicator, outside, arrivals, surplus };
         tokio::spawn(ingest.clone().leave_uploads_when_draining());
         ingest
     }

@@ -144,6 +144,7 @@ impl Ingest {
         let take = Take { user: account.share.user, shard, entry, from: self.local.me().clone() };
         let keep = async |replica: &Peer| {
             if replica == self.local.me() && !self.local.store.has(shard, entry) {
+                self.check_resent(take.user, shard, entry).await?;
                 let tiles = Box::new(Arrived { arrival: arrival.clone(), done: 0 });
                 self.local.write_brick(shard, key, cells.clone(), tiles, &account, None).await?;
             }
@@ -169,7 +170,9 @@ impl Ingest {
         if self.local.store.has(shard, entry) {
             drop(look().await);
         }
+        self.check_resent(user, shard, entry).await?;
         self.replicator.fetch_brick(shard, entry, &[from], &account).await?;
+        self.note_resent(user, shard, entry.key).await?;
         // The client will not send it again, so it must outlast a power cut.
         self.local.store.sync_names(shard, &account).await?;
         look().await

@@ -1,0 +1,35 @@
+//! Bricks that share one place in a shard, because a part was uploaded again with other cells.
+
+use std::collections::BTreeSet;
+
+use halocline_core::{Digest, Result, ShardId};
+
+use crate::{Entry, Key, Store, shards::path};
+
+impl Store {
+    /// The bricks that a shard has under one key. It does not block.
+    pub fn rivals(&self, shard: ShardId, key: Key) -> Vec<Entry> {
+        let known = self.bricks.lock();
+        let found = known.in_lineage(key.lineage_key);
+        found.filter(|&(entry, at)| at == shard && entry.key == key).map(|it| it.0).collect()
+    }
+
+    /// The most that could be freed by keeping only one of the [`rivals`](Self::rivals).
+    pub fn surplus_bytes(&self, shard: ShardId, key: Key) -> u64 {
+        let size = |entry| Some(self.platform.disk.stat(&path(shard, entry)).ok()?.size);
+        let sizes: Vec<_> = self.rivals(shard, key).into_iter().filter_map(size).collect();
+        sizes.iter().sum::<u64>() - sizes.iter().min().unwrap_or(&0)
+    }
+
+    /// Removes the rivals of the bricks in a manifest, which must have been committed.
+    pub fn remove_rivals(&self, shard: ShardId, manifest: Digest) -> Result<()> {
+        let manifest = self.find_manifest(shard, manifest)?;
+        let kept = BTreeSet::from_iter(manifest.0.values());
+        let rivals = kept.iter().flat_map(|entry| self.rivals(shard, entry.key));
+        for rival in rivals.filter(|rival| !kept.contains(rival)) {
+            self.bricks.lock().remove(shard, rival);
+            self.platform.disk.remove_file(&path(shard, rival))?;
+        }
+        Ok(())
+    }
+}
