@@ -313,7 +313,8 @@ impl Catalog {
 
     /// What this node must keep. The default inquiry lists every shard.
     pub async fn holdings(&self, inquiry: Inquiry) -> Result<Holdings> {
-        self.read(read::Holdings { inquiry }).await
+        let page = |after| self.read(read::Holdings { inquiry: inquiry.clone(), after });
+        Holdings::from_pages(crate::model::PAGE_SHARDS, page).await
     }
 
     /// Reports that this node has every shard of these replica sets. It becomes `Settled` in each

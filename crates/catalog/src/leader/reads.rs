@@ -7,7 +7,7 @@ use super::service::Service;
 use crate::{
     Listing, ShareList, SharedVersion, UsageListing, Version,
     codec::encode,
-    model::{PAGE_SHARES, PAGE_VERSIONS},
+    model::{PAGE_SHARDS, PAGE_SHARES, PAGE_VERSIONS},
     state::State,
     wire::read::{
         FoundNode, Query, Read, SiteFacts, TokenUpdate, {self},
@@ -49,9 +49,10 @@ impl Service {
             Query::FindNode(it) => reply(it, |it| {
                 Ok(FoundNode { id: state.find_node(&it.name)?, stamp: state.roster_stamp() })
             }),
-            Query::Holdings(it) => {
-                reply(it, |it| Ok(state.holdings(from, &it.inquiry, self.liveness.lock().silent())))
-            }
+            Query::Holdings(it) => reply(it, |it| {
+                let all = state.holdings(from, &it.inquiry, self.liveness.lock().silent());
+                Ok(all.page(it.after, PAGE_SHARDS))
+            }),
             Query::Ready(it) => reply(it, |_| Ok(self.is_ready(&metadata))),
             Query::Status(it) => reply(it, |it| Ok(self.status(&metadata, &it.missing))),
             Query::Outlook(it) => reply(it, |it| self.outlook(&metadata, &it.nodes)),

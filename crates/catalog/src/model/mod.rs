@@ -2,6 +2,7 @@
 
 mod abridge;
 mod access;
+mod holdings;
 mod jobs;
 mod listing;
 mod nodes;
@@ -15,6 +16,7 @@ mod timing;
 mod versions;
 
 pub use access::*;
+pub(crate) use holdings::PAGE_SHARDS;
 pub use jobs::*;
 pub use listing::*;
 pub use nodes::*;

@@ -86,8 +86,8 @@ reads! {
     Sites { since: u64, placement_key: Option<Digest> } -> SiteFacts, Linearizable;
     /// The node that has this id or address.
     FindNode { name: String } -> FoundNode, Linearizable;
-    /// What the calling node must keep.
-    Holdings { inquiry: Inquiry } -> crate::Holdings, Linearizable;
+    /// What the calling node must keep, with a page of the shards after this one.
+    Holdings { inquiry: Inquiry, after: Option<halocline_core::ShardId> } -> crate::Holdings, Linearizable;
     /// Whether the cluster takes jobs.
     Ready {} -> bool, Linearizable;
     /// The cluster's health, with the `missing` nodes counted as silent.

@@ -1,9 +1,10 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, future::ready};
 
-use halocline_core::{JobId, NodeId};
+use halocline_core::{Digest, JobId, NodeId, StageId};
+use halocline_platform::MESSAGE_BYTES;
 
 use super::State;
-use crate::{Holdings, Inquiry};
+use crate::{Holdings, Inquiry, codec::encode, model::PAGE_SHARDS};
 
 fn ask(state: &State, jobs: &[JobId], since: u64) -> Holdings {
     let inquiry = Inquiry { jobs: jobs.iter().copied().collect(), since: Some(since) };
@@ -43,4 +44,34 @@ fn a_replica_that_has_missed_too_many_discards_hears_everything() {
         let holdings = ask(&state, &[], since);
         assert_eq!((listed(&holdings), holdings.only), (vec![kept], None));
     }
+}
+
+#[tokio::test]
+async fn pages_list_each_shard_once_though_others_are_purged_between_them() {
+    let whole = |state: &State| state.holdings(NodeId(1), &Inquiry::default(), &BTreeSet::new());
+    for most in 1..=10 {
+        let mut state = State::with_nodes(4);
+        let sets = [[1, 2, 3], [1, 2, 4], [1, 2, 3]];
+        let [purged, ..] = ["a", "b", "c"].map(|name| state.create(name, &sets).cells.job);
+        let before = whole(&state);
+        assert_eq!(listed(&before.clone().page(None, most)).len(), most.min(9));
+        let page = |after| ready(Ok(whole(&state).page(after, most)));
+        assert_eq!(Holdings::from_pages(most, page).await.unwrap(), before);
+
+        let page = |after| {
+            let page = whole(&state).page(after, most);
+            state.rm("r", "a", true).unwrap();
+            ready(Ok(page))
+        };
+        let after = Holdings::from_pages(most, page).await.unwrap();
+        assert_eq!(listed(&after).iter().filter(|&&job| job != purged).count(), 6);
+        assert_eq!(after.discards, before.discards, "the purge is still to be heard of");
+    }
+}
+
+#[test]
+fn a_page_of_the_longest_shards_fits_in_a_message() {
+    let shard = StageId { job: JobId(u64::MAX), index: u32::MAX }.shard(u32::MAX);
+    let bytes = encode(&(shard, Digest::of(b"manifest"), u64::MAX)).len();
+    assert!(bytes * PAGE_SHARDS <= MESSAGE_BYTES / 8 * 7);
 }

@@ -266,7 +266,7 @@ impl Reads {
         self.add(read::Roster { since: 8 }, roster(state));
         self.add(read::Sites { since: 8, placement_key: Some(token("key")) }, facts);
         self.add(read::FindNode { name: peer(3).addr }, read::FoundNode { id: NODE, stamp: 8 });
-        self.add(read::Holdings { inquiry }, holdings);
+        self.add(read::Holdings { inquiry, after: None }, holdings);
         self.add(read::Ready {}, true);
         self.add(read::Status { missing: [NODE].into() }, status(state));
         self.add(read::Outlook { nodes: vec![peer(3).addr] }, outlook);
