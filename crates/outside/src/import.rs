@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
-use halocline_core::{Digest, Labels, Op, Packing, Region, Result, Schema};
+use halocline_core::{Digest, Labels, Op, Packing, Region, Result, Schema, ensure, limits};
 use halocline_engine::{Engine, Intake, Reading};
 use halocline_formats::{Header, Question, Reader, Series};
 use serde::{Serialize, de::DeserializeOwned};
@@ -45,6 +45,28 @@ pub(crate) struct Joined {
     labels: Labels,
 }
 
+/// The bytes of the coordinates in the headers that have come so far.
+#[derive(Default)]
+struct Gathered(AtomicU64);
+
+impl Gathered {
+    fn add(&self, header: &Header) -> Result<()> {
+        self.0.fetch_add(header.joined_bytes(), Ordering::Relaxed);
+        self.check()
+    }
+
+    /// Fails once they could not fit in an array, even without the grids that may be left out.
+    fn check(&self) -> Result<()> {
+        ensure!(
+            self.0.load(Ordering::Relaxed) <= 2 * limits::LABEL_BYTES as u64,
+            Invalid,
+            "the files' coordinates together are past the limit of {} MiB; import fewer files",
+            limits::LABEL_BYTES >> 20
+        );
+        Ok(())
+    }
+}
+
 impl Gateway {
     /// Finds, reads the headers of, checks and orders the files that some URLs or patterns name.
     pub async fn plan(
@@ -59,7 +81,15 @@ impl Gateway {
         let chores: Vec<_> = survey.paths.chunks(CHORE_FILES).map(chore).collect();
         // This node reads the first header again, so two nodes must agree on what is in the folder.
         let answers = engine.ingest().share_out_to_others(user, chores.into_iter());
-        let headers: Vec<Bytes> = answers.try_collect().await?;
+        let gathered = Arc::new(Gathered::default());
+        let count = |answer: Bytes| {
+            let gathered = gathered.clone();
+            self.blocking(move |_| {
+                decompress::<Vec<Header>>(&answer)?.iter().try_for_each(|it| gathered.add(it))?;
+                Ok(answer)
+            })
+        };
+        let headers: Vec<Bytes> = answers.and_then(count).try_collect().await?;
 
         let check = Check::Join { question: survey.question.clone(), headers: headers.clone() };
         let Joined { series, labels } =
@@ -85,9 +115,14 @@ impl Gateway {
         question: &Question,
         paths: &[PathBuf],
     ) -> Result<Vec<Header>> {
+        let gathered = Arc::new(Gathered::default());
         let ask = |path: &PathBuf| {
-            let (question, path) = (question.clone(), path.clone());
-            self.blocking(move |gateway| question.ask(&gateway.files(), &path))
+            let (question, path, gathered) = (question.clone(), path.clone(), gathered.clone());
+            self.blocking(move |gateway| {
+                gathered.check()?;
+                let header = question.ask(&gateway.files(), &path)?;
+                gathered.add(&header).map(|()| header)
+            })
         };
         try_join_all(paths.iter().map(ask)).await
     }

@@ -1,6 +1,7 @@
 //! A variable's coordinates and attributes.
 
-use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result};
+use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result, ensure, limits};
+use serde_json::Value;
 
 use super::{
     Joined, about,
@@ -22,6 +23,13 @@ pub fn labels(
     joined: Option<Joined>,
 ) -> Result<(Labels, Vec<u64>)> {
     let coords = roles::coordinates(dataset, variable)?;
+    let attrs = coords.iter().copied().chain([variable]).flat_map(|it| it.attrs.values());
+    let most = limits::ATTRIBUTE_VALUES;
+    ensure!(
+        attrs.map(count_values).sum::<usize>() <= most,
+        Invalid,
+        "the values of its attributes, with its coordinates', are past the limit of {most}"
+    );
     let bytes = |coord: &Variable| {
         let decoder = dataset.decoder(coord, Ranges::Ignore);
         let own =
@@ -50,6 +58,14 @@ pub fn labels(
         coords.push(Coord { name, dims: coord.dims.clone(), values, attrs });
     }
     Ok((Labels { attrs, coords }, masked))
+}
+
+fn count_values(value: &Value) -> usize {
+    1 + match value {
+        Value::Array(items) => items.iter().map(count_values).sum(),
+        Value::Object(attrs) => attrs.values().map(count_values).sum(),
+        _ => 0,
+    }
 }
 
 fn values(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<CoordValues> {

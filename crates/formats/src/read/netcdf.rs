@@ -90,7 +90,19 @@ pub fn texts(variable: &Variable, characters: &[u8]) -> Result<Vec<String>> {
 
 /// The attributes of a group.
 pub fn attrs(all: &[NcAttribute]) -> Attrs {
-    all.iter().filter_map(|it| Some((name(&it.name), attribute(it)?.0))).collect()
+    attributes(all).map(|(name, (value, _))| (name, value)).collect()
+}
+
+/// Each attribute that has a JSON form, by name. Once they have more values than an array may, long
+/// lists are cut short. Their variable is then refused, and the file's others can still be read.
+fn attributes(all: &[NcAttribute]) -> impl Iterator<Item = (String, (Value, Option<DType>))> {
+    const SHORT_LIST: usize = 16;
+    let mut left = limits::ATTRIBUTE_VALUES + 1;
+    all.iter().filter_map(move |it| {
+        let (value, dtype) = attribute(it, left.max(SHORT_LIST))?;
+        left = left.saturating_sub(value.as_array().map_or(0, Vec::len));
+        Some((name(&it.name), (value, dtype)))
+    })
 }
 
 /// A variable, from what the library has made of its parts.
@@ -100,7 +112,7 @@ pub fn variable(
     dtype: &NcType,
     attrs: &[NcAttribute],
 ) -> Variable {
-    let attrs: Vec<_> = attrs.iter().filter_map(|a| Some((name(&a.name), attribute(a)?))).collect();
+    let attrs: Vec<_> = attributes(attrs).collect();
     Variable {
         path,
         dims: dims.iter().map(|dim| name(&dim.name)).collect(),
@@ -135,25 +147,27 @@ fn content(dtype: &NcType) -> Content {
 }
 
 /// An attribute as JSON, with the type of its numbers. One of a user-defined type has no such form.
-fn attribute(attribute: &NcAttribute) -> Option<(Value, Option<DType>)> {
-    fn list<T: Clone + Into<Value>>(values: &[T]) -> Vec<Value> {
-        values.iter().cloned().map(Into::into).collect()
+fn attribute(attribute: &NcAttribute, most: usize) -> Option<(Value, Option<DType>)> {
+    fn list<T: Clone + Into<Value>>(values: &[T], most: usize) -> Vec<Value> {
+        values.iter().take(most).cloned().map(Into::into).collect()
     }
     let (values, dtype) = match &attribute.value {
         NcAttrValue::Chars(text) => (vec![text.as_str().into()], None),
-        NcAttrValue::Strings(texts) => (list(texts), None),
-        NcAttrValue::Bytes(xs) => (list(xs), Some(DType::Int8)),
-        NcAttrValue::Shorts(xs) => (list(xs), Some(DType::Int16)),
-        NcAttrValue::Ints(xs) => (list(xs), Some(DType::Int32)),
-        NcAttrValue::Int64s(xs) => (list(xs), Some(DType::Int64)),
-        NcAttrValue::UBytes(xs) => (list(xs), Some(DType::UInt8)),
-        NcAttrValue::UShorts(xs) => (list(xs), Some(DType::UInt16)),
-        NcAttrValue::UInts(xs) => (list(xs), Some(DType::UInt32)),
-        NcAttrValue::UInt64s(xs) => (list(xs), Some(DType::UInt64)),
+        NcAttrValue::Strings(texts) => (list(texts, most), None),
+        NcAttrValue::Bytes(xs) => (list(xs, most), Some(DType::Int8)),
+        NcAttrValue::Shorts(xs) => (list(xs, most), Some(DType::Int16)),
+        NcAttrValue::Ints(xs) => (list(xs, most), Some(DType::Int32)),
+        NcAttrValue::Int64s(xs) => (list(xs, most), Some(DType::Int64)),
+        NcAttrValue::UBytes(xs) => (list(xs, most), Some(DType::UInt8)),
+        NcAttrValue::UShorts(xs) => (list(xs, most), Some(DType::UInt16)),
+        NcAttrValue::UInts(xs) => (list(xs, most), Some(DType::UInt32)),
+        NcAttrValue::UInt64s(xs) => (list(xs, most), Some(DType::UInt64)),
         NcAttrValue::Floats(xs) => {
-            (xs.iter().map(|&x| float(x.into())).collect(), Some(DType::Float32))
+            (xs.iter().take(most).map(|&x| float(x.into())).collect(), Some(DType::Float32))
         }
-        NcAttrValue::Doubles(xs) => (xs.iter().map(|&x| float(x)).collect(), Some(DType::Float64)),
+        NcAttrValue::Doubles(xs) => {
+            (xs.iter().take(most).map(|&x| float(x)).collect(), Some(DType::Float64))
+        }
         NcAttrValue::UserDefined { .. } => return None,
     };
     Some((one_or_many(values), dtype))

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::LazyLock};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use halocline_core::{Attrs, DType, Result, error};
+use halocline_core::{Attrs, DType, Result, ensure, error, limits};
 use regex::{Captures, Regex};
 use serde_json::{Value, json};
 
@@ -78,6 +78,10 @@ fn parse(key: &str, bytes: &[u8]) -> Result<Attrs> {
         Regex::new(r#""(?:[^"\\]|\\.)*"|(NaN|-?Infinity)"#).expect("the pattern is valid")
     });
     let text = String::from_utf8_lossy(bytes);
+    let values =
+        WORDS.split(&text).map(|bare| bare.matches([',', '[', '{']).count()).sum::<usize>();
+    let most = limits::JSON_VALUES;
+    ensure!(values <= most, Invalid, "the values in {key} are past the limit of {most}");
     let text = WORDS.replace_all(&text, |found: &Captures| match found.get(1) {
         Some(word) => format!("{:?}", word.as_str()),
         None => found[0].to_owned(),

@@ -92,6 +92,11 @@ impl Header {
         Err(about_file(&self.path)(fault(&changed())))
     }
 
+    /// The bytes that it adds to the coordinates of a series.
+    pub fn joined_bytes(&self) -> u64 {
+        self.own.iter().filter(|coord| !coord.dims.is_empty()).map(room::bytes).sum()
+    }
+
     /// A hash of the state of the files that hold the variable's cells and labels.
     pub fn fingerprint(&self) -> Digest {
         Digest::of_value(&(self.address.fingerprint(), self.state))

@@ -44,7 +44,8 @@ pub fn make_room(labels: &mut Labels, dim: &str) {
     }
 }
 
-fn bytes(coord: &Coord) -> u64 {
+/// About what a coordinate's values take once they are stored.
+pub fn bytes(coord: &Coord) -> u64 {
     match &coord.values {
         CoordValues::Numbers(_, bytes) => bytes.len() as u64,
         CoordValues::Text(names) => names.iter().map(|name| name.len() as u64 + 1).sum(),
