@@ -13,9 +13,11 @@ time.
 
 **Test.** `test_crowds_and_large_labels_stay_near_the_memory_limit`, and the unit tests of `json.rs`, `turns.rs` and the planner's labels.
 
-**Still open.** A rolling window of 16,384 cells takes a node with 512 MiB to between 640 and 700 MiB (`test_open_bounds.py`). Work that is larger than its
+**The widest windows.** A rolling window of 16,384 cells took a node with 512 MiB to between 640 and 700 MiB (`test_open_bounds.py`). Work that is larger than its
 budget runs alone, but still takes what it needs. Fetching its halo two parts at a time changed nothing. In one run with the allocator returning freed pages
 at once, the peak was 580 MiB and the job took twice as long. Trimming the heap only near the limit gave 620 to 660 MiB. Reserving each pass's decoded halos
-from the budget for bricks gave 680 and 700 MiB. None of these was kept.
+from the budget for bricks gave 680 and 700 MiB. Now the allocator returns freed pages at once, but only until ten seconds after the
+start of the last brick whose inputs were larger than their budget (`node/idle.rs`). The peaks were then 558 and 583 MiB, of which an idle process takes about
+100, and the job took 30 to 41 s on a busy machine, where it had taken 22. The test allows 612 MiB. That is too close to be sure of, so it keeps its mark.
 
 **Cost.** A request may have 262,144 values in its attributes. Plans with large labels or values run a few at a time on each node.

@@ -128,6 +128,11 @@ impl Engine {
         self.local.memory.clients.reserve(bytes).await
     }
 
+    /// Waits until work starts that needs more memory than its budget has. It is for one caller.
+    pub async fn oversized_work(&self) {
+        self.local.oversized.notified().await;
+    }
+
     /// Frees the buffers that are kept for the next job, unless one is running.
     pub fn shrink(&self) {
         if self.worker.is_idle() {

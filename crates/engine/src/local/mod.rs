@@ -18,7 +18,7 @@ use halocline_store::{Store, Totals};
 pub use peers::Peers;
 pub use settings::Settings;
 pub use tiles::*;
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::timeouts;
 
@@ -34,6 +34,8 @@ pub struct Services {
     pub totals: Totals,
     pub peers: Peers,
     pub memory: Memory,
+    /// Told whenever work starts that needs more than its budget.
+    pub oversized: Notify,
     /// What the node has done since it started, for its metrics.
     pub lifetime: Account,
 }
@@ -57,6 +59,7 @@ impl LocalNode {
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::divide(settings.memory_bytes),
+            oversized: Notify::new(),
             lifetime: errand(0),
             platform,
             settings,

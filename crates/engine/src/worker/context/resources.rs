@@ -84,7 +84,11 @@ impl Resources {
     /// Waits for room for what one of the output's bricks gets from other nodes.
     pub async fn reserve_inputs(&self, bytes: u64) -> [Reservation; 2] {
         let (all, priority) = (&self.local.memory.inputs, self.output_account.priority());
-        [self.inputs.reserve(bytes).await, all.reserve_for(priority, bytes).await]
+        let room = [self.inputs.reserve(bytes).await, all.reserve_for(priority, bytes).await];
+        if bytes > self.inputs.bytes() {
+            self.local.oversized.notify_one();
+        }
+        room
     }
 
     /// The same for a summary with this many exchanges below it. Each depth has a budget of its
