@@ -20,4 +20,7 @@ jobs on nodes that are merely killed. For the same reason, a node that the kerne
 **What went wrong on the way.** A worker that answered its assignment with an error counted as down, so containing the panic there was not
 enough to fail the job.
 
+**Still open.** Work for which the kernel kills a node is handed on without limit (`test_open_bounds.py`). The node gets the same `SIGKILL` as from an
+operator. The kernel's count of such kills covers a whole machine or control group, and names neither the process nor the job. So counting by it could fail sound jobs.
+
 **Cost.** A thread-local flag is set at each poll.

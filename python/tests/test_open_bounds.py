@@ -1,21 +1,70 @@
-"""Known issues in the bounds on a node's memory."""
+"""Known issues in the bounds on a node's memory and disk."""
 
+import os
+import signal
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import halocline
-from conftest import started
+from conftest import Cluster, started
+from support import fresh
 from test_bounds import peak_mib
+from test_http import Http
 
 
-@pytest.mark.xfail(
-    reason="the widest windows take a node about a third past --memory", strict=False
-)
+def resident_mib(pid: int) -> int:
+    """A process's memory, which is none once it has ended."""
+    try:
+        return int(Path(f"/proc/{pid}/status").read_text().split("VmRSS:")[1].split()[0]) >> 10
+    except (OSError, IndexError):
+        return 0
+
+
+@pytest.mark.xfail(reason="a kill for lack of memory looks like any other", strict=False)
+def test_a_job_fails_once_its_node_has_twice_been_killed_for_its_memory(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster")
+    with ExitStack() as cleanup:
+        cleanup.callback(cluster.run, "down", "--dir", cluster.dir, check=False)
+        cluster.run("up", "--dir", cluster.dir, "--nodes", 1, "--copies", 1, "--threads", 1)
+        source = halocline.connect(cluster.dir).generate("a", {"lat": 4000, "lon": 4000})
+        cluster.run("down", "--dir", cluster.dir)
+        cluster.run("up", "--dir", cluster.dir)
+        most = resident_mib(cluster.file["nodes"][0]["pid"]) + 16
+        number = source.smooth(("lat", "lon"), passes=1024).submit("b").id
+        for _ in range(2):
+            # This stands in for the kernel of a machine that has no more memory than that.
+            pid, deadline = cluster.file["nodes"][0]["pid"], time.monotonic() + 10
+            while used := resident_mib(pid):
+                assert time.monotonic() < deadline
+                if used > most:
+                    os.kill(pid, signal.SIGKILL)
+                time.sleep(0.1)
+            cluster.run("up", "--dir", cluster.dir)
+        http = Http(cluster.file["url"], cluster.file["token"])
+        assert http.ok("GET", f"/v1/jobs/{number}?wait=3")["state"] == "failed"
+
+
+@pytest.mark.xfail(reason="an upload's true size is checked only at its commit", strict=True)
+def test_an_open_upload_stays_within_the_quota(cluster: Cluster, client: halocline.Client) -> None:
+    user, name = fresh(), fresh()
+    http = Http(cluster.file["url"], client.create_token(user))
+    client.set_quota(user, 21_000)
+    array = {"dims": ["y", "x"], "shape": [100, 100], "dtype": "uint32"}
+    job = http.ok("POST", "/v1/uploads", array | {"request_id": name, "output": name})["job"]["id"]
+    status, _ = http("PUT", f"/v1/uploads/{job}/parts/0", np.random.default_rng(0).bytes(40_000))
+    http.ok("POST", f"/v1/jobs/{job}/cancel")
+    assert status == 507
+
+
+@pytest.mark.xfail(reason="the peak varies, and is within 5% of the bound", strict=False)
 def test_the_widest_window_stays_within_the_memory_limit(tmp_path: Path) -> None:
     with started(tmp_path / "cluster", "--threads", 2, "--memory", "512MiB") as cluster:
         shape = {"time": 20_000, "lat": 64, "lon": 128}
         source = halocline.connect(cluster.dir).generate("a", shape, (5000, 64, 128))
-        source.rolling(time=16_384, min_periods=1).mean().submit("b").result()
+        source.rolling(time=16_384, min_periods=1).mean().submit("b").result(timeout=600)
         # An idle process takes up to 100 MiB.
         assert peak_mib(cluster) <= 512 + 100

@@ -107,3 +107,37 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
         assert_eq!(job.fence, 1, "its coordinator was replaced");
     });
 }
+
+#[test]
+#[should_panic(expected = "the leader was deposed")]
+fn open_readers_of_cells_on_slow_links_leave_the_leader_in_place() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        for name in ["b", "c", "d"] {
+            committed(client, client.upload(name, crate::noise(3)).await).await;
+        }
+        let leader = crate::voters(&cluster).await[0];
+        cluster.net.slow_links().limit(125_000);
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(crate::voters(&cluster).await[0], leader, "slow links alone change nothing");
+        let crowd = |node| {
+            cluster.ask(node, async |engine| {
+                let read = async |name| {
+                    let version = engine.catalog().open(name, None).await?;
+                    let read = |_| engine.reader().read("ann", &version, &version.schema.region);
+                    halocline_core::Result::<_>::Ok(join_all((0..300).map(read)).await)
+                };
+                join_all(["a", "b", "c", "d"].map(read)).await;
+                Ok(())
+            })
+        };
+        let watch = async {
+            for _ in 0..300 {
+                let leads = cluster.ask(leader, async |engine| Ok(engine.catalog().leads()));
+                assert!(leads.await.unwrap(), "the leader was deposed");
+                cluster.sleep(SECOND / 10).await;
+            }
+        };
+        futures::future::join(join_all((0..cluster.machines.len()).map(crowd)), watch).await;
+    });
+}
