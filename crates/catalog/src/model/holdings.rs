@@ -8,8 +8,8 @@ use halocline_core::{Result, ShardId, ensure};
 
 use super::Holdings;
 
-/// The shards in a page. Each takes at most 62 bytes.
-pub(crate) const PAGE_SHARDS: usize = 5 << 18;
+/// The shards in a page. Each takes at most 120 bytes.
+pub(crate) const PAGE_SHARDS: usize = 1 << 19;
 
 impl Holdings {
     fn shards(&self) -> impl Iterator<Item = ShardId> {
