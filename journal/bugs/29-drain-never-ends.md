@@ -16,6 +16,8 @@ replicas, since it reads its base only when it is finished.
 - The leader took a node out of an upload without moving its parts. That could drop a part's only copy, and could not be done for a second node.
   It also waited until the node was sent no part of any upload.
 - An upload whose coordinator had died or passed it on, and whose client had gone, did not count as open. The core tester found that. It is now reopened.
+- The nodes that a commit cited, and those that took over an upload, were chosen with no regard to racks. A tester lost bricks with one of two racks.
+  The tests are `heirs_never_put_all_the_copies_in_one_rack` and `a_recruit_comes_from_another_rack`.
 - Only settled members of the target were asked to copy. The backlog then grew ninefold while one of them was filling.
 
 **Tests.** The simulator's `half_dead::writers` and `half_dead::moves`.

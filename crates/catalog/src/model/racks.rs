@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use halocline_core::NodeId;
 
+use crate::Member;
+
 /// Copies are kept apart only while that gives no node more than this many fair shares. Otherwise
 /// the first machine of a third rack would get a copy of everything.
 const MOST_SHARES: usize = 2;
@@ -15,6 +17,17 @@ const MOST_SHARES: usize = 2;
 pub struct Racks<N = NodeId> {
     numbers: BTreeMap<N, usize>,
     limit: usize,
+}
+
+impl Racks {
+    /// The racks of all the members, with the limit of those that stay, by which moves are planned.
+    pub fn for_members(members: &[Member], copies: usize) -> Self {
+        let of = |with_draining: bool| {
+            let nodes = members.iter().filter(|it| with_draining || !it.draining);
+            Self::for_replicas(nodes.map(|it| (it.peer.id, it.rack.as_deref())), copies)
+        };
+        Self { limit: of(false).limit, ..of(true) }
+    }
 }
 
 impl<N: Copy + Ord> Racks<N> {

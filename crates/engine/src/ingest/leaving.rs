@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use halocline_catalog::{Member, Racks};
 use halocline_core::{
     Digest, JobId, NodeId, Op, Peer, Placement, Result, ShardId, StageId, ensure, error,
 };
@@ -49,12 +50,14 @@ impl Ingest {
     async fn leave_upload(&self, job: JobId) -> Result<()> {
         let Some(placement) = self.open_placement(job).await? else { return Ok(()) };
         let stage = StageId { job, index: 0 };
-        let mut recruits = Vec::new();
+        let (catalog, mut recruits) = (&self.local.catalog, Vec::new());
         for (shard, heirs) in self.heirs(stage, &placement) {
-            recruits.extend(self.recruits(shard, &heirs).into_iter().map(|node| (shard, node)));
+            let picked =
+                pick_recruits(shard, &heirs, &catalog.members(), catalog.copies() as usize);
+            recruits.extend(picked.into_iter().map(|node| (shard, node)));
         }
         if !recruits.is_empty() {
-            self.local.catalog.recruit(recruits).await?;
+            catalog.recruit(recruits).await?;
             sleep(IN_FLIGHT).await;
         }
         let Some(placement) = self.open_placement(job).await? else { return Ok(()) };
@@ -68,7 +71,7 @@ impl Ingest {
             let handing = stream::iter(parts).map(hand_on).buffer_unordered(PARTS_AT_ONCE);
             handing.try_collect::<()>().await?;
         }
-        self.local.catalog.leave_upload(job).await
+        catalog.leave_upload(job).await
     }
 
     /// None unless the job is an upload that its client has yet to finish.
@@ -91,22 +94,50 @@ impl Ingest {
         placement.shards().filter_map(heirs).collect()
     }
 
-    /// The nodes that make up a shard's number of heirs. All its draining replicas pick the same.
-    fn recruits(&self, shard: ShardId, heirs: &[Peer]) -> Vec<NodeId> {
-        let members = self.local.catalog.members();
-        let others = members.iter().filter(|it| it.takes_data() && !heirs.contains(&it.peer));
-        let mut others = Vec::from_iter(others.map(|it| it.peer.id));
-        others.sort_by_cached_key(|node| Digest::of_value(&(shard, node)));
-        others.truncate((self.local.catalog.copies() as usize).saturating_sub(heirs.len()));
-        others
-    }
-
     /// Has every heir take a part. Two are enough, so that one full disk does not stop the drain.
     async fn hand_on(&self, take: Take, heirs: &[Peer]) -> Result<()> {
         let calls = heirs.iter().map(|heir| self.local.peers.call(heir, &take, None));
         match all_but_laggards(FuturesUnordered::from_iter(calls)).await? {
             1 if heirs.len() > 1 => Err(error!(Unavailable, "only one node has taken a part")),
             _ => Ok(()),
+        }
+    }
+}
+
+/// The nodes that make up a shard's number of heirs, each from a rack that has the fewest of them.
+/// All the shard's draining replicas pick the same.
+fn pick_recruits(shard: ShardId, heirs: &[Peer], members: &[Member], copies: usize) -> Vec<NodeId> {
+    let racks = Racks::for_members(members, copies);
+    let mut chosen = Vec::from_iter(heirs.iter().map(|heir| heir.id));
+    for _ in heirs.len()..copies {
+        let takers = members.iter().filter(|it| it.takes_data()).map(|it| it.peer.id);
+        let best = takers.filter(|node| !chosen.contains(node)).min_by_key(|&node| {
+            let mates = chosen.iter().filter(|&&other| racks.are_together(node, other));
+            (mates.count(), Digest::of_value(&(shard, node)))
+        });
+        chosen.extend(best);
+    }
+    chosen.split_off(heirs.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recruit_comes_from_another_rack() {
+        let member = |(id, rack): (u64, char)| Member {
+            peer: Peer { id: NodeId(id), addr: format!("n{id}:1") },
+            alive: true,
+            draining: id == 4,
+            sanction: None,
+            rack: Some(rack.into()),
+        };
+        let members = Vec::from_iter((0..).zip("aaaabb".chars()).map(member));
+        let heirs = [members[0].peer.clone(), members[1].peer.clone()];
+        for index in 0..20 {
+            let shard = StageId { job: JobId(1), index: 0 }.shard(index);
+            assert_eq!(pick_recruits(shard, &heirs, &members, 3), [NodeId(5)]);
         }
     }
 }

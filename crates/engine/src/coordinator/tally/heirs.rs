@@ -4,11 +4,11 @@
 //! with a client that writes each version on the last. So the nodes that should keep it, its *heirs*,
 //! copy it before the commit. An heir that is down, fails or is slow is not waited for.
 
-use halocline_catalog::Member;
+use halocline_catalog::{Member, Racks};
 use halocline_core::{NodeId, Peer, Placement};
 use tokio::time::Instant;
 
-use super::Tally;
+use super::{Tally, WorkerState};
 use crate::{timeouts, wire::ShardTask};
 
 #[derive(Default)]
@@ -19,10 +19,6 @@ pub struct Heirs {
 }
 
 impl Heirs {
-    pub fn includes(&self, node: NodeId) -> bool {
-        self.all.contains(&node)
-    }
-
     pub fn is_any_awaited(&self) -> bool {
         !self.awaited.is_empty()
     }
@@ -56,6 +52,8 @@ impl Tally {
         });
         let from = Vec::from_iter(self.holders(index).map(|(node, _)| node.peer.clone()));
         let sealed = self.holders(index).next().map(|(_, sealed)| sealed.clone());
+        // An heir must not stand in for a substitute, which is chosen with regard to racks.
+        let sealed = sealed.filter(|_| self.receipts(index).count() >= self.copies);
         let mut asked = Vec::new();
         for heir in &awaited {
             if let Some(sealed) = sealed.clone()
@@ -68,6 +66,19 @@ impl Tally {
         self.shard(index).heirs.awaited = awaited;
         self.recount(index);
         asked
+    }
+
+    /// Puts a shard's heirs first among its holders, as far as that keeps its copies in different
+    /// racks. The heirs lack the members that are leaving, which may be the only ones in some rack.
+    pub(super) fn prefer_heirs<T>(&self, index: u32, holders: &mut [(&WorkerState, T)]) {
+        let heirs = &self.shards[&index].heirs.all;
+        if heirs.is_empty() {
+            return;
+        }
+        holders.sort_by_key(|(node, _)| !heirs.contains(&node.peer.id));
+        let mut nodes = Vec::from_iter(holders.iter().map(|(node, _)| node.peer.id));
+        let surplus = Racks::for_members(&self.members, self.copies).thin(&mut nodes);
+        holders.sort_by_key(|(node, _)| surplus.contains(&node.peer.id));
     }
 
     fn may_soon_have(&self, index: u32, heir: NodeId, now: Instant) -> bool {

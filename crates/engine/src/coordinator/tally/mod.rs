@@ -365,7 +365,7 @@ impl Tally {
                     .position(|replica| *replica == node.peer)
                     .unwrap_or(usize::MAX)
             });
-            holders.sort_by_key(|(node, _)| !shard.heirs.includes(node.peer.id));
+            self.prefer_heirs(index, &mut holders);
             let sealed =
                 holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.reused.len());
             let holder = |(node, _): &(&WorkerState, _)| Holder {

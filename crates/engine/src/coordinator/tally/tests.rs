@@ -230,3 +230,21 @@ fn a_replica_that_returns_too_late_to_make_progress_has_been_absent() {
     assert!(tally.report(replica, &progress, start + 2 * STAGE_STUCK).is_ok());
     assert!(!tally.has_been_absent(replica));
 }
+
+#[test]
+fn heirs_never_put_all_the_copies_in_one_rack() {
+    for is_down in [false, true] {
+        let missed: &[u64] = if is_down { &[2] } else { &[] };
+        let mut racked = members(missed).to_vec();
+        racked.iter_mut().zip("aabab".chars()).for_each(|(it, rack)| it.rack = Some(rack.into()));
+        let (mut tally, racked) = (tally(Instant::now()), Arc::new(racked));
+        tally.name_heirs(&[(0, [peer(1), peer(3)])].into_iter().collect());
+        missed.iter().for_each(|&id| tally.lose(NodeId(id)));
+        (0..3).filter(|id| !missed.contains(id)).for_each(|id| tally.seal(id, "right"));
+        for _ in 0..3 {
+            let asked = tally.reinforce(racked.clone(), tally.started).ok().unwrap();
+            asked.iter().for_each(|peer| tally.seal(peer.id.0, "right"));
+        }
+        assert_eq!(tally.holders_at_end(), Some(vec![1, 3, if is_down { 4 } else { 2 }]));
+    }
+}
