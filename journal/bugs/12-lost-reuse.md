@@ -9,4 +9,8 @@ The catalog records the last job before a node was cleared, and that node ignore
 A job's first tie raises nothing either, since a node that always errs in a scan causes one before it is named. A second tie still drops all work, because nobody knows whose is wrong.
 Entries that earlier builds logged replay as they did. `only_a_named_nodes_own_work_is_lost_to_reuse` in the simulator shows it.
 
+**That fix at first kept wrong work,** as its tester found. A node that errs while two others are down commits unchecked, which is beyond the model, and sound nodes copy its bricks under their keys.
+After it was named, the same plan linked those copies and committed the wrong cells again, with no fault left. A run now tells the catalog when it takes any value on fewer than three equal votes,
+and the next naming then drops all work. That costs a few writes to the catalog for each stage while a replica is down. `copies_of_a_lone_nodes_bricks_are_not_reused_once_it_is_named` shows it.
+
 The history check excused lost reuse throughout any miscalculation. It now does so only where `status` shows that a node was named or cleared meanwhile, and five planted cases hold it to that.

@@ -3,6 +3,7 @@
 //! Every value that nodes share is checked, or is a part of the key of whatever is made from it. So
 //! only a suspect's own work is in doubt, and it reuses none of that, even after it is cleared. If
 //! no vote can say who erred, the *epoch* is raised, which is in every key and so hides all work.
+//! So it is when a node is named after a short vote, since other nodes may have copied its errors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,9 @@ pub(super) struct Suspects {
     /// See [`Scrutiny::cleared`].
     #[serde(default)]
     cleared: BTreeMap<NodeId, JobId>,
+    /// Whether any value has been taken on a [short vote](Dispute::short_vote) in this epoch.
+    #[serde(default)]
+    has_short_votes: bool,
 }
 
 impl State {
@@ -50,6 +54,7 @@ impl State {
     /// outvoted, and has moved on to another attempt if it had to.
     pub(super) fn dispute(&mut self, dispute: Dispute, silent: &BTreeSet<NodeId>, wall_ms: u64) {
         let Dispute { job: id, attempt, outvoted, is_settled, what } = dispute;
+        self.suspects.has_short_votes |= is_settled && outvoted.is_empty();
         let Ok(job) = self.job(id).cloned() else { return };
         let mut has_named = false;
         for &node in outvoted.difference(&job.scrutiny.outvoted) {
@@ -68,7 +73,8 @@ impl State {
             return;
         }
         // A job's second attempt checks every total, and so usually finds who spoiled the first.
-        self.drop_all_work_if(is_spoiled && job.scrutiny.own_restarts > 0);
+        let may_have_spread = has_named && self.suspects.has_short_votes;
+        self.drop_all_work_if(may_have_spread || is_spoiled && job.scrutiny.own_restarts > 0);
         for other in Vec::from_iter(self.running.keys().copied()) {
             if other != id || is_spoiled || attempt != job.scrutiny.attempt {
                 self.start_again(other);
@@ -85,7 +91,7 @@ impl State {
             has_named |= self.name_suspect(node, None, silent);
         }
         if has_named {
-            self.drop_all_work_if(false);
+            self.drop_all_work_if(self.suspects.has_short_votes);
             for job in Vec::from_iter(self.running.keys().copied()) {
                 self.start_again(job);
             }
@@ -137,8 +143,11 @@ impl State {
     }
 
     /// Raises the epoch if need be. Under earlier rules, every dispute and every clearing raised it.
-    fn drop_all_work_if(&mut self, is_culprit_unknown: bool) {
-        self.suspects.epoch += u32::from(is_culprit_unknown || self.rules < 2);
+    fn drop_all_work_if(&mut self, is_in_doubt: bool) {
+        if is_in_doubt || self.rules < 2 {
+            self.suspects.epoch += 1;
+            self.suspects.has_short_votes = false;
+        }
     }
 
     /// Fails a job that cannot start again. Only an upload's client has its cells.

@@ -27,7 +27,7 @@ use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
 use reach::Checkers;
 pub use reach::{CONFIRMATIONS, forward_question, go_betweens};
-use tokio::time::sleep;
+use tokio::{task::JoinHandle, time::sleep};
 
 use crate::{
     local::Peers,
@@ -75,6 +75,7 @@ pub struct CrossCheck {
     account: Account,
     /// Whether this node is set aside, or has lost a vote in this run.
     is_barred: AtomicBool,
+    has_short_vote: AtomicBool,
 }
 
 impl CrossCheck {
@@ -87,7 +88,16 @@ impl CrossCheck {
         account: Account,
     ) -> Self {
         let is_barred = (policy.suspects.get(&catalog.me().id) == Some(&Sanction::SetAside)).into();
-        Self { run, author, policy, catalog, peers, account, is_barred }
+        Self {
+            run,
+            author,
+            policy,
+            catalog,
+            peers,
+            account,
+            is_barred,
+            has_short_vote: false.into(),
+        }
     }
 
     /// Whether this node is under suspicion.
@@ -151,6 +161,9 @@ impl CrossCheck {
         let (me, Outcome { ballot, agreed }) = (self.catalog.me(), outcome);
         let outvoted = agreed.map(|hash| ballot.dissenters(hash)).unwrap_or_default();
         let has_won = agreed == Some(own);
+        if has_won && ballot.is_short(own) && !self.has_short_vote.swap(true, Relaxed) {
+            report_short_vote(&self.catalog, self.run);
+        }
         if !has_won {
             self.is_barred.store(true, Relaxed);
         }
@@ -169,14 +182,21 @@ impl CrossCheck {
     /// Tells the catalog, which names the outvoted nodes and may start the job again.
     async fn report(&self, dispute: Dispute) {
         tracing::error!(job = %self.run.stage.job, outvoted = ?dispute.outvoted, "{}", dispute.what);
-        let catalog = self.catalog.clone();
-        // The report must outlive the run, which another replica's answer may bring to its end.
-        let reporting = tokio::spawn(async move {
-            let is_unheard = |error: halocline_core::Error| error.kind == ErrorKind::Unavailable;
-            while catalog.dispute(dispute.clone()).await.is_err_and(is_unheard) {
-                sleep(timeouts::WITNESS_POLL).await;
-            }
-        });
-        drop(reporting.await);
+        drop(spawn_report(self.catalog.clone(), dispute).await);
     }
+}
+
+/// Tells the catalog, in the background, that a run has had a [short vote](Dispute::short_vote).
+pub fn report_short_vote(catalog: &Catalog, run: RunId) {
+    drop(spawn_report(catalog.clone(), Dispute::short_vote(run.stage.job, run.attempt)));
+}
+
+/// A report must outlive its run, which another replica's answer may bring to its end.
+fn spawn_report(catalog: Catalog, dispute: Dispute) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        let is_unheard = |error: halocline_core::Error| error.kind == ErrorKind::Unavailable;
+        while catalog.dispute(dispute.clone()).await.is_err_and(is_unheard) {
+            sleep(timeouts::WITNESS_POLL).await;
+        }
+    })
 }

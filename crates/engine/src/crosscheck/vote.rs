@@ -63,6 +63,11 @@ impl<T: Copy + Eq> Ballot<T> {
         self.leader().filter(|&value| self.weight(value, lost) >= QUORUM)
     }
 
+    /// Whether a value can have won only because some nodes counted as faulty.
+    pub fn is_short(&self, value: T) -> bool {
+        self.voters().len() - self.dissenters(value).len() < QUORUM
+    }
+
     /// The fewest further votes that could give it a winner. None are of use once there are enough.
     pub fn votes_wanted(&self, lost: usize) -> usize {
         let best = self.0.values().map(|(vote, _)| self.weight(vote.value, lost)).max();

@@ -11,7 +11,7 @@ use std::{
 use halocline_catalog::{JobState, Version};
 use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
-use halocline_sim::{Cluster, Setup, suspects};
+use halocline_sim::{Client, Cluster, Setup, repaired, suspects};
 use serde_json::json;
 
 use crate::{
@@ -154,6 +154,31 @@ fn wrong_checkpoints_do_not_win_once_the_third_replica_is_down() {
             cluster.boot(sound);
         });
     }
+}
+
+/// The first job meets three faults, and so commits wrong cells. No later one may.
+#[test]
+fn copies_of_a_lone_nodes_bricks_are_not_reused_once_it_is_named() {
+    let cluster = five_nodes(0, 1 << 20);
+    let client = Client::new(&cluster, fastrand::Rng::with_seed(1));
+    cluster.run(async {
+        repaired(&client).await;
+        client.always_reuse();
+        let (source, _) = committed(&client, client.upload("a", noise(2)).await).await;
+        let [wrong, down @ ..] = replicas(&cluster, &source);
+        spoil(&cluster.machines[wrong], "cells");
+        down.iter().for_each(|&node| cluster.machines[node].crash());
+        cluster.sleep(10 * SECOND).await;
+        client.wait(&client.derive(&source, &cumsum(), "c").await.unwrap()).await;
+        assert!(suspects(&client).await.is_empty());
+
+        down.iter().for_each(|&node| cluster.boot(node));
+        cluster.sleep(10 * SECOND).await;
+        derive(&client, &source, &chain()).await;
+        cluster.machines[wrong].on_computed(|_, _| {});
+        derive(&client, &source, &cumsum()).await;
+        assert_eq!(Vec::from_iter(suspects(&client).await.into_keys()), [wrong]);
+    });
 }
 
 #[test]

@@ -60,6 +60,11 @@ impl Tally {
         Err(Halt::Tied(format!("nodes {} made different bricks", voters.join(" and "))))
     }
 
+    /// Whether some shard was decided by a [short vote](halocline_catalog::Dispute::short_vote).
+    pub fn has_short_vote(&self) -> bool {
+        self.has_short_vote
+    }
+
     /// Notes which nodes the catalog has missed.
     pub(super) fn note_missed(&mut self) {
         for (id, node) in &mut self.nodes {
@@ -76,7 +81,13 @@ impl Tally {
             ShardTask::Gather(manifest) => {
                 Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 })
             }
-            _ => self.decide(index),
+            _ => {
+                let decision = self.decide(index);
+                let is_short =
+                    matches!(decision, Decision::Agreed(it) if shard.ballot.is_short(it));
+                self.has_short_vote |= is_short && self.copies > 1;
+                decision
+            }
         };
         self.shard(index).decision = decision;
         self.recount(index);

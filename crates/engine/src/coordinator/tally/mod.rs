@@ -116,6 +116,7 @@ pub struct Tally {
     nodes: BTreeMap<NodeId, WorkerState>,
     /// See [`STAGE_STUCK`](crate::timeouts::STAGE_STUCK).
     patience: Duration,
+    has_short_vote: bool,
     started: Instant,
     last_progress: Instant,
 }
@@ -140,6 +141,7 @@ impl Tally {
             open: BTreeSet::new(),
             nodes: BTreeMap::new(),
             patience,
+            has_short_vote: false,
             started: now,
             last_progress: now,
         };
