@@ -51,3 +51,10 @@ def test_a_loaded_selection_is_not_masked_by_another_files_range(
         part.to_netcdf(tmp_path / f"{n}.nc")
     with xr.open_mfdataset(sorted(tmp_path.glob("*.nc"))) as files, suppress(halocline.Invalid):
         assert client.put(fresh(), files.sst[1:].compute()).item() == 2
+
+
+@pytest.mark.xfail(reason="it is taken to be unchanged", raises=AssertionError, strict=True)
+def test_a_part_does_not_get_a_scalar_that_it_lacks(client: halocline.Client) -> None:
+    client.put(name := fresh(), xr.DataArray([1.0], {"time": [0], "reftime": 0}, "time"))
+    whole = client.put(name, xr.DataArray([2.0], {"time": [1]}), append_dim="time")
+    assert "reftime" not in whole.coords or whole.reftime.isnull().any()
