@@ -8,4 +8,6 @@
 
 **Test.** `test_an_integral_takes_a_long_axis`.
 
+**Still open.** `cumulative_integrate` also holds a bool for each step, so it is refused just inside the limit (`test_open_refusals.py`). No fix was tried.
+
 **Cost.** None.
