@@ -26,7 +26,11 @@ impl Racks {
             let nodes = members.iter().filter(|it| with_draining || !it.draining);
             Self::for_replicas(nodes.map(|it| (it.peer.id, it.rack.as_deref())), copies)
         };
-        Self { limit: of(false).limit, ..of(true) }
+        of(true).with_limit_of(&of(false))
+    }
+
+    pub(crate) fn with_limit_of(self, other: &Self) -> Self {
+        Self { limit: other.limit, ..self }
     }
 }
 

@@ -12,10 +12,12 @@ impl State {
         self.nodes.get(&id)?.info.rack.as_deref()
     }
 
-    /// The racks of the nodes that take data.
+    /// The racks of all active nodes, with the limit of those that take data.
     pub(super) fn racks(&self) -> Racks {
-        let staying = self.staying().map(|id| (id, self.rack(id)));
-        Racks::for_replicas(staying, self.copies as usize)
+        let (racked, copies) = (|id| (id, self.rack(id)), self.copies as usize);
+        let staying = Racks::for_replicas(self.staying().map(racked), copies);
+        Racks::for_replicas(self.active_nodes().map(|(id, _)| racked(id)), copies)
+            .with_limit_of(&staying)
     }
 
     /// The target sets that will have more members in one rack than they need, once their moves are

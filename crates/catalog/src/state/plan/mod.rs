@@ -202,7 +202,8 @@ impl<'a> Planner<'a> {
         };
         for (id, from) in state.draining.iter().flat_map(places).filter(is_free).take(CHOICES) {
             let set = &state.sets[&id];
-            let to = self.next_move_to_target(set).map(|(_, to)| to).or_else(|| {
+            let onward = self.next_move_to_target(set).map(|(_, to)| to);
+            let to = onward.filter(|&to| !self.crowds(id, Some(from), to)).or_else(|| {
                 self.cheapest(id, Some(from), |node, queue, crowds| {
                     takes(state, node, queue, set).then_some(crowds)
                 })

@@ -33,6 +33,11 @@ impl State {
 
     /// Plans and fills until nothing is left, and gives the steps that copied something.
     pub(super) fn settle(&mut self, silent: &[u64]) -> Vec<Step> {
+        self.settle_watching(silent, |_| {})
+    }
+
+    /// The same, calling `watch` after each round.
+    pub(super) fn settle_watching(&mut self, silent: &[u64], watch: impl Fn(&Self)) -> Vec<Step> {
         let mut copies = Vec::new();
         for _ in 0..100 {
             copies
@@ -44,6 +49,7 @@ impl State {
                     self.filled(node, id, set.epoch);
                 }
             }
+            watch(self);
             if self.backlog(&BTreeSet::new()).0.is_clear {
                 return copies;
             }

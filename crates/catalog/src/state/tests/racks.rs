@@ -86,3 +86,14 @@ fn a_lost_rack_is_repaired_in_the_others_and_takes_its_copies_back() {
     state.settle(&[]);
     assert_eq!(state.most_copies(), 1);
 }
+
+#[test]
+fn drains_in_both_racks_never_put_all_copies_in_one() {
+    for (first, step) in (0..10).flat_map(|first| [(first, 1), (first, 3)]) {
+        let mut state = racked(10, 2);
+        for turn in 0..4 {
+            state.order((first + turn * step) % 10 + 1, DesiredState::Drain, &[]).unwrap();
+        }
+        state.settle_watching(&[], |state| assert_eq!(state.most_copies(), 2));
+    }
+}
