@@ -2,6 +2,7 @@
 
 On one machine, an append takes 10 to 14 times as long as in 0.2.0, and the rerun after it 7 to 8 times. Small jobs and reads take 2 ms and 1 ms more,
 and an import about a tenth more. The scans and the mean changed by less than their runs vary. A smoothing of `lab` was 5% and 15% slower in the two series.
+The quorum of three then added about 30% to a mean, and 13% to an import.
 **The arrays were too small to show what checking every value costs a large job**, as [the counts](#what-this-does-not-show) explain.
 
 ## Method
@@ -20,6 +21,35 @@ Each series had a VM of its own.
 | Small job, small read | The medians of 100 boxes of 30 x 1 x 30 x 30 cells of `lab`, one at a time. Each is read, and then has its cumsum made | Every cell, against a whole read, and to a millionth of NumPy's sums |
 
 Every check passed. The tables list all runs, in order. CPU is that of all nodes together.
+
+## The quorum of three, and the fixes beside it
+
+This series holds 0e43945 against 0acafcc, which already had the costs below. Every value has two witnesses instead of one, so `cross_checks` doubled.
+The cores waited under 3 s for the host in each run. A ratio is bold where the ranges do not overlap, and **none under 1 is a gain**.
+
+| | 0acafcc | 0e43945 | New over old, by medians |
+|---|---|---|---|
+| cumsum, s | 1.448 1.475 1.554 | 1.429 1.535 1.595 | 1.04 |
+| ffill, s | 1.752 2.159 2.223 | 2.169 2.255 2.438 | 1.04 |
+| cummax, s | 0.9821 1.044 1.181 | 1.027 1.087 1.307 | 1.04 |
+| smooth, s | 1.694 1.987 2.206 | 1.952 2.013 2.202 | 1.01 |
+| smooth of `wide`, s | 5.651 2.726 3.374 | 2.708 2.609 3.775 | 0.80 |
+| Mean, ms | 141.9 125.0 134.0 | 175.3 174.2 175.6 | **1.31** |
+| Import, s | 1.453 0.9933 1.141 | 1.196 1.294 1.302 | 1.13 |
+| Append, ms | 464.8 466.6 528.2 | 483.7 460.8 501.8 | 1.04 |
+| Rerun, ms | 252.3 244.3 268.9 | 245.8 244.2 271.3 | 0.97 |
+| Small job, ms | 12.62 10.92 12.27 | 11.78 11.12 13.36 | 0.96 |
+| Small read, ms | 2.962 2.575 2.784 | 2.738 2.516 3.316 | 0.98 |
+| cumsum, CPU s | 12.63 11.88 11.85 | 12.90 12.82 13.04 | **1.09** |
+| ffill, CPU s | 9.871 9.831 9.379 | 10.39 10.58 10.75 | **1.08** |
+| cummax, CPU s | 7.645 7.374 7.984 | 7.773 7.778 8.306 | 1.02 |
+| smooth, CPU s | 10.80 10.08 10.52 | 10.53 10.37 10.47 | 1.00 |
+| smooth of `wide`, CPU s | 14.76 14.40 16.12 | 14.94 14.93 17.05 | 1.01 |
+| Mean, CPU s | 3.14 2.95 3.12 | 4.25 4.19 4.43 | **1.36** |
+| Import, CPU s | 37.53 21.09 22.70 | 26.45 25.73 26.50 | 1.17 |
+
+Some costs were seen only in single runs. The widest windows take 1.4 to 1.9 times as long, and a grouped reduction of one long column 1.5 times.
+A newly stalled disk holds a job for up to 47 s.
 
 ## At ca6d86c
 
