@@ -16,7 +16,7 @@ pub(crate) const FOLDER: &str = "catalog";
 const MAGIC: &[u8; 12] = b"halocline/ct";
 /// The version of every file that this crate writes. It rises whenever an earlier release would
 /// read a record or replay an entry differently. Every earlier version can still be read.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 pub(crate) fn header() -> Vec<u8> {
     [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat()
