@@ -4,13 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    DType, Digest, Function, Gather, Map, Reduce, Region, Scan, Stencil, StencilKind, Table,
-};
-
-/// The revision of interpolation's definition. It is hashed into outlines, so that work which was
-/// stored under an earlier one is not reused, while that of all other operations is.
-const INTERPOLATION: u32 = 2;
+use crate::{DType, Gather, Map, Reduce, Region, Scan, Stencil, Table};
 
 /// Operations on one grid. Every operator's cells are in that grid's coordinates, so each brick of
 /// an operator is computed on the nodes that store that brick of the grid.
@@ -137,35 +131,6 @@ impl Operator {
             Action::Stencil(stencil) => stencil.reads(&self.domain, &self.wanted),
             Action::Reduce(reduce) => along(reduce.axis, self.domain.0[reduce.axis].clone()),
         }
-    }
-
-    /// A hash of what it does, without the tables and groups that grow with an array.
-    pub fn outline(&self) -> Digest {
-        let action = match &self.action {
-            Action::Read(_) => Digest::of(b"read"),
-            Action::Gather(gather) => Digest::of_value(&("gather", Vec::from_iter(gather.axes()))),
-            Action::Reduce(reduce) => {
-                let reduce = Action::Reduce(Reduce { groups: None, ..*reduce });
-                Digest::of_value(&(reduce, self.domain.start()))
-            }
-            Action::Stencil(Stencil { kind: StencilKind::Interpolate { widest, .. }, reaches }) => {
-                Digest::of_value(&("interpolate", INTERPOLATION, widest, reaches))
-            }
-            Action::Map(map @ Map { function: Function::Interpolate { .. }, .. }) => {
-                Digest::of_value(&("interpolate", INTERPOLATION, map))
-            }
-            // These count places from the domain's start.
-            Action::Stencil(Stencil {
-                kind:
-                    StencilKind::Rolling { .. }
-                    | StencilKind::Variance(_)
-                    | StencilKind::Gradient { .. }
-                    | StencilKind::Stack(_),
-                ..
-            }) => Digest::of_value(&(&self.action, self.domain.start())),
-            action => Digest::of_value(action),
-        };
-        Digest::of_value(&(action, self.dtype))
     }
 
     /// A cell's index as users count it, from the domain's start.

@@ -91,7 +91,14 @@ impl Digest {
         u128::from_le_bytes(self.0)
     }
 
-    /// The hash of a value's wire form.
+    /// The hash of a value with the names of its variants and fields. Unlike
+    /// [`of_value`](Self::of_value), it keeps its meaning when a later release adds variants.
+    pub fn by_names(value: &impl Serialize) -> Self {
+        Self::of(&rmp_serde::to_vec_named(value).expect("plain data always serialises"))
+    }
+
+    /// The hash of a value's wire form, which knows a variant by its place in its enum. A key that
+    /// is stored must take enums [by their names](Self::by_names) instead.
     pub fn of_value(value: &impl Serialize) -> Self {
         Self::of(&postcard::to_stdvec(value).expect("plain data always serialises"))
     }

@@ -20,6 +20,7 @@ mod labels;
 mod layout;
 pub mod limits;
 mod map;
+mod outline;
 mod packing;
 pub mod panics;
 mod pieces;

@@ -29,8 +29,6 @@ pub struct Reach {
 }
 
 /// What a stencil computes. `docs/operations.md` defines each.
-///
-/// Reuse keys hash a kind's place in this list, and its fields. So a new definition goes at the end.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StencilKind {

@@ -33,9 +33,10 @@ pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;
 pub use stencil::{Scratch, stencil};
 
-/// Part of every reuse key. Raise it when any kernel's cells or faces change, or when work that an
-/// earlier release has kept may be wrong.
-pub const VERSION: u32 = 3;
+/// Part of every reuse key. Raise it when many kernels' cells or faces change, or when any work that
+/// an earlier release has kept may be wrong. A change to one operation needs only a new revision in
+/// its [outline](halocline_core::Operator::outline).
+pub const VERSION: u32 = 4;
 
 #[cfg(target_endian = "big")]
 compile_error!("cells are cast from little-endian bytes, so a little-endian CPU is needed");

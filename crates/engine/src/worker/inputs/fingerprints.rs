@@ -185,7 +185,7 @@ pub fn of_stored(contents: &Contents, cells: &Region, time: usize) -> Fingerprin
     let stride = all.cells_over(time + 1..all.rank());
     // A tile's hash is of its bytes, which say nothing of their type or shape.
     let across = [&tiling.region, cells, &tiling.tile(&all.start())].map(|it| it.with(time, 0..0));
-    let across = Digest::of_value(&(dtype, across));
+    let across = Digest::by_names(&(dtype, across));
     let mut bytes = Vec::new();
     let fingerprint = |slab: u64| {
         let (stored, wanted) = (tiling.span(time, slab), &cells.0[time]);

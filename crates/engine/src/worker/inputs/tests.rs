@@ -79,32 +79,32 @@ fn a_generated_brick_has_its_fixed_keys_in_the_first_epoch_only() {
         |epoch| StagePlan::new(stage.clone(), layout.clone(), lineage.number() as u64, epoch);
     assert_eq!(plan(0).lineage_key(BrickId(0)), 0xecd9_d9f1_ef82_fbfc);
     assert_ne!(plan(1).generated_key(BrickId(0)), plan(0).generated_key(BrickId(0)));
-    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "615b7560121e099598cbe21da3b2b420");
+    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "4d1daf3487669dfa6e9d1b86ff1fc3d3");
 }
 
 #[test]
 fn scans_and_stencils_have_their_fixed_keys() {
     assert_eq!(source(0).hash().to_string(), "5f671647393248c5911b65c19d7ce142");
     let along_time = [
-        "005ca3024bf9c6c74afad748d9f08329",
-        "74d03f6712e56d757ccc45cc8e604b5f",
-        "9186666420d5bfaf72ca45d67de17814",
+        "b0d268dcb9e0828f18430818aafa5e6f",
+        "9bec073c5db7a8f11b71edf2dd68acbb",
+        "57ef11c7cd4bb81d488da2ad4048c558",
     ];
     assert_eq!(spelled(&cumsum(&source(0), 0, Carry::default())), along_time);
 
     let along_x = [
-        "72c62a320c7881284e113131d3d17c1f",
-        "3b26a8bf33f0dd0735ab4e038b099d90",
-        "b87545c81a2cd84476d3e659320b791a",
+        "fb478f5ac6bd18bce73361ca0f871c44",
+        "3a8464d7fe71101afedc60fdd057b778",
+        "d722f3ecf0eef5d442779f6d5bbfcea7",
     ];
     let scan = cumsum(&source(0), 2, Carry { dependants: 1, ..Carry::default() });
     assert_eq!(spelled(&scan), along_x);
-    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "df51445f776b25c3d96c8eaa61e59cb1");
+    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "22cfa1601d6466ceb2981a9276e240cc");
 
     let smoothed = [
-        "1d2ddc00dfd8655f350c621bb10193e9",
-        "7b8382f6077d0c367683a2c3ad8feea7",
-        "fa3adcf21aa184518ac88573e6364d59",
+        "8a9f8aa06109ba6a9647324600c366e0",
+        "d80461d59d192b87f908c8bdc99b2661",
+        "a30b97e4406e8545a00fdd645d9fa575",
     ];
     assert_eq!(spelled(&smooth(&source(0), &source(1))), smoothed);
 }

@@ -94,7 +94,8 @@ impl ImportMaker {
         let (supply, cells) = (self.supply().await?, plan.cells_of(brick));
         let tiling = plan.layout().tiling(&cells);
         // The list of files is not part of the key, so a brick is reused when only other files have changed.
-        let inputs = ("imported", plan.stage().dtype, supply.fingerprint(&cells));
+        let inputs =
+            Digest::by_names(&("imported", plan.stage().dtype, supply.fingerprint(&cells)));
         let key = Key { cache_key: plan.cache_key(&cells, &inputs), brick, ..Key::default() };
         let _lock = self.reuse.lock(key.cache_key).await;
         if let Some(placed) = self.reuse.link(shard, key).await {

@@ -65,7 +65,7 @@ impl StagePlan {
     /// The cache key of a brick of a stage that generates its cells.
     pub fn generated_key(&self, brick: BrickId) -> Digest {
         let Stage { op, output, dtype, .. } = &self.stage;
-        self.cache_key(&self.cells_of(brick), &("generated", op, output.shape(), dtype))
+        self.cache_key(&self.cells_of(brick), &Digest::by_names(&(op, output.shape(), dtype)))
     }
 
     /// The number that this brick has in every run of the same steps on an array of the same name.

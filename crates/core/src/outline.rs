@@ -1,0 +1,68 @@
+//! How a reuse key knows an operator: by its name, its arguments and its revision.
+//!
+//! The names are those under which the catalog stores a job, so they never change.
+
+use crate::{Action, Digest, Function, LayerAction, Map, Operator, Reduce, Stencil, StencilKind};
+
+impl Operator {
+    /// A hash of what it does, without the tables and groups that grow with an array.
+    pub fn outline(&self) -> Digest {
+        let action = match &self.action {
+            Action::Read(_) => Digest::by_names(&"Read"),
+            Action::Gather(gather) => Digest::by_names(&("Gather", Vec::from_iter(gather.axes()))),
+            Action::Reduce(reduce) => {
+                let reduce = Action::Reduce(Reduce { groups: None, ..*reduce });
+                Digest::by_names(&(reduce, self.domain.start()))
+            }
+            Action::Stencil(Stencil { kind: StencilKind::Interpolate { widest, .. }, reaches }) => {
+                Digest::by_names(&("Interpolate", widest, reaches))
+            }
+            // These count places from the domain's start.
+            Action::Stencil(Stencil {
+                kind:
+                    StencilKind::Rolling { .. }
+                    | StencilKind::Variance(_)
+                    | StencilKind::Gradient { .. }
+                    | StencilKind::Stack(_),
+                ..
+            }) => Digest::by_names(&(&self.action, self.domain.start())),
+            action => Digest::by_names(action),
+        };
+        Digest::by_names(&(action, self.action.revision(), self.dtype))
+    }
+}
+
+impl Action {
+    /// Raise an operation's revision when it gives other cells. Work that was stored under an
+    /// earlier one is then not reused, while that of all other operations is.
+    fn revision(&self) -> u32 {
+        match self {
+            Self::Map(map) => map.revision(),
+            Self::Stencil(stencil) => stencil.revision(),
+            Self::Read(_) | Self::Gather(_) | Self::Scan(_) | Self::Reduce(_) => 1,
+        }
+    }
+}
+
+impl Map {
+    fn revision(&self) -> u32 {
+        match self.function {
+            Function::Interpolate { .. } => 2,
+            _ => 1,
+        }
+    }
+}
+
+impl Stencil {
+    fn revision(&self) -> u32 {
+        match &self.kind {
+            StencilKind::Interpolate { .. } => 2,
+            // Revisions only rise, so their sum rises with any of them.
+            StencilKind::Stack(layers) => layers.iter().fold(1, |sum, layer| match &layer.action {
+                LayerAction::Stencil(stencil) => sum + stencil.revision(),
+                LayerAction::Map(map) => sum + map.revision(),
+            }),
+            _ => 1,
+        }
+    }
+}
