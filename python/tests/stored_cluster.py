@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import xarray as xr
 
@@ -22,8 +23,9 @@ from conftest import Cluster
 from support import sea, write_series
 
 ARCHIVES = Path(__file__).parent / "stored"
-#: Voters find each other by address, so the nodes always have this port and the next four.
-PORT = 7461
+#: Voters find each other by address, so a stored cluster keeps its ports. A new one has this port
+#: and the next four.
+PORT = 25461
 NODES = 5
 
 
@@ -31,7 +33,8 @@ NODES = 5
 def running(folder: Path, *flags: object) -> Iterator[Cluster]:
     """Starts the cluster in a folder, once no other test on this machine has its ports."""
     cluster = Cluster(folder)
-    with (Path(tempfile.gettempdir()) / f"halocline-port-{PORT}.lock").open("w") as lock:
+    port = urlsplit(cluster.file["nodes"][0]["url"]).port if folder.exists() else PORT
+    with (Path(tempfile.gettempdir()) / f"halocline-port-{port}.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
             cluster.run("up", *flags)

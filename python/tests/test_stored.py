@@ -11,13 +11,25 @@ import xarray as xr
 import halocline
 from careless_bucket import careless
 from stored_cluster import ARCHIVES, NODES, running
+from stored_nights import DAYS, LEVELLED, RECIPES, SEA, levelled
 from stored_work import WHOLE, offer_files
+
+
+def unpack(archive: Path, folder: Path) -> None:
+    with tarfile.open(archive) as tar:
+        tar.extractall(folder, filter="data")
+
+
+def assert_whole(array: halocline.Array, cells: xr.DataArray) -> None:
+    """It has these cells and labels, and three good copies of each brick."""
+    xr.testing.assert_equal(array.to_xarray().load(), cells)
+    found = array.verify()
+    assert found["copies_good"] == 3 * found["bricks"] > 0
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("*.xz")))
 def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
-    with tarfile.open(ARCHIVES / name) as tar:
-        tar.extractall(tmp_path, filter="data")
+    unpack(ARCHIVES / name, tmp_path)
     expected = {path.stem: xr.load_dataarray(path) for path in tmp_path.glob("*.nc")}
     tokens = json.loads((tmp_path / "tokens.json").read_text())
     # Each release refuses a folder whose mark has a later format than its own.
@@ -27,9 +39,7 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
         ana = halocline.connect(cluster.dir, token=tokens["ana"])
         assert sorted(ana) == sorted(array for array in expected if "@" not in array)
         for array, cells in expected.items():
-            xr.testing.assert_equal(ana[array].to_xarray().load(), cells)
-            found = ana[array].verify()
-            assert found["copies_good"] == 3 * found["bricks"] > 0
+            assert_whole(ana[array], cells)
         assert [job.state for job in ana.jobs()] == ["committed"] * 9
         with pytest.raises(halocline.Unauthenticated):
             halocline.connect(cluster.dir, token=tokens["gone"]).status()
@@ -48,8 +58,7 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("running/*.xz")))
 def test_an_import_and_a_job_finish_after_the_upgrade(name: str, tmp_path: Path) -> None:
-    with tarfile.open(ARCHIVES / "running" / name) as tar:
-        tar.extractall(tmp_path, filter="data")
+    unpack(ARCHIVES / "running" / name, tmp_path)
     files = [xr.load_dataset(path)["sst"] for path in sorted(tmp_path.glob("files/*/*.nc"))]
     with (
         careless() as bucket,
@@ -58,3 +67,28 @@ def test_an_import_and_a_job_finish_after_the_upgrade(name: str, tmp_path: Path)
     ):
         for job, cells in [(3, WHOLE.cumsum("time")), (2, xr.concat(files, "time"))]:
             xr.testing.assert_equal(client.job(job).result(timeout=120).to_xarray().load(), cells)
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("nights/*.xz")))
+def test_nightly_work_goes_on_after_the_upgrade(name: str, tmp_path: Path) -> None:
+    unpack(ARCHIVES / "nights" / name, tmp_path)
+    jobs = json.loads((tmp_path / "jobs.json").read_text())
+    with running(tmp_path / "lab") as cluster, halocline.connect(cluster.dir) as client:
+        stored = SEA[: DAYS[-1]]
+        assert client.job(jobs["cancelled"]).state == "cancelled"
+        for job in [client.job(jobs["running"]), client.resubmit(jobs["cancelled"])]:
+            cells = levelled(stored, LEVELLED[job.output])
+            xr.testing.assert_equal(job.result(timeout=120).to_xarray().load(), cells)
+
+        sst = client.put("sst", SEA[DAYS[-1] :], append_dim="time")
+        for output, recipe in RECIPES.items():
+            recipe.plan(sst).submit(output).result()
+
+        # A job may have used a substitute, whose copy is then on its way to the replica.
+        cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
+        for version, days in enumerate([*DAYS, len(SEA)], start=1):
+            assert_whole(client[f"sst@{version}"], SEA[:days])
+            for output, recipe in RECIPES.items():
+                assert_whole(client[f"{output}@{version}"], recipe.expected(SEA[:days]))
+        assert not any(node["suspicion"] for node in client.status()["nodes"])
+    assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
