@@ -4,9 +4,24 @@
 
 **Cause.** Nothing limited how long a test could take. Python's output is held back until the end, so a hang would not even show where it was.
 
-**Fix.** A Python test fails after 15 minutes, with its stack, and a command that it runs after 10. In CI each group of tests is ended after 35 minutes.
+**First fix.** A Python test fails after 15 minutes, with its stack, and a command that it runs after 10. In CI each group of tests is ended after 35 minutes.
 A reviewer found two of the simulator's tests waiting with no deadline, and they now have one. No test's own limits were eased.
 
 **Wrong guess.** A process left behind might hold CI's output open. A run through a pipe left none.
 
-**Test.** None.
+**That fix had holes.** Its limit was one alarm that raised an exception, and `with ThreadPoolExecutor()` or `with Popen()` then went on waiting. Installs, lints and builds had
+no limit, and nor had any single Rust test. Worse, with `CI=true` pytest diffs a failed comparison in full: 175 s for 64 KiB, against 2 s without. Two tests compared megabytes so,
+which would turn a failure into a hang.
+
+**Second fix.** All of `.ci/run` has 40 minutes, and its output is streamed. nextest ends a Rust test's process, and the interpreter's watchdog ends a Python test's.
+pytest does not see `CI` while a test runs. The fault runs come last, several at once, with nothing else on the machine.
+
+| Tried or considered | Outcome |
+|---|---|
+| pytest-timeout's `thread` method | Its timer is a Python thread, so it cannot run while native code holds the interpreter. |
+| pytest's own `faulthandler_timeout` | It is cancelled when a test fails, so a teardown could still hang. |
+| Going on with a new worker after a hang | With `--dist loadfile`, xdist gave the same test to each new worker: it hung nine times. The run now stops. |
+| Ending leftovers by process group | Nodes start their own sessions. `scripts/within` finds them by a variable that they inherit. |
+| Dropping the semaphore of the Rust cluster tests for nextest's group | A plain `cargo test` would start a cluster on every core, so both stay. |
+
+**Test.** `python/tests/test_hangs.py`.

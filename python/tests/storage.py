@@ -1,5 +1,6 @@
 """A real S3-compatible server on loopback."""
 
+import os
 import secrets
 import select
 import socket
@@ -59,8 +60,10 @@ def serving(binary: str, folder: Path) -> Iterator[Storage]:
     keys = {"MINIO_ROOT_USER": storage.key_id, "MINIO_ROOT_PASSWORD": storage.secret}
     # It must call nobody, and listen nowhere else.
     quiet = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": str(folder)}
+    # By these, scripts/within ends it if the test cannot.
+    marks = {name: "1" for name in os.environ if name.startswith("STARTED_WITHIN_")}
     command = [binary, "server", "--quiet", "--address", address, str(folder / "data")]
-    with subprocess.Popen(command, env=keys | quiet) as server:
+    with subprocess.Popen(command, env=keys | quiet | marks) as server:
         try:
             while not _listens(address):
                 assert server.poll() is None, "minio did not start"

@@ -40,6 +40,19 @@ def assert_same(actual: NDArray[Any], expected: NDArray[Any]) -> None:
     np.testing.assert_array_equal(actual, expected, strict=True)
 
 
+def assert_same_bytes(actual: bytes | bytearray, expected: bytes | bytearray) -> None:
+    """For long strings of bytes. A failure says how many differ, and shows the first."""
+    sizes = len(actual), len(expected)
+    assert sizes[0] == sizes[1], f"{sizes[0]} bytes, not {sizes[1]}"
+    differs = np.frombuffer(actual, np.uint8) != np.frombuffer(expected, np.uint8)
+    if differs.any():
+        first = int(differs.argmax())
+        found, due = (side[first : first + 16].hex(" ") for side in (actual, expected))
+        raise AssertionError(
+            f"{differs.sum()} of {differs.size} bytes differ. From byte {first}: {found}, not {due}"
+        )
+
+
 def without_history(output: xr.DataArray) -> xr.DataArray:
     """A job's output, less the record of how it was made, which it must have."""
     assert str(output.name) in output.attrs.pop("history")

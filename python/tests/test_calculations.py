@@ -11,7 +11,7 @@ import pytest
 import xarray as xr
 
 import halocline
-from support import N, fresh, run, smoothed
+from support import N, assert_same_bytes, fresh, run, smoothed
 
 RHO, CP = 1026.0, 3992.0
 
@@ -211,7 +211,7 @@ def test_a_chain_has_the_bits_of_its_steps_run_one_by_one(
 ) -> None:
     _, stored = seas
     one_by_one = line(replace(stored, then=run))
-    assert run(line(stored)).read().tobytes() == run(one_by_one).read().tobytes()
+    assert_same_bytes(run(line(stored)).read().tobytes(), run(one_by_one).read().tobytes())
 
 
 def test_land_can_be_kept_missing(seas: tuple[Sea, Sea]) -> None:

@@ -11,7 +11,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
-from support import fresh, sea
+from support import assert_same_bytes, fresh, sea
 
 
 @pytest.fixture(scope="module")
@@ -52,7 +52,7 @@ def joined(paths: list[Path]) -> xr.DataArray:
 
 def assert_packed(cluster: Cluster, client: halocline.Client, name: str, due: Any) -> None:
     """It has the same bits, in less room than int16 would take."""
-    assert client.open(name).read().tobytes() == np.asarray(due).tobytes()
+    assert_same_bytes(client.open(name).read().tobytes(), np.asarray(due).tobytes())
     assert json.loads(cluster.run("info", name, "--json").stdout)["stored_bytes"] < 2 * due.size
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 import halocline
 from conftest import Cluster
-from support import fresh
+from support import assert_same_bytes, fresh
 from test_http import Http
 
 
@@ -30,5 +30,5 @@ def test_replaced_parts_are_held_to_the_quota_and_go_at_the_commit(
     while len(list(cluster.dir.glob(f"**/shards/{job}.0.0/*"))) != 3:
         assert time.monotonic() < deadline
         time.sleep(0.2)
-    assert client[name].read().tobytes() == tries[1]
+    assert_same_bytes(client[name].read().tobytes(), tries[1])
     cluster.run("verify", name)

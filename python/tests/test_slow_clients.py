@@ -12,7 +12,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
-from support import fresh
+from support import assert_same_bytes, fresh
 from test_http import Http
 
 # The node has 192 MiB for clients, of which one user may hold 128.
@@ -69,7 +69,7 @@ def test_uploads_that_several_users_stall_block_nobody_and_can_go_on(node: Node)
     for http, link, path, name, cells in reversed(stalled):
         link.send(chunk(cells[900_001:]) + chunk(b""))
         http.ok("POST", f"{path}/finish", {"hashes": [json.load(link.getresponse())["hash"]]})
-        assert node.client[name].read().tobytes() == cells
+        assert_same_bytes(node.client[name].read().tobytes(), cells)
 
 
 def test_answers_that_several_users_leave_unread_block_nobody_and_stay_whole(node: Node) -> None:

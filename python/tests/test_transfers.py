@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 import halocline
 from conftest import Cluster
 from halocline import _lazy, _native
-from support import assert_same, fresh, pause, run
+from support import assert_same, assert_same_bytes, fresh, pause, run
 
 
 def field(dtype: str, shape: tuple[int, ...] = (70, 190, 333)) -> NDArray[Any]:
@@ -33,7 +33,7 @@ def test_tiles_and_plain_cells_agree(own_cluster: Cluster, dtype: str) -> None:
     assert_same(cut.isel(t=slice(1, 130), y=slice(1, 189)).read(), values[4:133, 1, 1:189, 5:330])
     target = "/v1/arrays/tiled/cells?version=1&box=20:80,0:2,0:190,0:333"
     plain = tiled._session._connected().call("GET", target, None, 300)
-    assert plain == values[20:80].tobytes()
+    assert_same_bytes(plain, values[20:80].tobytes())
 
 
 def test_a_missing_library_is_named(monkeypatch: pytest.MonkeyPatch) -> None:
