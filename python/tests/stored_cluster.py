@@ -30,18 +30,25 @@ NODES = 5
 
 
 @contextmanager
-def running(folder: Path, *flags: object) -> Iterator[Cluster]:
-    """Starts the cluster in a folder, once no other test on this machine has its ports."""
+def reserved(folder: Path) -> Iterator[Cluster]:
+    """Waits until no other test on this machine has a cluster's ports, and stops it afterwards."""
     cluster = Cluster(folder)
     port = urlsplit(cluster.file["nodes"][0]["url"]).port if folder.exists() else PORT
     with (Path(tempfile.gettempdir()) / f"halocline-port-{port}.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
-            cluster.run("up", *flags)
-            cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
             yield cluster
         finally:
             cluster.run("down", check=False)
+
+
+@contextmanager
+def running(folder: Path, *flags: object) -> Iterator[Cluster]:
+    """Starts the cluster in a folder."""
+    with reserved(folder) as cluster:
+        cluster.run("up", *flags)
+        cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
+        yield cluster
 
 
 def fill(cluster: Cluster, scratch: Path) -> tuple[dict[str, xr.DataArray], dict[str, str]]:

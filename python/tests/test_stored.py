@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,7 @@ import xarray as xr
 
 import halocline
 from careless_bucket import careless
-from stored_cluster import ARCHIVES, NODES, running
+from stored_cluster import ARCHIVES, NODES, reserved, running
 from stored_nights import DAYS, LEVELLED, RECIPES, SEA, levelled
 from stored_work import WHOLE, offer_files
 
@@ -54,6 +55,22 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
     for path, old in marks.items():
         assert json.loads(path.read_text())["formats"]["catalog"] > old["formats"]["catalog"]
     assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+
+def test_nodes_that_are_upgraded_too_early_keep_their_formats(tmp_path: Path) -> None:
+    def formats() -> dict[Path, bytes]:
+        files = [it for it in tmp_path.glob("lab/*/catalog/*") if it.suffix != ".new"]
+        marks = {path: path.read_bytes() for path in tmp_path.glob("lab/*/format.json")}
+        return marks | {path: path.read_bytes()[:16] for path in files}
+
+    unpack(ARCHIVES / "0.3.0.tar.xz", tmp_path)
+    before = formats()
+    with reserved(tmp_path / "lab") as cluster:
+        for node in range(2):
+            cluster.run("up", "--only", node)
+        # By then each has opened its log, and saved what it has learnt of the other.
+        time.sleep(3)
+    assert formats() == before
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("running/*.xz")))

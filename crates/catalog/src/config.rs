@@ -5,7 +5,7 @@ use std::{fmt::Debug, sync::Arc, time::Duration};
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::timeouts;
+use crate::{FormatMark, format, timeouts};
 
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
@@ -54,6 +54,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Without one, as in a simulated cluster, founding needs no leave.
     pub permit: Option<Arc<dyn Permit>>,
+    /// The mark on this node's folder.
+    pub format_mark: Arc<dyn FormatMark>,
     /// [`Digest::of`] the administrator's token.
     pub admin_token_hash: Digest,
     /// The copies kept of each shard. Fixed when the cluster is founded.
@@ -79,6 +81,7 @@ impl Config {
             rack: None,
             seeds,
             permit: None,
+            format_mark: Arc::new(format::Newest),
             admin_token_hash,
             copies: 3,
             founders: VOTERS as u32,

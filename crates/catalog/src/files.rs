@@ -9,17 +9,17 @@ use halocline_core::{Digest, Result, ensure, error};
 use halocline_platform::{Access, Disk, File};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::codec::{decode, encode};
+use crate::{
+    FORMAT,
+    codec::{decode, encode},
+};
 
 pub(crate) const FOLDER: &str = "catalog";
 
 const MAGIC: &[u8; 12] = b"halocline/ct";
-/// The version of every file that this crate writes. It rises whenever an earlier release would
-/// read a record or replay an entry differently. Every earlier version can still be read.
-pub const FORMAT: u32 = 3;
 
-pub(crate) fn header() -> Vec<u8> {
-    [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat()
+pub(crate) fn header(format: u32) -> Vec<u8> {
+    [MAGIC.as_slice(), &format.to_le_bytes()].concat()
 }
 
 fn path(name: &str) -> String {
@@ -60,7 +60,7 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
          run the release that wrote it",
         path(name)
     );
-    bytes.drain(..header().len());
+    bytes.drain(..header(format).len());
     Ok(Some(bytes))
 }
 
@@ -105,9 +105,14 @@ pub(crate) fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
 }
 
 /// Durably replaces a file with one checksummed record.
-pub(crate) fn save(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
+pub(crate) fn save(
+    disk: &dyn Disk,
+    name: &str,
+    format: u32,
+    record: &impl Serialize,
+) -> io::Result<()> {
     let body = encode(record);
-    draft(disk, name, &[&header(), &Digest::of(&body).0, &body])?;
+    draft(disk, name, &[&header(format), &Digest::of(&body).0, &body])?;
     publish(disk, name)
 }
 

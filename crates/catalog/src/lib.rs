@@ -8,7 +8,7 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `timeouts`, `config` | Every timeout and period, and a node's settings |
+//! | `timeouts`, `format`, `config` | Every timeout and period, the stored format, and a node's settings |
 //! | `lineage` | Which history of the catalog a node belongs to |
 //! | `codec`, `files` | The encoding of records, and the files that hold them |
 //! | `model` | The public records: versions, jobs, nodes, tokens and space |
@@ -26,6 +26,7 @@ mod codec;
 mod config;
 mod consensus;
 mod files;
+mod format;
 mod leader;
 mod lineage;
 mod link;
@@ -41,7 +42,7 @@ mod wire;
 
 pub use catalog::Catalog;
 pub use config::{Config, Notice, Permit};
-pub use files::FORMAT;
+pub use format::{FORMAT, FormatMark};
 pub use model::*;
 #[doc(hidden)]
 pub use wire::parses_as_record;

@@ -26,7 +26,9 @@ use tokio::{
 
 use super::log_file::LogFile;
 use crate::{
+    FormatMark,
     codec::{decode, encode},
+    format,
     raft::{Entry, Position, Types, Vote},
 };
 
@@ -87,15 +89,20 @@ pub(super) struct Log {
     writes: mpsc::Sender<Write>,
     written_bytes: Arc<AtomicU64>,
     low_on_space: Arc<AtomicBool>,
+    mark: Arc<dyn FormatMark>,
+    workers: Arc<dyn Workers>,
 }
 
 impl Log {
     /// Opens the log, and starts the task that writes it. That task ends at its first error, or
     /// when the last clone of the log is dropped.
-    pub async fn open(platform: &Platform) -> Result<(Self, JoinHandle<()>)> {
-        let disk = platform.disk.clone();
+    pub async fn open(
+        platform: &Platform,
+        mark: Arc<dyn FormatMark>,
+    ) -> Result<(Self, JoinHandle<()>)> {
+        let (disk, format) = (platform.disk.clone(), mark.catalog_format());
         let load = move || -> Result<_> {
-            let (file, records) = LogFile::open(disk)?;
+            let (file, records) = LogFile::open(disk, format)?;
             let mut contents = Contents::default();
             for record in &records {
                 contents.apply(decode(record)?, record.len());
@@ -105,10 +112,11 @@ impl Log {
         let (file, contents, bytes) = platform.workers.io(load).await?;
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
         let low_on_space = Arc::new(AtomicBool::new(file.is_low_on_space()));
+        let workers = platform.workers.clone();
         let writer =
-            tokio::spawn(write(file, queue, platform.workers.clone(), low_on_space.clone()));
+            tokio::spawn(write(file, queue, workers.clone(), mark.clone(), low_on_space.clone()));
         let (contents, written_bytes) = (Arc::new(Mutex::new(contents)), Arc::new(bytes.into()));
-        Ok((Self { contents, writes, written_bytes, low_on_space }, writer))
+        Ok((Self { contents, writes, written_bytes, low_on_space, mark, workers }, writer))
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -209,6 +217,7 @@ async fn write(
     mut file: LogFile,
     mut queue: mpsc::Receiver<Write>,
     workers: Arc<dyn Workers>,
+    mark: Arc<dyn FormatMark>,
     low_on_space: Arc<AtomicBool>,
 ) {
     let mut batch = Vec::new();
@@ -225,10 +234,11 @@ async fn write(
         }
         let room = batch.iter().map(|write| write.room).max().unwrap_or(0);
         let _window = workers.open_window();
+        let format = mark.catalog_format();
         let result;
         (file, result) = workers
             .io(move || {
-                let appended = file.append(&records);
+                let appended = file.set_format(format).and_then(|()| file.append(&records));
                 let result =
                     appended.and_then(|()| compacted.map_or(Ok(()), |all| file.compact(&all)));
                 let has_room = result.and_then(|()| Ok(room == 0 || file.make_room(room)?));
@@ -296,6 +306,7 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
+        format::adopt(&self.mark, &self.workers).await?;
         let records = self.record(entries.into_iter().map(Record::Entry));
         let done = Box::new(|result| callback.io_completed(result));
         self.writes.send(Write { records, compacted: None, room: 0, done }).await.map_err(stopped)

@@ -26,6 +26,8 @@ const GROWTH_BYTES: usize = 256 << 10;
 pub(super) struct LogFile {
     disk: Arc<dyn Disk>,
     file: Arc<dyn File>,
+    /// The format that the file's header gives.
+    format: u32,
     end: u64,
     size: u64,
     last_hash: Digest,
@@ -33,12 +35,12 @@ pub(super) struct LogFile {
 
 impl LogFile {
     /// Opens or creates the file, and returns its records.
-    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Vec<Bytes>)> {
+    pub fn open(disk: Arc<dyn Disk>, format: u32) -> Result<(Self, Vec<Bytes>)> {
         let found = files::read(&*disk, NAME)?;
         let records = found.as_deref().map(unframe).unwrap_or_default();
         // What was read may be only in the page cache, after a crash or a failed sync, so it is
         // written again: to a new file, or in place if there is no room for one.
-        let (bytes, last_hash) = whole_file(&records);
+        let (bytes, last_hash) = whole_file(format, &records);
         let file = match files::draft(&*disk, NAME, &[&bytes, &vec![0; RESERVE_BYTES as usize]]) {
             Ok(file) => files::publish(&*disk, NAME).map(|()| file)?,
             Err(cause) if found.is_none() => return Err(cause.into()),
@@ -50,7 +52,17 @@ impl LogFile {
                 file
             }
         };
-        Ok((Self { disk, end: bytes.len() as u64, size: file.size()?, file, last_hash }, records))
+        let (end, size) = (bytes.len() as u64, file.size()?);
+        Ok((Self { disk, file, format, end, size, last_hash }, records))
+    }
+
+    /// Makes the header give this format, before any record in it is appended.
+    pub fn set_format(&mut self, format: u32) -> io::Result<()> {
+        if std::mem::replace(&mut self.format, format) == format {
+            return Ok(());
+        }
+        self.file.write_at(&files::header(format), 0)?;
+        self.file.sync()
     }
 
     /// Appends records with one sync. After an error the file must be opened again.
@@ -84,7 +96,7 @@ impl LogFile {
 
     /// Replaces the file with one of just these records, if the disk has room for it.
     pub fn compact(&mut self, records: &[Bytes]) -> io::Result<()> {
-        let (bytes, last_hash) = whole_file(records);
+        let (bytes, last_hash) = whole_file(self.format, records);
         if let Ok(file) =
             files::draft(&*self.disk, NAME, &[&bytes, &vec![0; RESERVE_BYTES as usize]])
         {
@@ -115,8 +127,8 @@ fn frame(records: &[Bytes], mut hash: Digest, to: &mut Vec<u8>) -> Digest {
     hash
 }
 
-fn whole_file(records: &[Bytes]) -> (Vec<u8>, Digest) {
-    let mut bytes = files::header();
+fn whole_file(format: u32, records: &[Bytes]) -> (Vec<u8>, Digest) {
+    let mut bytes = files::header(format);
     let last_hash = frame(records, Digest::default(), &mut bytes);
     (bytes, last_hash)
 }

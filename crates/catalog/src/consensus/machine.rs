@@ -16,7 +16,9 @@ use parking_lot::{Mutex, MutexGuard};
 pub(super) use super::snapshot_file::NAME;
 use super::snapshot_file::Saved;
 use crate::{
+    FormatMark,
     codec::{decode, encode},
+    format,
     raft::{Entry, Meta, Position, Types},
     state::{Applied, State},
     timeouts,
@@ -62,6 +64,7 @@ struct OnDisk {
 #[derive(Clone)]
 pub(crate) struct Machine {
     platform: Platform,
+    mark: Arc<dyn FormatMark>,
     /// See [`Config::checks_invariants`](crate::Config::checks_invariants).
     checks_invariants: bool,
     metadata: Arc<Mutex<Metadata>>,
@@ -70,7 +73,11 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub async fn open(platform: &Platform, checks_invariants: bool) -> Result<Self> {
+    pub async fn open(
+        platform: &Platform,
+        mark: Arc<dyn FormatMark>,
+        checks_invariants: bool,
+    ) -> Result<Self> {
         let disk = platform.disk.clone();
         let load = move || match Saved::load(&*disk)? {
             Some(saved) => saved.metadata().map(|metadata| (metadata, saved.state.len() as u64)),
@@ -80,6 +87,7 @@ impl Machine {
         let saved = Arc::new(OnDisk { position: metadata.applied, bytes }.into());
         Ok(Self {
             platform: platform.clone(),
+            mark,
             checks_invariants,
             metadata: Arc::new(Mutex::new(metadata)),
             saved,
@@ -112,6 +120,7 @@ impl Machine {
     }
 
     async fn save(&self, meta: Meta, state: Bytes) -> io::Result<()> {
+        format::adopt(&self.mark, &self.platform.workers).await?;
         let mut saved = self.saved.lock().await;
         // A snapshot that took long to build must not replace a newer one from the leader.
         if meta.last_log_id >= saved.position {

@@ -9,6 +9,7 @@ use halocline_core::{Digest, Result};
 use halocline_platform::Disk;
 
 use crate::{
+    FORMAT,
     codec::{decode, encode, encoded_len},
     files,
     raft::Meta,
@@ -29,7 +30,7 @@ impl Saved {
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         let meta = encode(&self.meta);
         let hash = Digest::of_parts(&[&meta, &self.state]);
-        files::draft(disk, NAME, &[&files::header(), &hash.0, &meta, &self.state])?;
+        files::draft(disk, NAME, &[&files::header(FORMAT), &hash.0, &meta, &self.state])?;
         files::publish(disk, NAME)
     }
 
@@ -82,13 +83,13 @@ mod tests {
             Saved { meta: meta.clone(), state: state.clone() }.save(&*disk).unwrap();
             check();
             let old = |state| Old { meta: meta.clone(), state };
-            files::save(&*disk, NAME, &old(state.clone())).unwrap();
+            files::save(&*disk, NAME, 1, &old(state.clone())).unwrap();
             check();
 
             // Past 4 GiB, those releases gave a length that was too short, and then every byte.
             let body =
                 [&encode(&old(state.slice(..length / 10)))[..], &state[length / 10..]].concat();
-            files::draft(&*disk, NAME, &[&files::header(), &Digest::of(&body).0, &body]).unwrap();
+            files::draft(&*disk, NAME, &[&files::header(1), &Digest::of(&body).0, &body]).unwrap();
             files::publish(&*disk, NAME).unwrap();
             check();
         }

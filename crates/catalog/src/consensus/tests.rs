@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use bytes::Bytes;
 use halocline_core::ErrorKind;
 use halocline_platform::{
@@ -11,7 +13,9 @@ use openraft::{
 
 use super::{log::Log, log_file::LogFile, machine::Machine};
 use crate::{
+    FORMAT,
     files::FOLDER,
+    format::Newest,
     raft::{Runtime, Types},
 };
 
@@ -22,8 +26,8 @@ impl StoreBuilder<Types, Log, Machine, Computer> for Fresh {
         let computer = Computer::new(&Net::new(1), "n:1");
         let platform = computer.boot();
         platform.disk.create_dir(FOLDER).unwrap();
-        let (log, _) = Log::open(&platform).await.unwrap();
-        Ok((computer, log, Machine::open(&platform, true).await.unwrap()))
+        let (log, _) = Log::open(&platform, Arc::new(Newest)).await.unwrap();
+        Ok((computer, log, Machine::open(&platform, Arc::new(Newest), true).await.unwrap()))
     }
 }
 
@@ -45,7 +49,7 @@ fn a_power_cut_at_any_step_keeps_what_was_synced_and_invents_nothing() {
     for seed in 0..200 {
         let (drive, mut synced) = (drive(seed), 0);
         drive.unmount_after(seed % 50);
-        if let Ok((mut file, _)) = LogFile::open(drive.mount()) {
+        if let Ok((mut file, _)) = LogFile::open(drive.mount(), FORMAT) {
             while synced < 8 && file.append(&records[synced..synced + 2]).is_ok() {
                 synced += 2;
                 if synced == 4 && file.compact(&records[..synced]).is_err() {
@@ -54,7 +58,7 @@ fn a_power_cut_at_any_step_keeps_what_was_synced_and_invents_nothing() {
             }
         }
         drive.power_cut();
-        let (_, found) = LogFile::open(drive.mount()).unwrap();
+        let (_, found) = LogFile::open(drive.mount(), FORMAT).unwrap();
         assert!(found.len() >= synced && records.starts_with(&found), "seed {seed}");
     }
 }
@@ -63,9 +67,9 @@ fn a_power_cut_at_any_step_keeps_what_was_synced_and_invents_nothing() {
 fn an_unknown_format_is_refused_by_name() {
     let drive = drive(1);
     let disk = drive.mount();
-    LogFile::open(disk.clone()).unwrap();
+    LogFile::open(disk.clone(), FORMAT).unwrap();
     disk.open("catalog/log", Access::Write).unwrap().write_at(&[9], 12).unwrap();
-    let error = LogFile::open(disk).err().unwrap();
+    let error = LogFile::open(disk, FORMAT).err().unwrap();
     assert_eq!(error.kind, ErrorKind::Corrupt);
     assert!(error.message.starts_with("catalog/log has format 9"), "{error}");
 }

@@ -107,8 +107,10 @@ fn stopped(cause: impl std::fmt::Display) -> Error {
 
 impl Voter {
     pub(super) async fn open(link: &Arc<Link>) -> Result<(Self, Files)> {
-        let machine = Machine::open(&link.platform, link.config.checks_invariants).await?;
-        let (log, writer) = Log::open(&link.platform).await?;
+        let mark = &link.config.format_mark;
+        let machine =
+            Machine::open(&link.platform, mark.clone(), link.config.checks_invariants).await?;
+        let (log, writer) = Log::open(&link.platform, mark.clone()).await?;
         let snapshot = machine.metadata().applied;
         let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));
         let ended_in = log.last().map(|last| generation_of(last.leader_id.term));
@@ -333,10 +335,13 @@ impl Voter {
             && (bytes == 0 || self.raft.trigger().snapshot().await.is_ok())
     }
 
-    /// Raft stops if a snapshot cannot be saved, so none is tried without ample room.
+    /// Raft stops if a snapshot cannot be saved, so none is tried without ample room. Nor is one
+    /// tried in a folder that an earlier release must still be able to read.
     async fn can_snapshot(&self, bytes: u64) -> bool {
         let disk = self.link.platform.disk.clone();
         let space = self.link.platform.workers.io(move || disk.space()).await;
-        self.is_taking_part() && space.is_ok_and(|space| space.free > 2 * bytes)
+        self.is_taking_part()
+            && self.link.config.format_mark.is_raised()
+            && space.is_ok_and(|space| space.free > 2 * bytes)
     }
 }

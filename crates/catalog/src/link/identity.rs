@@ -27,9 +27,9 @@ pub(super) struct Identity {
 }
 
 impl Identity {
-    pub async fn save(self, platform: &Platform) -> Result<()> {
+    pub async fn save(self, platform: &Platform, format: u32) -> Result<()> {
         let disk = platform.disk.clone();
-        Ok(platform.workers.io(move || files::save(&*disk, IDENTITY, &self)).await?)
+        Ok(platform.workers.io(move || files::save(&*disk, IDENTITY, format, &self)).await?)
     }
 }
 
@@ -49,14 +49,14 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub async fn save(self, platform: &Platform) -> Result<()> {
+    pub async fn save(self, platform: &Platform, format: u32) -> Result<()> {
         let disk = platform.disk.clone();
-        Ok(platform.workers.io(move || files::save(&*disk, MEMORY, &self)).await?)
+        Ok(platform.workers.io(move || files::save(&*disk, MEMORY, format, &self)).await?)
     }
 }
 
 /// Reads both files. A folder that has none gets a new identity.
-pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
+pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, Memory)> {
     // The id zero is reserved for Raft votes that are cast for no node.
     let (disk, fresh) = (platform.disk.clone(), NodeId(platform.host.random().max(1)));
     let load = move || {
@@ -71,7 +71,7 @@ pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
                     .try_for_each(|name| files::set_aside(&*disk, name))?;
                 let new = Identity { node: fresh, cluster: None, standing: Standing::default() };
                 let identity = found.unwrap_or(new);
-                files::save(&*disk, IDENTITY, &identity)?;
+                files::save(&*disk, IDENTITY, format, &identity)?;
                 identity
             }
         };
@@ -84,16 +84,16 @@ pub(super) async fn load(platform: &Platform) -> Result<(Identity, Memory)> {
         let memory: Memory = memory.unwrap_or_default();
         if identity.standing == Standing::default() && memory.generation > 0 {
             identity.standing.generation = memory.generation;
-            files::save(&*disk, IDENTITY, &identity)?;
+            files::save(&*disk, IDENTITY, format, &identity)?;
         }
-        take_notices(&*disk, &mut identity)?;
+        take_notices(&*disk, format, &mut identity)?;
         Ok((identity, memory))
     };
     platform.workers.io(load).await
 }
 
 /// Moves what the [`Notice`]s in the folder say into the identity.
-fn take_notices(disk: &dyn Disk, identity: &mut Identity) -> Result<()> {
+fn take_notices(disk: &dyn Disk, format: u32, identity: &mut Identity) -> Result<()> {
     let names = disk.list("")?;
     let is_there = |notice: &Notice| names.iter().any(|name| name == notice.file());
     let notices = [Notice::Copied, Notice::Moved, Notice::Restored].into_iter().filter(is_there);
@@ -105,7 +105,7 @@ fn take_notices(disk: &dyn Disk, identity: &mut Identity) -> Result<()> {
             Notice::Moved => None,
             Notice::Restored => Some(Hold::Restored),
         };
-        files::save(disk, IDENTITY, identity)?;
+        files::save(disk, IDENTITY, format, identity)?;
     }
     // The strongest goes last, so that a crash here changes nothing.
     for notice in notices {

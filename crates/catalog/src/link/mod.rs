@@ -31,6 +31,7 @@ use crate::{
     Config,
     codec::{decode, encode},
     config::{Cluster, VOTERS},
+    format,
     lineage::Standing,
     raft::{Position, generation_of},
     timeouts,
@@ -93,7 +94,9 @@ pub(crate) struct Link {
 
 impl Link {
     pub async fn open(platform: Platform, config: Config) -> Result<Self> {
-        let (Identity { node, cluster, standing }, memory) = identity::load(&platform).await?;
+        let format = config.format_mark.catalog_format();
+        let (Identity { node, cluster, standing }, memory) =
+            identity::load(&platform, format).await?;
         cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
         let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
         let known = &memory.addresses;
@@ -131,11 +134,21 @@ impl Link {
         Ok(link)
     }
 
+    fn format(&self) -> u32 {
+        self.config.format_mark.catalog_format()
+    }
+
+    /// See [`format::adopt`].
+    pub async fn adopt_format(&self) -> Result<()> {
+        Ok(format::adopt(&self.config.format_mark, &self.platform.workers).await?)
+    }
+
     /// Makes this node part of a cluster, for good.
     pub async fn join(&self, cluster: Cluster) -> Result<()> {
+        self.adopt_format().await?;
         let identity =
             Identity { node: self.me.id, cluster: Some(cluster), standing: self.standing() };
-        identity.save(&self.platform).await?;
+        identity.save(&self.platform, self.format()).await?;
         self.spend_permit().await;
         self.cluster.set(cluster).expect("a node joins once");
         self.clear_trouble();
@@ -198,7 +211,7 @@ impl Link {
         let (standing, saved) = &mut *self.saved.lock().await;
         let memory = Memory { generation: standing.generation, ..self.memory.lock().clone() };
         if self.cluster.initialized() && memory != *saved {
-            memory.clone().save(&self.platform).await?;
+            memory.clone().save(&self.platform, self.format()).await?;
             *saved = memory;
         }
         Ok(())
@@ -209,8 +222,10 @@ impl Link {
         let (standing, memory) = &*self.saved.lock().await;
         let Some(&cluster) = self.cluster.get() else { return Ok(()) };
         let (node, standing) = (self.me.id, standing.clone());
-        Identity { node, cluster: Some(cluster), standing }.save(&self.platform).await?;
-        memory.clone().save(&self.platform).await
+        Identity { node, cluster: Some(cluster), standing }
+            .save(&self.platform, self.format())
+            .await?;
+        memory.clone().save(&self.platform, self.format()).await
     }
 
     pub async fn save_standing(&self) -> Result<()> {
@@ -218,7 +233,7 @@ impl Link {
         let (cluster, standing) = (self.cluster.get().copied(), self.standing());
         if cluster.is_some() && standing != *saved {
             let identity = Identity { node: self.me.id, cluster, standing: standing.clone() };
-            identity.save(&self.platform).await?;
+            identity.save(&self.platform, self.format()).await?;
             *saved = standing;
         }
         Ok(())

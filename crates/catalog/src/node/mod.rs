@@ -156,6 +156,7 @@ impl LocalNode {
             self.join().await?;
             loop {
                 let incarnation = self.register().await?;
+                self.adopt_format().await;
                 tracing::info!(incarnation, node = %self.link.me.id, "registered");
                 self.link.registered.set(()).ok();
                 // Until its first check has ended, the node's heartbeats would not count.
@@ -185,6 +186,15 @@ impl LocalNode {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,
             }
+        }
+    }
+
+    /// The node is given no work, and so stores no cells, until this has returned.
+    async fn adopt_format(&self) {
+        while let Err(trouble) = self.link.adopt_format().await {
+            self.link.report(trouble);
+            sleep(timeouts::REOPEN_PAUSE).await;
+            self.link.clear_trouble();
         }
     }
 

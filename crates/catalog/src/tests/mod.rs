@@ -7,6 +7,7 @@ mod chaos;
 mod crowds;
 mod door;
 pub(crate) mod fixtures;
+mod formats;
 mod founding;
 mod golden;
 mod losses;

@@ -2,42 +2,130 @@
 //!
 //! Every stored file has a stamp too, but a node takes a brick or a log that it cannot read for a
 //! damaged one, and replaces it. So an unknown format must be found before anything is opened.
+//!
+//! The marks rise only once the node's cluster has accepted it. Until then, the release that the
+//! cluster runs can have the folder back.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use halocline_catalog::FormatMark;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "format.json";
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const CATALOG: &str = "catalog";
 const FORMATS: [(&str, u32); 2] =
-    [("catalog", halocline_catalog::FORMAT), ("store", halocline_store::FORMAT)];
+    [(CATALOG, halocline_catalog::FORMAT), ("store", halocline_store::FORMAT)];
 
 /// Later releases may add fields, and must keep these.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Marks {
     /// The one that chose these formats.
     release: String,
     formats: BTreeMap<String, u32>,
 }
 
-/// Refuses a folder that this release cannot read, or that holds something else. Any other is
-/// marked with this release's formats, so that earlier releases refuse it from now on. The caller
-/// has locked it.
-pub(super) fn check(dir: &Path) -> Result<()> {
-    let path = dir.join(FILE);
-    let name = path.display();
-    let is_current = match fs::read(&path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => check_empty(dir).map(|()| false),
-        read => check_marks(dir, &read.with_context(|| format!("cannot read {name}"))?),
-    }?;
-    if is_current { Ok(()) } else { mark(dir).with_context(|| format!("cannot write {name}")) }
+impl Marks {
+    fn new(formats: [(&str, u32); 2]) -> Self {
+        let formats = formats.map(|(part, number)| (part.to_owned(), number)).into();
+        Self { release: RELEASE.into(), formats }
+    }
+
+    fn write(&self, dir: &Path) -> io::Result<()> {
+        let text = serde_json::to_string(self)? + "\n";
+        // A full disk has no room for a new file, and an old mark is less than one sector.
+        if let Ok(mut old) = File::options().write(true).open(dir.join(FILE)) {
+            old.write_all(text.as_bytes())?;
+            old.set_len(text.len() as u64)?;
+            return old.sync_all();
+        }
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(dir.join(FILE))?;
+        File::open(dir)?.sync_all()
+    }
+}
+
+/// A node's folder, whose formats this release can read.
+#[derive(Debug)]
+pub(super) struct MarkedFolder {
+    dir: PathBuf,
+    /// Its marks when the node started.
+    found: Marks,
+    is_raised: AtomicBool,
+    /// Held while the marks are written.
+    writing: Mutex<()>,
+}
+
+impl MarkedFolder {
+    /// Refuses a folder that this release cannot read, or that holds something else. An empty one
+    /// is marked with the first formats, which every release reads. The caller has locked it.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE);
+        let name = path.display();
+        let found = match fs::read(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                check_empty(dir)?;
+                let first = Marks::new(FORMATS.map(|(part, _)| (part, 1)));
+                first.write(dir).with_context(|| format!("cannot write {name}"))?;
+                first
+            }
+            read => check_marks(dir, &read.with_context(|| format!("cannot read {name}"))?)?,
+        };
+        let is_raised = (found.formats == Marks::new(FORMATS).formats).into();
+        Ok(Self { dir: dir.into(), found, is_raised, writing: Mutex::default() })
+    }
+
+    /// Writes the marks afresh in each scrub interval, so that a start does not find them rotten.
+    pub async fn scrub(self: Arc<Self>, interval: Duration) {
+        loop {
+            tokio::time::sleep(interval / 2).await;
+            let folder = self.clone();
+            if let Ok(Err(cause)) = tokio::task::spawn_blocking(move || folder.renew()).await {
+                tracing::warn!("the scrub could not write {FILE} afresh: {cause}");
+            }
+        }
+    }
+
+    fn renew(&self) -> io::Result<()> {
+        let _turn = self.writing.lock();
+        // A folder that has no marks is no longer this node's.
+        fs::metadata(self.dir.join(FILE))?;
+        let raised = Marks::new(FORMATS);
+        let marks = if self.is_raised() { &raised } else { &self.found };
+        marks.write(&self.dir)
+    }
+}
+
+impl FormatMark for MarkedFolder {
+    fn catalog_format(&self) -> u32 {
+        let found = self.found.formats.get(CATALOG).copied().unwrap_or(1);
+        if self.is_raised() { halocline_catalog::FORMAT } else { found }
+    }
+
+    fn is_raised(&self) -> bool {
+        self.is_raised.load(SeqCst)
+    }
+
+    fn raise(&self) -> io::Result<()> {
+        let _turn = self.writing.lock();
+        Marks::new(FORMATS).write(&self.dir)?;
+        self.is_raised.store(true, SeqCst);
+        Ok(())
+    }
 }
 
 /// A node deletes whatever it finds in its folder and has no use for, so it starts only in a folder
@@ -56,8 +144,8 @@ fn check_empty(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Whether the marks are those that this release writes. Fails unless it can read their formats.
-fn check_marks(dir: &Path, marks: &[u8]) -> Result<bool> {
+/// Fails unless this release can read the formats that the marks name.
+fn check_marks(dir: &Path, marks: &[u8]) -> Result<Marks> {
     let Ok(Marks { release, formats }) = serde_json::from_slice(marks) else {
         bail!(
             "{} is damaged, or in an unknown format; copy it from a node of the same release",
@@ -74,36 +162,7 @@ fn check_marks(dir: &Path, marks: &[u8]) -> Result<bool> {
             known.map_or("does not know that".into(), |number| format!("reads format {number}")),
         );
     }
-    Ok(FORMATS.iter().all(|(part, number)| formats.get(*part) == Some(number)))
-}
-
-/// Writes the marks afresh in each scrub interval, so that a start does not find them rotten.
-pub(super) async fn scrub(dir: PathBuf, interval: Duration) {
-    loop {
-        tokio::time::sleep(interval / 2).await;
-        let dir = dir.clone();
-        // A folder that has no marks is no longer this node's.
-        let renew = move || fs::metadata(dir.join(FILE)).and_then(|_| mark(&dir));
-        if let Ok(Err(cause)) = tokio::task::spawn_blocking(renew).await {
-            tracing::warn!("the scrub could not write {FILE} afresh: {cause}");
-        }
-    }
-}
-
-fn mark(dir: &Path) -> io::Result<()> {
-    let formats = FORMATS.map(|(part, number)| (part.to_owned(), number)).into();
-    let text = serde_json::to_string(&Marks { release: RELEASE.into(), formats })? + "\n";
-    // A full disk has no room for a new file, and an old mark is less than one sector.
-    if let Ok(mut old) = File::options().write(true).open(dir.join(FILE)) {
-        old.write_all(text.as_bytes())?;
-        old.set_len(text.len() as u64)?;
-        return old.sync_all();
-    }
-    let mut file = tempfile::NamedTempFile::new_in(dir)?;
-    file.write_all(text.as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(dir.join(FILE))?;
-    File::open(dir)?.sync_all()
+    Ok(Marks { release, formats })
 }
 
 /// What `--version` prints after the program's name.
@@ -117,14 +176,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_older_mark_is_raised_without_a_new_file() {
+    fn an_older_mark_stays_until_it_is_raised_which_needs_no_new_file() {
         use std::os::unix::fs::MetadataExt;
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join(FILE);
-        fs::write(&path, r#"{"release":"0.2.0","formats":{"catalog":1,"store":1}}"#).unwrap();
+        let old = "{\"release\":\"0.3.0\",\"formats\":{\"catalog\":2,\"store\":1}}\n";
+        fs::write(&path, old).unwrap();
         let inode = fs::metadata(&path).unwrap().ino();
-        check(dir.path()).unwrap();
-        assert!(check_marks(dir.path(), &fs::read(&path).unwrap()).unwrap());
+        let folder = MarkedFolder::open(dir.path()).unwrap();
+        folder.renew().unwrap();
+        assert_eq!((folder.catalog_format(), &*fs::read_to_string(&path).unwrap()), (2, old));
+
+        folder.raise().unwrap();
+        folder.renew().unwrap();
+        assert_eq!(folder.catalog_format(), halocline_catalog::FORMAT);
+        assert!(MarkedFolder::open(dir.path()).unwrap().is_raised());
         assert_eq!(fs::metadata(&path).unwrap().ino(), inode);
     }
 
@@ -134,13 +200,13 @@ mod tests {
         for name in ["lost+found", "catalog"] {
             fs::create_dir(dir.path().join(name)).unwrap();
         }
-        let refusal = check(dir.path()).unwrap_err().to_string();
+        let refusal = MarkedFolder::open(dir.path()).unwrap_err().to_string();
         assert!(refusal.contains("holds \"catalog\""), "{refusal}");
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
 
         fs::remove_dir(dir.path().join("catalog")).unwrap();
-        check(dir.path()).unwrap();
+        MarkedFolder::open(dir.path()).unwrap();
         fs::create_dir(dir.path().join("catalog")).unwrap();
-        check(dir.path()).unwrap();
+        MarkedFolder::open(dir.path()).unwrap();
     }
 }

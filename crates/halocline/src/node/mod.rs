@@ -105,10 +105,11 @@ pub fn run(options: &Options) -> Result<()> {
 
 async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -> Result<()> {
     let secrets = Arc::new(Secrets::load(&options.secrets)?);
-    let (catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
+    let (mut catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
-    format::check(&options.dir)?;
+    let folder = Arc::new(format::MarkedFolder::open(&options.dir)?);
+    catalog.format_mark = folder.clone();
     keep_private(&options.dir);
     origin::check(&options.dir)?;
     let socket = listen(&options.listen).await.with_context(|| {
@@ -116,7 +117,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     })?;
     let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
-    tokio::spawn(format::scrub(options.dir.clone(), engine.scrub_interval));
+    tokio::spawn(folder.scrub(engine.scrub_interval));
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
