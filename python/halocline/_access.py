@@ -8,7 +8,10 @@ Records = list[dict[str, Any]]
 
 
 class AccessCalls:
-    """A user sees and revokes their own tokens and URLs, and an administrator everyone's."""
+    """A user sees and revokes their own tokens and URLs, and an administrator everyone's.
+
+    An array's owner also sees and revokes the URLs that others have made of it.
+    """
 
     _session: Session
 

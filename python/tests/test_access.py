@@ -62,6 +62,44 @@ def test_a_user_sees_and_revokes_only_their_own(cluster: Cluster, client: halocl
             call()
 
 
+def test_an_owner_sees_and_revokes_the_urls_that_others_made(
+    cluster: Cluster, client: halocline.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tokens = {user: client.create_token(user) for user in (fresh(), fresh())}
+    (owner, maker), other = tokens, client.put(fresh(), [2]).name
+    owners, makers = (halocline.connect(cluster.dir, token) for token in tokens.values())
+    name = owners.put(fresh(), [1]).name
+    urls, of_other = [makers[name].zarr_url() for _ in range(4)], makers[other].zarr_url()
+    http = Http(cluster.file["url"], tokens[owner])
+    monkeypatch.setenv("HALOCLINE_TOKEN", tokens[owner])
+    printed = json.loads(cluster.run("urls", "--json").stdout)
+    for listed in (owners.urls(), owners.urls(user=maker), printed, http.ok("GET", "/v1/urls")):
+        assert [(url["name"], url["user"]) for url in listed] == [(name, maker)] * 4
+
+    assert len(owners.revoke_urls(urls[0])) == 1
+    assert "Revoked 1 URL" in cluster.run("urls", "--revoke", "--id", urls[1]).stdout
+    assert len(http.ok("DELETE", f"/v1/urls?id={urls[2]}")) == 1
+    assert owners.revoke_urls(of_other) == []
+    owners.delete(name)
+    assert len(owners.revoke_urls(user=maker)) == 1
+    assert [statuses(cluster, None, chunk(url, name)) for url in urls] == [{410}] * 4
+    assert statuses(cluster, None, chunk(of_other, other)) == {200}
+
+
+def test_the_say_over_urls_passes_with_the_array(
+    cluster: Cluster, client: halocline.Client
+) -> None:
+    name, heir = fresh(), fresh()
+    old, new = (halocline.connect(cluster.dir, client.create_token(it)) for it in (fresh(), heir))
+    old.put(name, [1])
+    client[name].zarr_url()
+    client.set_owner(name, heir)
+    assert (old.revoke_urls(name=name), len(new.urls())) == ([], 1)
+    new.delete(name, purge=True)
+    old.put(name, [2])
+    assert old.urls() == []
+
+
 def test_urls_are_revoked_singly_or_by_version(cluster: Cluster, client: halocline.Client) -> None:
     name = fresh()
     versions = [client.put(name, [number]) for number in (1, 2)]

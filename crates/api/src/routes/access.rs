@@ -1,6 +1,7 @@
 //! Making, listing and revoking tokens and Zarr URLs.
 //!
-//! A user sees and revokes their own, and an administrator everyone's.
+//! A user sees and revokes their own, and an administrator everyone's. An array's owner also sees
+//! and revokes the URLs that others have made of it.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -138,7 +139,7 @@ fn whose(caller: &User, asked: Option<String>) -> Result<Option<String>> {
     ensure!(
         asked.is_none_or(|user| user == caller.name),
         Denied,
-        "another user's tokens and URLs need the administrator's token"
+        "another user's tokens need the administrator's token"
     );
     Ok(Some(caller.name.clone()))
 }
@@ -260,7 +261,8 @@ pub async fn revoke_urls(
 async fn find_urls(api: &Api, caller: &User, filter: UrlFilter) -> Result<ShareList> {
     let UrlFilter { id, user, name, version } = filter;
     let id = id.map(|text| url_id(api, &text)).transpose()?;
-    api.catalog().shares(ShareFilter { id, user: whose(caller, user)?, name, version }).await
+    let maker_or_owner = (!caller.admin).then(|| caller.name.clone());
+    api.catalog().shares(ShareFilter { id, user, name, version, maker_or_owner }).await
 }
 
 fn url_id(api: &Api, text: &str) -> Result<u64> {

@@ -58,6 +58,14 @@ impl Catalog {
         self.write(AccessChange::Share(share)).await
     }
 
+    /// Logs a share as the leader of 0.1.0 did, with no date. This node must lead.
+    #[cfg(test)]
+    pub(crate) async fn share_undated(&self, share: Share) {
+        let change = crate::state::Change::Access(AccessChange::Share(share));
+        let command = crate::state::Command { wall_ms: 0, clock_ms: 0, rules: 0, change };
+        self.0.node.seat.voter().expect("it is a voter").raft.client_write(command).await.unwrap();
+    }
+
     /// A share's user and version. `Gone` if either has expired, or the share has been revoked.
     pub async fn shared(&self, key: ShareKey) -> Result<SharedVersion> {
         self.view().shared(key).await

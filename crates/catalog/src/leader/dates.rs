@@ -22,6 +22,8 @@ use crate::{
     wire::Refusal,
 };
 
+const UNHEARD: &str = "its new leader has yet to hear from the voters";
+
 /// How far each voter's date was ahead of the catalog's clock at that voter's last heartbeat.
 #[derive(Default)]
 pub(super) struct Dates(BTreeMap<NodeId, u64>);
@@ -51,7 +53,7 @@ impl Service {
             let (earliest_ms, latest_ms) = (dates[dates.len() - majority], dates[majority - 1]);
             Ok(Some(Date { earliest_ms, latest_ms }))
         } else if self.time_as_leader() < timeouts::VOTERS_DATES {
-            Err(Refusal::retry("its new leader has yet to hear from the voters"))
+            Err(Refusal::retry(UNHEARD))
         } else {
             Ok(None)
         }
@@ -60,13 +62,20 @@ impl Service {
     /// Gives a new share the date on which it ends.
     pub fn date_share(&self, share: &mut Share) -> Result<(), Refusal> {
         let life_ms = share.key.expires_ms.saturating_sub(self.clock_ms());
-        share.end_date_ms = self.date()?.map(|date| date.latest_ms + life_ms);
+        let date = self.date()?.ok_or_else(|| Refusal::retry(UNHEARD))?;
+        share.end_date_ms = Some(date.latest_ms + life_ms);
         Ok(())
     }
 
     /// Removes all the expired shares, if the share with this key has expired. With no key, it does
     /// so if any share has.
+    ///
+    /// A share with no date is revoked, since it may have ended while the cluster was stopped.
     pub async fn expire_shares(&self, key: Option<ShareKey>) -> Result<(), Refusal> {
+        let undated = self.voter.metadata().state.undated_shares(key);
+        if !undated.is_empty() {
+            self.write(Change::Access(AccessChange::RevokeShares(undated))).await?;
+        }
         let date_ms = self.date()?.map_or(0, |date| date.earliest_ms);
         if self.voter.metadata().state.has_expired_share(key, self.clock_ms(), date_ms) {
             self.write(Change::Access(AccessChange::Expire { date_ms })).await?;

@@ -62,7 +62,7 @@ impl Service {
                 reply(it, |it| Ok(tokens(state, it.known, self.link.config.admin_token_hash)))
             }
             Query::Shares(it) => reply(it, |it| {
-                let shares = state.shares_after(&it.filter, it.after).take(PAGE_SHARES).collect();
+                let shares = state.shares_after(&it.filter, it.after)?.take(PAGE_SHARES).collect();
                 Ok(ShareList { clock_ms, shares })
             }),
             Query::Shared(it) => reply(it, |it| {

@@ -72,7 +72,7 @@ pub struct Share {
     /// The version's cells, which tell it from a later one of the same name and number.
     pub cells: StageId,
     /// The date on which it ends, if the catalog's clock has not ended it by then. The catalog's
-    /// leader fills this in.
+    /// leader fills this in, and revokes the shares of 0.1.0, which have none.
     #[serde(default)]
     pub end_date_ms: Option<u64>,
 }
@@ -94,14 +94,18 @@ pub struct ShareFilter {
     pub name: Option<String>,
     /// See [`Share::version`].
     pub version: Option<u64>,
+    /// A user who either made the share or owns its array.
+    pub maker_or_owner: Option<String>,
 }
 
 impl ShareFilter {
-    pub(crate) fn picks(&self, share: &Share) -> bool {
+    /// `owner` is that of the shared version, if it is still readable.
+    pub(crate) fn picks(&self, share: &Share, owner: Option<&str>) -> bool {
         self.id.is_none_or(|id| id == share.key.id)
             && self.user.as_ref().is_none_or(|user| *user == share.user)
             && self.name.as_ref().is_none_or(|name| *name == share.name)
             && self.version.is_none_or(|version| version == share.version)
+            && self.maker_or_owner.as_deref().is_none_or(|it| it == share.user || Some(it) == owner)
     }
 }
 

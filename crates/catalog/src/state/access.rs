@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound::{Excluded, Unbounded},
+    ops::Bound::{Excluded, Included, Unbounded},
     sync::Arc,
 };
 
@@ -183,11 +183,17 @@ impl State {
 
     /// Whether this share, or with no key any share, has expired and has yet to be removed.
     pub fn has_expired_share(&self, key: Option<ShareKey>, clock_ms: u64, date_ms: u64) -> bool {
-        let has_expired = |share: &Arc<Share>| share.has_expired(clock_ms, date_ms);
-        match key {
-            Some(key) => self.access.shares.get(&key).is_some_and(has_expired),
-            None => self.access.shares.values().any(has_expired),
-        }
+        self.share_or_all(key).any(|share| share.has_expired(clock_ms, date_ms))
+    }
+
+    /// This share, or with no key every share, that has no date to end on.
+    pub fn undated_shares(&self, key: Option<ShareKey>) -> Vec<ShareKey> {
+        self.share_or_all(key).filter(|it| it.end_date_ms.is_none()).map(|it| it.key).collect()
+    }
+
+    fn share_or_all(&self, key: Option<ShareKey>) -> impl Iterator<Item = &Share> {
+        let bound = key.map_or(Unbounded, Included);
+        self.access.shares.range((bound, bound)).map(|(_, share)| &**share)
     }
 
     /// The tokens that have not been revoked. `first` is the hash of the first administrator's.
@@ -201,9 +207,23 @@ impl State {
         &self,
         filter: &ShareFilter,
         after: Option<ShareKey>,
-    ) -> impl Iterator<Item = Share> {
+    ) -> Result<impl Iterator<Item = Share>> {
+        if let (Some(asker), Some(maker)) = (&filter.maker_or_owner, &filter.user) {
+            ensure!(
+                asker == maker || self.accounts.contains_key(asker),
+                Denied,
+                "another user's URLs need the token of the array's owner, or an administrator's"
+            );
+        }
         let later = self.access.shares.range((after.map_or(Unbounded, Excluded), Unbounded));
-        later.filter(|(_, share)| filter.picks(share)).map(|(_, share)| Share::clone(share))
+        let picked = later.filter(|(_, share)| filter.picks(share, self.owner_of_shared(share)));
+        Ok(picked.map(|(_, share)| Share::clone(share)))
+    }
+
+    /// Whoever takes a purged name does not own the versions that it once had.
+    fn owner_of_shared(&self, share: &Share) -> Option<&str> {
+        let name = self.names.get(&share.name)?;
+        name.readable.contains_key(&share.version).then_some(&name.owner)
     }
 
     /// A share's user and version. The caller must remove the share first if it has expired.

@@ -140,23 +140,27 @@ async fn a_share_ends_with_its_time_its_revocation_or_its_token() {
 }
 
 impl Rig {
-    /// Shares a new array for this many seconds.
-    async fn share_for(&self, life_seconds: u64) -> ShareKey {
-        let (node, version) = (self.node(0), self.create("sst", &[0, 1, 2]).await);
-        let expires_ms = node.clock_ms().await.unwrap() + 1000 * life_seconds;
-        let key = ShareKey { expires_ms, id: 1 };
-        let share = Share {
-            key,
+    /// A share of a new array for this many seconds, which has yet to be recorded.
+    async fn draft_share(&self, life_seconds: u64) -> Share {
+        let version = self.create("sst", &[0, 1, 2]).await;
+        let expires_ms = self.node(0).clock_ms().await.unwrap() + 1000 * life_seconds;
+        Share {
+            key: ShareKey { expires_ms, id: 1 },
             user: "ann".into(),
             token: first(),
             name: version.name,
             version: version.number,
             cells: version.cells,
             end_date_ms: None,
-        };
-        node.share(share).await.unwrap();
-        node.shared(key).await.unwrap();
-        key
+        }
+    }
+
+    /// Shares a new array for this many seconds.
+    async fn share_for(&self, life_seconds: u64) -> ShareKey {
+        let (node, share) = (self.node(0), self.draft_share(life_seconds).await);
+        node.share(share.clone()).await.unwrap();
+        node.shared(share.key).await.unwrap();
+        share.key
     }
 
     async fn assert_expired(&self, at: usize, key: ShareKey) {
@@ -167,6 +171,23 @@ impl Rig {
         let refusal = answer.await.unwrap_err();
         assert!(refusal.kind == Gone && refusal.message.contains("expired"), "{refusal}");
         assert_eq!(node.shares(ShareFilter::default()).await.unwrap().shares, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_share_with_no_date_is_revoked_before_it_is_read_or_listed() {
+    for is_listed_first in [false, true] {
+        let rig = Rig::founded(9, 5).await;
+        let (ranks, undated) = (rig.by_rank().await, rig.draft_share(3600).await);
+        let (node, dated) = (rig.node(ranks[1]), ShareKey { id: 2, ..undated.key });
+        node.share(Share { key: dated, ..undated.clone() }).await.unwrap();
+        rig.node(ranks[0]).share_undated(undated.clone()).await;
+        if is_listed_first {
+            assert_eq!(node.shares(ShareFilter::default()).await.unwrap().shares.len(), 1);
+        }
+        let refusal = node.shared(undated.key).await.unwrap_err();
+        assert!(refusal.kind == Gone && refusal.message.contains("halocline url"), "{refusal}");
+        node.shared(dated).await.unwrap();
     }
 }
 

@@ -1,16 +1,8 @@
 //! Known issues. Each test says what should happen, and is expected to fail.
 
-use halocline_core::{Digest, JobId, StageId};
 use tokio::time::sleep;
 
-use super::{
-    fixtures::user,
-    rig::{Rig, seconds},
-};
-use crate::{
-    Share, ShareKey,
-    state::{AccessChange, Change, Command, RULES, State},
-};
+use super::rig::{Rig, seconds};
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "never happened: the cluster is healthy")]
@@ -23,28 +15,6 @@ async fn a_cluster_forms_although_its_founder_loses_its_disk_at_once() {
     rig.erase(0);
     rig.start_all([0]).await;
     rig.healthy().await;
-}
-
-#[test]
-#[should_panic(expected = "it works again")]
-fn a_url_of_the_first_release_counts_the_time_that_the_cluster_was_stopped() {
-    let (mut state, key) = (State::default(), ShareKey { expires_ms: 15_000, id: 1 });
-    let share = AccessChange::Share(Share {
-        key,
-        user: "admin".into(),
-        token: Digest::default(),
-        name: "sst".into(),
-        version: 1,
-        cells: StageId { job: JobId(1), index: 0 },
-        end_date_ms: None,
-    });
-    let (hash, by) = (Digest::of(b"ann"), Digest::default());
-    let later = AccessChange::AddToken { hash, user: user("ann"), by };
-    for (wall_ms, rules, change) in [(0, 0, share), (60_000, RULES, later)] {
-        let change = Change::Access(change);
-        state.apply(Command { wall_ms, clock_ms: 0, rules, change }).unwrap();
-    }
-    assert!(state.has_expired_share(Some(key), 0, 60_000), "it works again");
 }
 
 #[tokio::test(start_paused = true)]

@@ -276,7 +276,7 @@ impl Reads {
     fn add_access_and_space(&mut self, state: &State) {
         let tokens = Some(state.tokens(token("admin")));
         let filter = ShareFilter::default();
-        let shares = state.shares_after(&filter, None).collect();
+        let shares = state.shares_after(&filter, None).unwrap().collect();
         let version = state.open("sst", None).unwrap().clone();
         let usage = state.usage_of("mean", 0).unwrap();
         let page = UsageListing { names: vec![usage.clone()], has_more: false };
