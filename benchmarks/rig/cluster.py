@@ -1,0 +1,120 @@
+"""A new cluster of one build, on the rig's links and disks."""
+
+import json
+import os
+import ssl
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+from urllib.request import HTTPSHandler, OpenerDirector, ProxyHandler, Request, build_opener
+
+from crowd.lab import until
+
+from .disk import Disk, compile_library
+from .network import Link
+
+PORT = 7400
+COMMAND_SECONDS = 1800
+
+
+@dataclass
+class Node:
+    link: Link
+    disk: Disk
+    process: subprocess.Popen[bytes]
+    is_killed: bool = False
+
+
+@dataclass
+class Cluster:
+    binary: Path
+    folder: Path
+    token: str
+    nodes: list[Node]
+
+    @property
+    def urls(self) -> list[str]:
+        return [f"https://{node.link.host}:{PORT}" for node in self.nodes if not node.is_killed]
+
+    def run(self, *words: object) -> Any:
+        """What a command of this build prints, as JSON."""
+        access = {"HALOCLINE_CLUSTER": ",".join(self.urls), "HALOCLINE_TOKEN": self.token}
+        command = [str(self.binary), "--json", *map(str, words)]
+        done = subprocess.run(
+            command,
+            env=os.environ | access,
+            capture_output=True,
+            text=True,
+            check=False,
+            timeout=COMMAND_SECONDS,
+        )
+        if done.returncode:
+            raise SystemExit(f"{' '.join(command)} failed: {done.stderr}")
+        return json.loads(done.stdout)
+
+    def call(self, method: str, route: str) -> bytes:
+        headers = {"Authorization": f"Bearer {self.token}"}
+        request = Request(f"{self.urls[0]}/v1/{route}", headers=headers, method=method)
+        with self._opener.open(request, timeout=COMMAND_SECONDS) as response:
+            return bytes(response.read())
+
+    @cached_property
+    def _opener(self) -> OpenerDirector:
+        trust = ssl.create_default_context(cadata=self.run("ca")["pem"])
+        return build_opener(ProxyHandler({}), HTTPSHandler(context=trust))
+
+    @contextmanager
+    def limited(self, disk_rate: int, link_rate: int) -> Iterator[None]:
+        """Holds every node to these bytes a second meanwhile. Afterwards no disk is stalled."""
+        for node in self.nodes:
+            node.disk.panel.rate = disk_rate
+            node.link.limit(link_rate)
+        try:
+            yield
+        finally:
+            for node in self.nodes:
+                node.disk.panel.rate = node.disk.panel.is_stalled = 0
+                node.link.limit(0)
+
+
+@contextmanager
+def started(binary: Path, links: list[Link], flags: list[str]) -> Iterator[Cluster]:
+    """A node on each link. They are stopped and erased afterwards."""
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory())).resolve()
+        library, secrets = compile_library(folder), folder / "secrets"
+        made = subprocess.check_output([binary, "--json", "init", "--dir", secrets])
+        cluster = Cluster(binary, folder, json.loads(made)["token"], [])
+        founders = ",".join(f"{link.host}:{PORT}" for link in links[:3])
+        for link in links:
+            home = folder / str(link.host)
+            disk = Disk(home, library)
+            command = [*link.enter.split(), str(binary), "node", f"--dir={disk.folder}", *flags]
+            command += [f"--secrets={secrets}", f"--advertise={link.host}:{PORT}"]
+            process = subprocess.Popen(
+                [*command, f"--join={founders}"],
+                env=os.environ | disk.environment,
+                stdout=stack.enter_context((home / "log").open("w")),
+                stderr=subprocess.STDOUT,
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            cluster.nodes.append(Node(link, disk, process))
+        until(lambda: _has_formed(cluster))
+        yield cluster
+
+
+def _has_formed(cluster: Cluster) -> bool:
+    try:
+        status = cluster.run("status", "--wait-healthy", "--timeout=30s")
+    finally:
+        # A node's own complaint, such as of a wrong flag, says more than the wait's.
+        for node in cluster.nodes:
+            if node.process.poll() is not None:
+                raise SystemExit((cluster.folder / str(node.link.host) / "log").read_text())
+    return len(status["nodes"]) == len(cluster.nodes)

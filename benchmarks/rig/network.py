@@ -1,0 +1,48 @@
+"""A private network, in which each node has its own link to one switch."""
+
+import json
+import subprocess
+from ipaddress import IPv4Network
+
+#: Runs a command in new namespaces. Its processes, links and mounts all end with it.
+ISOLATE = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
+#: These addresses are reserved for benchmarks.
+SUBNET = IPv4Network("198.18.0.0/15")
+
+
+def _run(line: str) -> bytes:
+    return subprocess.check_output(line.split())
+
+
+class Link:
+    """A node's namespace, and the switch's port that leads to it. Both have the link's name."""
+
+    def __init__(self, index: int) -> None:
+        self._name = name = f"node{index}"
+        self.host = SUBNET[2 + index]
+        #: Put before a command, this runs it at the node's end.
+        self.enter = f"nsenter --net=/run/netns/{name}"
+        _run(f"ip netns add {name}")
+        _run(f"ip link add {name} up master switch type veth peer name uplink netns {name}")
+        _run(f"{self.enter} ip address add {self.host}/{SUBNET.prefixlen} dev uplink")
+        _run(f"{self.enter} ip link set uplink up")
+        _run(f"{self.enter} ip link set lo up")
+
+    def limit(self, rate: int) -> None:
+        """Allows so many bytes a second each way, or with 0 any number."""
+        queue = f"tbf rate {rate}bps burst 256kb latency 20ms" if rate else "pfifo"
+        _run(f"tc qdisc replace dev {self._name} root {queue}")
+        _run(f"{self.enter} tc qdisc replace dev uplink root {queue}")
+
+    def bytes_sent(self) -> int:
+        [port] = json.loads(_run(f"ip -json -statistics link show {self._name}"))
+        return int(port["stats64"]["rx"]["bytes"])
+
+
+def lay_links(count: int) -> list[Link]:
+    """Builds the network. Call it only under `ISOLATE`."""
+    # `ip` keeps the names of namespaces here.
+    _run("mount -t tmpfs tmpfs /run")
+    _run("ip link add switch up type bridge")
+    _run(f"ip address add {SUBNET[1]}/{SUBNET.prefixlen} dev switch")
+    return [Link(index) for index in range(count)]

@@ -1,0 +1,94 @@
+"""The command line."""
+
+import argparse
+import random
+import shlex
+from dataclasses import dataclass
+from pathlib import Path
+
+from .faults import FAULTS
+from .jobs import JOBS, MAIN_JOBS
+
+#: A link's rate, as a multiple of a disk's.
+LINKS = {"thin": 0.25, "half": 0.5, "even": 1, "fat": 3}
+#: The setting in which nothing is slowed.
+BARE = "bare"
+#: Small jobs, alone and then beside whole-array cumsums.
+DAY = "day"
+#: Shapes, each with its chunks.
+PRESETS = {
+    "deep": ("time=256,depth=50,lat=192,lon=320", "time=8"),
+    "long": ("time=20000,depth=1,lat=160,lon=256", "time=1,lat=80,lon=52"),
+}
+
+
+@dataclass(frozen=True)
+class Options:
+    builds: list[Path]
+    setting: str
+    jobs: list[str]
+    repeats: int
+    nodes: int
+    disk: float
+    preset: str
+    shape: str | None
+    chunks: str | None
+    seed: int
+    computed_source: bool
+    warm: bool
+    fault: str | None
+    fault_after: float
+    parts: int
+    node_flags: list[str]
+    job_flags: list[str]
+    day_flags: list[str]
+    save: Path | None
+
+    @property
+    def disk_rate(self) -> int:
+        """Bytes a second, or 0 for no limit."""
+        return 0 if self.setting == BARE else round(self.disk * 1e6)
+
+    @property
+    def link_rate(self) -> int:
+        return round(self.disk_rate * LINKS.get(self.setting, 0))
+
+    @property
+    def source_flags(self) -> list[str]:
+        shape, chunks = PRESETS[self.preset]
+        return ["--field=ocean", "--shape", self.shape or shape, "--chunks", self.chunks or chunks]
+
+
+def parse() -> Options:
+    parser = argparse.ArgumentParser(
+        "python -m rig", formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("builds", nargs="+", type=Path, help="release binaries, which take turns")
+    add("--setting", choices=[*LINKS, BARE], default="even", help="how fast the links are")
+    add("--jobs", nargs="+", choices=[*JOBS, DAY], default=list(MAIN_JOBS), help="what to time")
+    add("--repeats", type=int, default=3, help="runs of each job by each build")
+    add("--nodes", type=int, default=12, help="the size of the cluster")
+    add("--disk", type=float, default=40, help="MB/s of each node's disk")
+    add("--preset", choices=PRESETS, default="deep", help="the source's shape and chunks")
+    add("--shape", help="another shape, as time=N,depth=N,lat=N,lon=N")
+    add("--chunks", help="other chunks, as DIM=N,...")
+    add("--seed", type=int, default=random.randrange(1 << 31), help="of the first repeat's data")
+    add("--computed-source", action="store_true", help="read a job's output")
+    add("--warm", action="store_true", help="run each job once beforehand, and evict nothing")
+    add("--fault", choices=FAULTS, help="what goes wrong in each run")
+    add("--fault-after", type=float, default=0, metavar="SECONDS", help="when it does")
+    add("--parts", type=int, default=8, help="check one part in so many of a main job's output")
+    add("--node-flags", type=shlex.split, default="--threads 2", help="for `halocline node`")
+    add("--job-flags", type=shlex.split, default="", help="for `halocline run`")
+    add("--day-flags", type=shlex.split, default="--rate 5 --jobs 300", help="for `bench day`")
+    add("--save", type=Path, help="a file to which each run is added, as a line of JSON")
+    options = Options(**vars(parser.parse_args()))
+    for build in options.builds:
+        if not build.is_file():
+            parser.error(f"there is no binary at {build}")
+    if options.warm and options.setting != BARE:
+        parser.error("the slow disks have no cache, so --warm needs --setting bare")
+    if options.fault == "slow-disk" and options.setting == BARE:
+        parser.error("a bare disk has no rate to lower, so slow-disk needs another --setting")
+    return options
