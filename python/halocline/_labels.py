@@ -11,14 +11,21 @@ import xarray as xr
 from xarray.coders import CFTimedeltaCoder
 
 from ._dates import as_numbers, dated
-from ._marks import Marks, masked_coord, unpacked
+from ._marks import Marks, unpacked
 from ._session import Json
+from ._strict import flag
 from ._types import Variable
 from ._upload import Source
 from .errors import Invalid
 
 #: The cluster's limit on the values in a plan. More are not worth computing to have them refused.
 INLINE_BYTES = 1 << 20
+#: What to do about a cell outside the valid range, in `put` and in a plan.
+CHOOSE = "give valid_range=False to keep such cells, or valid_range=True to make them NaN"
+STORE = (
+    "to keep such cells, use drop_attrs().drop_encoding() on the decoded DataArray; to make them "
+    "NaN, use the array that put stores with valid_range=True"
+)
 
 
 def labelled(given: Any) -> xr.DataArray:
@@ -30,12 +37,13 @@ def labelled(given: Any) -> xr.DataArray:
     return array
 
 
-def source_of(array: xr.DataArray, valid_range: bool = True) -> Source:
+def source_of(array: xr.DataArray, valid_range: bool | None = None, remedy: str = CHOOSE) -> Source:
     """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
     _check_types(array)
-    variable, marks = unpacked(array.variable), Marks(array.variable, valid_range)
+    valid_range = None if valid_range is None else flag("valid_range", valid_range)
+    variable, marks = unpacked(array.variable), Marks(array.variable, valid_range, remedy)
     coords = [
-        _encode_coord(str(name), masked_coord(str(name), coord.variable, marks, valid_range))
+        _encode_coord(str(name), marks.coordinate(str(name), coord.variable))
         for name, coord in array.coords.items()
     ]
     return Source(
@@ -71,11 +79,9 @@ def inline(array: xr.DataArray) -> Json:
             f"a DataArray in a plan has at most {INLINE_BYTES:,} bytes, not {array.nbytes:,}; "
             "store it with put, and use the stored array"
         )
-    source = source_of(array)
+    source = source_of(array, remedy=STORE)
     dtype = source.dtype
     data = base64.b64encode(source.read(tuple(map(range, array.shape))).tobytes()).decode()
-    if source.marks:
-        source.marks.conclude("drop that attribute", trust_any=False)
     cells = {"dims": source.dims, "shape": list(array.shape), "dtype": dtype.name, "data": data}
     return cells | source.labels
 

@@ -2,9 +2,11 @@
 
 xarray applies fills and packing, and moves them to `encoding`. It leaves valid ranges in `attrs`,
 still in the file's units, and knows nothing of NetCDF's default fills. So those are applied here.
+
+It also keeps a range through arithmetic, and the first file's through a join, so a range may
+describe other values. Only the user can say whether it does.
 """
 
-import math
 import warnings
 from collections.abc import Hashable
 from typing import Any
@@ -16,6 +18,8 @@ from numpy.typing import NDArray
 from ._storage import FACTORS, FILLS, FLOAT_FILL, PACKING, Storage, numbers_of
 from ._types import Variable
 from .errors import Invalid
+
+OUTSIDE = "outside the valid range or equal to a default fill"
 
 
 def unpacked(variable: Variable) -> Variable:
@@ -60,19 +64,21 @@ def _decoded(raw: Variable) -> Variable:
 class Marks:
     """Masks what `unpacked` leaves, a part at a time, and counts the cells outside the range."""
 
-    def __init__(self, variable: Variable, valid_range: bool = True) -> None:
-        """Takes the variable as it was given, before `unpacked`."""
+    def __init__(self, variable: Variable, valid_range: bool | None, remedy: str) -> None:
+        """Takes the variable as it was given, before `unpacked`.
+
+        If `valid_range` is None, a cell outside the range is refused, with the `remedy`.
+        """
+        self._valid_range, self._remedy = valid_range, remedy
         self._stored = stored = Storage(variable)
         self._fills = [] if stored.is_raw else stored.missed_fills()
-        self._limits = stored.limits() if valid_range else None
-        self._default = stored.integer_fill() if valid_range else None
+        self._limits = None if valid_range is False else stored.limits()
+        self._default = None if valid_range is False else stored.integer_fill()
         if stored.lacks_fill and stored.dtype.kind == "f" and stored.dtype.itemsize > 2:
             self._fills.append(FLOAT_FILL)
-        self._is_joined = self._limits is not None and _is_joined(variable)
         self._counts: dict[Hashable, int] = {}
-        self._has_valid = False
         #: The cells of the coordinates that their own ranges masked.
-        self.in_coords = 0
+        self._in_coords = 0
 
     @property
     def has_range(self) -> bool:
@@ -82,7 +88,7 @@ class Marks:
     @property
     def masked(self) -> int:
         """The cells outside a range, so far."""
-        return sum(self._counts.values()) + self.in_coords
+        return sum(self._counts.values()) + self._in_coords
 
     def apply(self, cells: NDArray[Any], part: Hashable = None) -> NDArray[Any]:
         """Unpacked cells with the rest masked. A `part` that comes again is counted once."""
@@ -99,54 +105,31 @@ class Marks:
         if self._default is not None:
             outside |= cells == self._stored.decoded(self._default, cells.dtype)
         self._counts[part] = int(outside.sum())
-        self._has_valid = self._has_valid or bool((~outside & ~np.isnan(cells)).any())
         if not self._counts[part]:
             return cells
+        if self._valid_range is None:
+            raise Invalid(
+                f"the value {cells[outside][0]!s} is {OUTSIDE}, but may be real, since xarray "
+                f"keeps such marks through arithmetic and joins; {self._remedy}"
+            )
         return np.where(outside, np.nan, cells.astype(np.promote_types(cells.dtype, np.float32)))
 
-    def conclude(self, remedy: str, trust_any: bool = True) -> None:
-        """Warns of the masked cells, or refuses a range that has outlived the values it was for.
-
-        xarray keeps `attrs` through arithmetic and drops `encoding`. Without `trust_any`, only
-        the range of a variable that still has its encoding may mask a cell.
-        """
-        is_doubtful = not trust_any or not self._has_valid or self._stored.has_lost_packing()
-        if any(self._counts.values()) and is_doubtful and not self._stored.is_as_stored:
-            raise Invalid(
-                f"{self.masked:,} cells lie outside the valid range in the attributes, which "
-                f"seems to describe other values; mask them yourself if it is right, and {remedy}"
-            )
-        if any(self._counts.values()) and self._is_joined:
-            raise Invalid(
-                f"{self.masked:,} cells lie outside the valid range, but they come from several "
-                "files, and xarray has kept only the first one's range and packing; import the "
-                f"files, or mask the cells yourself if that range is right, and {remedy}"
-            )
+    def announce(self) -> None:
+        """Says how many cells it has masked, if any."""
         if self.masked:
             cells = f"{self.masked:,} cell{'s' * (self.masked > 1)}"
-            cause = "outside the valid range or equal to a default fill"
-            warnings.warn(
-                f"masked {cells} {cause}; if they are real values, {remedy}", stacklevel=2
-            )
+            warnings.warn(f"masked {cells} {OUTSIDE}", stacklevel=2)
 
-
-def _is_joined(variable: Variable) -> bool:
-    """Whether it has cells of other files than the one that its encoding describes."""
-    shape = variable.encoding.get("original_shape")
-    layers = getattr(variable.__dask_graph__(), "layers", ())
-    # Each variable of each file has a layer, whose name ends in a token.
-    names = [str(it).rpartition("-")[0] for it in layers if str(it).startswith("open_dataset-")]
-    if names:
-        return len(set(names)) < len(names)
-    return shape is not None and variable.size > math.prod(shape)
-
-
-def masked_coord(name: str, variable: Variable, marks: Marks, valid_range: bool) -> Variable:
-    """A coordinate, decoded in memory. What its range masks is counted in its array's `marks`."""
-    # CF allows a dimension's own coordinate no missing values, so its range is never applied.
-    own = Marks(variable, valid_range and variable.dims != (name,))
-    variable = unpacked(variable.to_base_variable()).compute()
-    if variable.dtype.kind in "iuf":
-        variable = variable.copy(deep=False, data=own.apply(variable.values))
-        marks.in_coords += own.masked
-    return variable
+    def coordinate(self, name: str, variable: Variable) -> Variable:
+        """One of the array's coordinates, decoded in memory by its own marks."""
+        # CF allows a dimension's own coordinate no missing values, so its range is never applied.
+        own = Marks(variable, variable.dims != (name,) and self._valid_range, self._remedy)
+        variable = unpacked(variable.to_base_variable()).compute()
+        if variable.dtype.kind not in "iuf":
+            return variable
+        try:
+            values = own.apply(variable.values)
+        except Invalid as refusal:
+            raise Invalid(f"in the coordinate {name!r}, {refusal}") from None
+        self._in_coords += own.masked
+        return variable.copy(deep=False, data=values)

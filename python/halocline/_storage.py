@@ -51,7 +51,6 @@ class Storage:
         declared = self._shown = variable.dtype
         #: Whether the cells are still the stored numbers.
         self.is_raw = not PACKING.isdisjoint(attrs)
-        self.is_as_stored = self.is_raw or "dtype" in encoding
         # Only a file's own encoding has its type. Any other says how to write the cells.
         past = encoding if "dtype" in encoding and declared.kind in "iuf" else {}
         self._marks = attrs if self.is_raw else past
@@ -77,11 +76,6 @@ class Storage:
         return bool(
             isinstance(least, np.integer) and most is not None and least >= 0 and 127 < most < 256
         )
-
-    def has_lost_packing(self) -> bool:
-        """Whether these are floats under a range that has the type of packed integers."""
-        types = [limit.dtype for limit in self._given_limits() if limit is not None]
-        return self.dtype.kind == "f" and any(t.kind in "iu" and t.itemsize <= 2 for t in types)
 
     def fills(self) -> list[float]:
         """The stored numbers that `_FillValue` and `missing_value` name, apart from NaN."""

@@ -115,7 +115,7 @@ def upload(session: Session, name: str, source: Source) -> Json:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
         hashes = each_part(boxes, chunk_edges(source.cells), source.read, dtype, send)
         if source.marks:
-            source.marks.conclude("give valid_range=False")
+            source.marks.announce()
     except BaseException:
         # An upload that is never finished commits nothing. Cancelling only frees its space.
         _cancel(session, job)

@@ -105,7 +105,7 @@ class Client(AccessCalls, Space):
         append_dim: str | None = None,
         region: Region = None,
         ttl: Ttl | None = None,
-        valid_range: bool = True,
+        valid_range: bool | None = None,
         assume_same: bool = False,
         overwrite: bool = False,
     ) -> Array:
@@ -125,7 +125,7 @@ class Client(AccessCalls, Space):
                 and `{"time": slice(10, 11)}` gives indices.
             ttl: Removes the array this long after its commit: `"7d"`, a period, or seconds.
             valid_range: Whether a DataArray's cells outside its `valid_range`, `valid_min` or
-                `valid_max` become NaN. A warning says how many did.
+                `valid_max` become NaN. It must be given if there are any.
             assume_same: Writes to an array although its name, units or level differ from the
                 values'. Nothing is converted.
             overwrite: Replaces an array even if it has times that the values lack.
@@ -198,7 +198,7 @@ class Client(AccessCalls, Space):
             append_dim: As for `put`.
             region: As for `put`.
             ttl: As for `put`.
-            valid_range: As for `put`.
+            valid_range: Whether cells outside their file's valid range become NaN.
             assume_same: As for `put`, and among the files too.
             overwrite: As for `put`.
         """

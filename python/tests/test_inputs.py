@@ -68,19 +68,23 @@ def test_names_of_dimensions_are_never_dropped(client: halocline.Client) -> None
         client.put(fresh(), [square, square.T])
 
 
-@pytest.mark.filterwarnings("ignore:masked")
 def test_an_operand_is_decoded_as_put_decodes_it(client: halocline.Client, tmp_path: Path) -> None:
     with netCDF4.Dataset(tmp_path / "ice.nc", "w") as file:
         file.createDimension("x", 3)
         ice = file.createVariable("ice", "u2", "x", fill_value=999)
         ice.setncatts({"scale_factor": 0.25, "valid_range": np.array([0, 100], "u2")})
         ice.set_auto_maskandscale(False)
-        ice[:] = [50, 100, 254]
+        ice[:] = [50, 100, 999]
         file.createVariable("unwritten", "f4", "x")[:2] = [12.5, 25]
     ones = client.put(fresh(), np.ones(3), dims=["x"])
     for operand in xr.load_dataset(tmp_path / "ice.nc").values():
         assert_same((ones * operand).values, np.array([12.5, 25, N]))
         assert_same((ones * operand.variable).values, np.array([12.5, 25, N]))
+    doubled = xr.load_dataset(tmp_path / "ice.nc").ice
+    doubled *= 2
+    with pytest.raises(halocline.Invalid, match=r"the value 50.0 is outside .* drop_attrs"):
+        ones * doubled
+    assert_same((ones * doubled.drop_attrs().drop_encoding()).values, np.array([25, 50, N]))
 
 
 @pytest.mark.parametrize("attrs", [{"scale_factor": 0.01}, {"_FillValue": 300}])

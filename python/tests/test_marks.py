@@ -191,7 +191,7 @@ def bring(site: Site, way: str, path: Path, apply: bool = True) -> tuple[halocli
         else:
             engine = "zarr" if path.is_dir() else "netcdf4"
             with xr.open_dataset(path, engine=engine, mask_and_scale=way == "put") as dataset:
-                array = site.client.put(name, dataset["v"], **options)  # type: ignore[arg-type]
+                array = site.client.put(name, dataset["v"], valid_range=apply)
     return array, said(" ".join(str(warning.message) for warning in caught))
 
 
@@ -342,14 +342,42 @@ def test_the_masked_coordinates_of_every_file_are_counted(site: Site, tmp_path: 
     )
 
 
-def test_put_refuses_a_range_that_arithmetic_has_left_behind(site: Site) -> None:
-    kelvin = xr.DataArray([280.0, 290.0], dims="x", attrs={"valid_range": [270.0, 310.0]})
-    packed = xr.DataArray([1.0, 290.0], dims="x", attrs={"valid_range": i2([100, 30000])})
-    for values in [(kelvin - 273.15).assign_attrs(kelvin.attrs), packed]:
-        with pytest.raises(halocline.Invalid, match="valid_range=False"):
-            site.client.put(name := fresh(), values)
-        assert name not in site.client
-        assert_values(site.client.put(name, values, valid_range=False).read(), values)
+@pytest.mark.parametrize("name", [name for name in CASES if name not in SPOILED])
+def test_put_asks_only_if_a_range_would_mask_a_cell(site: Site, name: str) -> None:
+    case = CASES[name]
+    for variable, is_decoded in [("v", True), ("v", False), ("depth", True)]:
+        path = write(site.path(), "NETCDF4", case, variable)
+        values = xr.load_dataset(path, mask_and_scale=is_decoded).v
+        if case.counted:
+            with pytest.raises(halocline.Invalid, match=r"valid_range=False .* valid_range=True"):
+                site.client.put(output := fresh(), values)
+            assert output not in site.client
+        else:
+            found = site.client.put(fresh(), values).to_xarray().to_dataset(name="v")
+            assert_values(found[variable], case.due)
+
+
+@pytest.mark.parametrize("is_decoded", [True, False])
+def test_put_refuses_a_range_that_arithmetic_has_left_behind(site: Site, is_decoded: bool) -> None:
+    attrs = {"valid_min": 0.0, "valid_max": 40.0}
+    xr.DataArray([1.0, 5], {"x": [0, 1]}, attrs=attrs).to_netcdf(path := site.path())
+    sst = xr.load_dataarray(path, mask_and_scale=is_decoded)
+    scaled = sst.copy()
+    scaled *= 10
+    for values in [(sst - sst.mean()).assign_attrs(attrs), scaled, scaled.chunk(1)]:
+        name = site.client.put(fresh(), sst).name
+        writes: list[tuple[Any, dict[str, Any]]] = [
+            (values.variable, {"overwrite": True}),
+            (values, {"region": "auto"}),
+            (values.assign_coords(x=[2, 3]), {"append_dim": "x"}),
+        ]
+        for cells, options in writes:
+            with pytest.raises(halocline.Invalid, match="valid_range=False"):
+                site.client.put(name, cells, **options)
+        assert site.client[name].version == 1
+        assert_values(site.client.put(fresh(), values, valid_range=False).read(), values)
+    with pytest.raises(halocline.Invalid, match="True or False"):
+        site.client.put(fresh(), scaled, valid_range="no")  # type: ignore[arg-type]
 
 
 @pytest.mark.parametrize("way", ["command", "nodes", "put"])
@@ -362,7 +390,7 @@ def test_an_array_of_integers_takes_a_file_with_a_range(site: Site, way: str) ->
             source = path if way == "command" else f"file://{path}"
             return site.cluster.run("import", source, name, "--append-dim=x", check=False).stderr
         try:
-            site.client.put(name, xr.load_dataarray(path), append_dim="x")
+            site.client.put(name, xr.load_dataarray(path), append_dim="x", valid_range=True)
         except halocline.Invalid as refusal:
             return str(refusal)
         return ""

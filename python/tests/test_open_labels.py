@@ -41,18 +41,6 @@ def test_a_time_is_not_appended_again_under_a_stamp_of_any_name(client: haloclin
     assert client[name].shape == (2,)
 
 
-@pytest.mark.filterwarnings("ignore:masked")
-@pytest.mark.xfail(reason="nothing shows the join", raises=AssertionError, strict=True)
-def test_a_loaded_selection_is_not_masked_by_another_files_range(
-    client: halocline.Client, tmp_path: Path
-) -> None:
-    for n in range(2):
-        part = xr.DataArray([1.0 + n], {"time": [n]}, name="sst", attrs={"valid_max": 1.0 + n})
-        part.to_netcdf(tmp_path / f"{n}.nc")
-    with xr.open_mfdataset(sorted(tmp_path.glob("*.nc"))) as files, suppress(halocline.Invalid):
-        assert client.put(fresh(), files.sst[1:].compute()).item() == 2
-
-
 @pytest.mark.xfail(reason="it is taken to be unchanged", raises=AssertionError, strict=True)
 def test_a_part_does_not_get_a_scalar_that_it_lacks(client: halocline.Client) -> None:
     client.put(name := fresh(), xr.DataArray([1.0], {"time": [0], "reftime": 0}, "time"))

@@ -52,17 +52,11 @@ def test_one_files_range_does_not_mask_anothers_cells(
         part = xr.DataArray(cells, {"time": [2 * n, 2 * n + 1]}, name="sst", attrs=attrs)
         part.to_netcdf(tmp_path / f"{n}.nc")
     with xr.open_mfdataset(sorted(tmp_path.glob("*.nc"))) as files:
-        for joined in (files.sst, files.sst[1:3], files.sst.compute()):
-            with pytest.raises(halocline.Invalid, match="several files"):
+        for joined in (files.sst, files.sst[1:3], files.sst.compute(), files.sst[2:].compute()):
+            with pytest.raises(halocline.Invalid, match="valid_range=False"):
                 client.put(fresh(), joined)
         assert client.put(fresh(), files.sst[:2]).read().tolist() == [0, 1]
         assert client.put(fresh(), files.sst, valid_range=False).read().tolist() == [0, 1, 10, 11]
-    part.assign_attrs(valid_max=10.0).to_dataset().assign(quality=part).to_netcdf(tmp_path / "one")
-    with xr.open_dataset(tmp_path / "one", chunks={}) as one:
-        finer = one.sst.reindex(time=[2, 2.1, 3], method="nearest")
-        for own in (one.sst.where(one.quality > 0), finer):
-            with pytest.warns(UserWarning, match="masked 1 cell"):
-                client.put(fresh(), own)
 
 
 @pytest.mark.parametrize(("dtype", "fill"), [("i4", -2147483647), ("f8", -9999.9)])
