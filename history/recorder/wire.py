@@ -31,7 +31,7 @@ class Wire:
         """Gives the status and body, or raises one of `BROKEN`. `hang_up` loses the reply."""
         headers = {} if path.startswith("/zarr/") else {"Authorization": f"Bearer {self._token}"}
         with closing(self._connect(node, timeout)) as connection:
-            connection.request(method, path, body, headers)
+            connection.request(method, path, body, headers | {"User-Agent": "recorder"})
             if hang_up:
                 # Long enough for the node to start on the request, and seldom to finish it.
                 connection.sock.settimeout(0.02)

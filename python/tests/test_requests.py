@@ -39,6 +39,16 @@ def test_a_step_that_would_be_ignored_or_misread(
     assert cause in cluster.run("run", path, fresh(), check=False).stderr
 
 
+def test_a_job_that_totals_a_product_must_name_its_sender(cluster: Cluster, name: str) -> None:
+    """Like the clients before 0.3.0, which get such plans wrong, `Http` sends no User-Agent."""
+    http = Http(cluster.file["url"], cluster.file["token"])
+    total, product = {"op": "cumsum", "dim": "time"}, {"op": "multiply", "other": 31}
+    job = {"request_id": fresh(), "source": name}
+    status, answer = http("POST", "/v1/jobs", job | {"steps": [product, total]})
+    assert (status, "upgrade the package" in answer["message"]) == (400, True)
+    http.ok("POST", "/v1/jobs", job | {"steps": [total, product]})
+
+
 def test_a_min_count_that_integers_meet(client: halocline.Client, name: str) -> None:
     present, due = client[name].notnull(), sea(40, 4, 6).notnull()
     assert (present.sum(["lat", "lon"], 24).values == due.sum(["lat", "lon"])).all()

@@ -13,7 +13,6 @@ mod grant;
 mod history;
 mod loan;
 mod monitor;
-mod outdated;
 mod picture;
 mod present;
 mod rate;

@@ -1,6 +1,10 @@
 //! Opening a plan's sources, and planning it.
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, header},
+};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use halocline_catalog::Version;
@@ -38,6 +42,25 @@ pub struct Prepared {
     /// The room for its labels. Keep it for as long as the calculation.
     pub room: Reservation,
     sources: Vec<Source>,
+}
+
+/// A job that totals a product or a power must say which program sent it.
+///
+/// Clients before 0.3.0 do not, and they build `weighted`, `var`, `std` and `integrate` from such
+/// steps in ways that can wrap, lose precision or skip decoding.
+pub fn check_sender(headers: &HeaderMap, steps: &[Step]) -> Result<()> {
+    let is_product = |step: &Step| matches!(step, Step::Multiply(_) | Step::Power(_));
+    let is_total = |step: &Step| {
+        matches!(step, Step::Sum(_) | Step::Mean(_) | Step::Cumsum { .. } | Step::Rolling(_))
+    };
+    ensure!(
+        headers.contains_key(header::USER_AGENT)
+            || !steps.iter().skip_while(|step| !is_product(step)).any(is_total),
+        Invalid,
+        "Halocline's clients before 0.3.0 can get weighted means, variances and integrals wrong; \
+         upgrade the package, or if this is another program, send a User-Agent header"
+    );
+    Ok(())
 }
 
 /// Each name and version that a plan asks for, once.

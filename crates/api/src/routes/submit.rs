@@ -13,7 +13,7 @@ use halocline_planner::Calculation;
 use super::{
     edit::spare_archive,
     jobs::Wait,
-    plans::{PLAN_JSON, Prepared, prepare},
+    plans::{PLAN_JSON, Prepared, check_sender, prepare},
     space::ttl_if_given,
     witness::{Task, hash_as_json},
 };
@@ -160,7 +160,7 @@ pub async fn submit(
     headers: HeaderMap,
     Verbatim { value: submit, json, mut room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
-    crate::outdated::check_plan(&headers, &submit)?;
+    check_sender(&headers, &submit.steps)?;
     let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
