@@ -29,6 +29,7 @@ from .errors import (
     Unavailable,
 )
 from .job import Job
+from .latest import Latest
 from .plan import Plan
 
 __all__ = [
@@ -49,6 +50,7 @@ __all__ = [
     "JobCancelled",
     "JobFailed",
     "JobTimeout",
+    "Latest",
     "NotFound",
     "Plan",
     "Rolling",

@@ -6,14 +6,12 @@ import math
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
-from dataclasses import replace
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._copied import copies
 from ._graph import Step
 from ._lacking import Familiar
 from ._session import Session
@@ -48,8 +46,6 @@ class Builder(Familiar, ABC):
         return cast("Plan", self)
 
     def _then(self, op: str, /, **arguments: object) -> Plan:
-        numbers = [it for it in map(arguments.get, OPERANDS) if not isinstance(it, Step)]
-        subject = self._step
         for name in OPERANDS if op != "divide" else ():
             number = arguments.get(name)
             is_huge = isinstance(number, int) and int(number) not in INTEGERS
@@ -58,24 +54,7 @@ class Builder(Familiar, ABC):
                     raise Invalid(f"{number} does not fit in {dtype}; write it as a float")
                 # It lies beyond every cell, as an infinity does.
                 arguments[name] = "inf" if cast(int, number) > 0 else "-inf"
-                subject = self._expecting(dtype=dtype.name)._step
-        return self._plan(subject.then(op, arguments))._holding(numbers)
-
-    def _values(self, given: object) -> Plan:
-        """The plan that only carries some values of the user's."""
-        return self._plan(values(given))._holding([given])
-
-    def _holding(self, given: Iterable[object], dim: str | None = None) -> Plan:
-        """The same plan, whose last step holds these values of the user's, to select on `dim`."""
-        known = list(self._session.readings.values())
-        found = [copy for it in given if it is not None for copy in copies(known, it, dim)]
-        if not found:
-            return self._itself
-        return self._plan(replace(self._step, copies=(*self._step.copies, *found)))
-
-    def _expecting(self, **facts: object) -> Plan:
-        """The same plan. Once saved, it refuses to run unless its `dtype` or `sizes` are these."""
-        return self._plan(self._step.guarded("expect", facts))
+        return self._plan(self._step.then(op, arguments))
 
     def _operand(self, value: Any) -> object:
         """A step, or else a number that takes its type from the array that it meets."""
@@ -85,7 +64,7 @@ class Builder(Familiar, ABC):
             return value._step
         if isinstance(value, int | float) and not isinstance(value, np.generic):
             return value if isinstance(value, int) or math.isfinite(value) else str(value)
-        return None if value is None else self._values(value)._step
+        return None if value is None else values(value)
 
 
 def is_array_like(value: object) -> bool:

@@ -7,7 +7,7 @@ Whatever is computed or copied from a coordinate is an ordinary DataArray.
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from typing import Any, NoReturn
 
 import numpy as np
@@ -62,16 +62,11 @@ def coordinate(outline: xr.DataArray, name: Hashable) -> xr.DataArray:
 
 
 class Coordinates(DataArrayCoordinates[xr.DataArray]):
-    """All coordinates of an outline. Each one that is taken is shown to `note`."""
+    """All coordinates of an outline."""
 
-    __slots__ = ("_note",)
-
-    def __init__(self, outline: xr.DataArray, note: Callable[[xr.DataArray], None]) -> None:
-        super().__init__(outline)
-        self._note = note
+    __slots__ = ()
 
     def __getitem__(self, key: Hashable) -> xr.DataArray:
-        self._note(found := coordinate(self._data, key))
-        return found
+        return coordinate(self._data, key)
 
     __setitem__ = __delitem__ = update = _refuse

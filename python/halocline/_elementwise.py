@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._builder import Builder, Operand, type_name
+from ._builder import Builder, Operand, type_name, values
 from ._operators import Operators
 from .errors import Invalid
 
@@ -128,7 +128,7 @@ def where(cond: Operand, x: Operand, y: Operand) -> Plan:
         # Only as an argument does a Python number take the other side's type.
         opposite: Any = cond == 0
         return where(opposite, y, x)
-    return plan._values(x).where(cond, y)
+    return plan._plan(values(x)).where(cond, y)
 
 
 def _is_weak(value: object) -> bool:

@@ -2,16 +2,12 @@
 
 from __future__ import annotations
 
+import copy
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 from ._session import Json
-from .errors import Invalid
-
-if TYPE_CHECKING:
-    from ._copied import Copy
 
 #: A longer description loses its start.
 LETTERS = 400
@@ -26,13 +22,13 @@ class Step:
     subject: Step | None = None
     #: How it would be typed. It is made once, since walking every path can take for ever.
     text: str = ""
-    #: For `open`: what the cluster says of the version, and whether the user gave its number.
+    #: For `open` of one version: what the cluster says of it, and whether the user gave its number.
     stored: Json = field(default_factory=dict)
     is_numbered: bool = False
-    #: Whether it only checks what later steps rely on. Only a saved plan needs that.
-    is_guard: bool = False
-    #: Those of its arguments that were taken from some array's times.
-    copies: tuple[Copy, ...] = ()
+    #: Whether it needs the latest version of some array, and so may give another result each time.
+    is_latest: bool = False
+    #: What has been read of such a result, as the arguments of `expect`. Every request checks it.
+    facts: Json = field(default_factory=dict)
 
     @classmethod
     def open(cls, stored: Json, is_numbered: bool) -> Step:
@@ -40,23 +36,28 @@ class Step:
         arguments = {"source": name, "version": version}
         return cls("open", arguments, None, f"{name}@{version}", stored, is_numbered)
 
+    @classmethod
+    def latest(cls, name: str) -> Step:
+        return cls(
+            "open", {"source": name, "version": None}, None, f"{name}@latest", is_latest=True
+        )
+
     def then(self, op: str, arguments: Json) -> Step:
         text = f"{self.text}.{op}({', '.join(_shown(arguments))})"
-        return Step(op, arguments, self, text if len(text) <= LETTERS else f"…{text[-LETTERS:]}")
-
-    def guarded(self, op: str, arguments: Json) -> Step:
-        return Step(op, arguments, self, self.text, is_guard=True)
+        text = text if len(text) <= LETTERS else f"…{text[-LETTERS:]}"
+        is_latest = any(isinstance(it, Step) and it.is_latest for it in (self, *arguments.values()))
+        return Step(op, arguments, self, text, is_latest=is_latest)
 
     def inputs(self) -> list[Step]:
         """Its subject is last, so that it is usually the step before in a list."""
         return [it for it in (*self.arguments.values(), self.subject) if isinstance(it, Step)]
 
     def chain(self) -> list[Step]:
-        """From its first subject, which has none, to itself, without any guards."""
+        """From its first subject, which has none, to itself."""
         steps = [self]
         while steps[-1].subject:
             steps.append(steps[-1].subject)
-        return [step for step in reversed(steps) if not step.is_guard]
+        return steps[::-1]
 
     def walk(self) -> Iterator[Step]:
         """Every step that it needs, once, after that step's inputs."""
@@ -68,52 +69,39 @@ class Step:
             else:
                 yield stack.pop()
 
-    def followed(self) -> set[tuple[str, int]]:
-        """The names and versions of the arrays that a saved plan reads anew at each run."""
-        opened = (it.stored for it in self.walk() if it.stored and not it.is_numbered)
-        return {(it["name"], it["version"]) for it in opened}
-
     def source(self) -> Step:
         """The stored array that it starts from, or else the first that it meets."""
         first = self.chain()[0]
-        return first if first.stored else next(it for it in self.walk() if it.stored)
+        return first if first.op == "open" else next(it for it in self.walk() if it.op == "open")
 
     def __repr__(self) -> str:
         return self.text
 
 
-def request(last: Step, follow: bool = False, checks: Sequence[Step] = ()) -> Json:
-    """The API's `source`, `version` and `steps`. Steps that are equal are listed once.
-
-    With `follow`, an array that was opened by name alone has no version, and so is the current one.
-    `checks` are guards that are listed first, though `last` does not need them.
-    """
-    steps = list(dict.fromkeys(step for end in (*checks, last) for step in end.walk()))
-    if follow:
-        _check_followed(steps)
+def request(last: Step) -> Json:
+    """The API's `source`, `version` and `steps`. Steps that are equal are listed once."""
     forms: dict[Step, Json] = {}
     first: dict[str, Step] = {}
     same: dict[Step | None, Step] = {}
-    for step in steps:
-        if step.is_guard and not follow:
-            same[step] = same[step.subject]
-            continue
+    checks: dict[Step, list[Json]] = {}
+    for step in last.walk():
         form = {"op": step.op, **step.arguments}
-        if follow and step.stored and not step.is_numbered:
-            del form["version"]
         forms[step] = {k: same[it] if isinstance(it, Step) else it for k, it in form.items()}
         key = json.dumps([same.get(step.subject), forms[step]], default=_identity)
         same[step] = first.setdefault(key, step)
+        # Another thread may be adding to the facts.
+        if facts := {kind: copy.copy(it) for kind, it in step.facts.copy().items()}:
+            checks.setdefault(same[step], []).append({"op": "expect", **facts})
 
     current = source = same[last.source()]
-    listed: list[Json] = []
+    listed: list[Json] = checks.pop(source, [])
     places: dict[Step, int] = {}
 
     def add(step: Step, form: Json) -> None:
         nonlocal current
         current = step
         places.setdefault(step, len(listed))
-        listed.append(form)
+        listed.extend([form, *checks.pop(step, [])])
 
     def turn_to(step: Step) -> None:
         if step is not current:
@@ -133,17 +121,6 @@ def request(last: Step, follow: bool = False, checks: Sequence[Step] = ()) -> Js
 
 def _identity(value: object) -> object:
     return {"is": id(value)} if isinstance(value, Step) else repr(value)
-
-
-def _check_followed(steps: list[Step]) -> None:
-    versions: dict[str, int] = {}
-    for stored in (it.stored for it in steps if it.stored and not it.is_numbered):
-        name, version = stored["name"], stored["version"]
-        if versions.setdefault(name, version) != version:
-            raise Invalid(
-                f"the plan reads versions {versions[name]} and {version} of {name}, and only one "
-                f'can be the current one; open the other by number, as "{name}@{version}"'
-            )
 
 
 def _shown(arguments: Json) -> Iterator[str]:

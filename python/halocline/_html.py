@@ -38,8 +38,8 @@ def render(plan: Plan, title: str, note: str, labelled: xr.DataArray) -> str:
     )
 
 
-def failure(title: str, cause: Exception) -> str:
-    return f"<div><div><b>{escape(title)}</b></div><div>{escape(str(cause))}</div></div>"
+def notice(title: str, text: str) -> str:
+    return f"<div><div><b>{escape(title)}</b></div><div>{escape(text)}</div></div>"
 
 
 def _attributes(attrs: Mapping[Any, Any]) -> str:

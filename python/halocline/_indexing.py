@@ -62,12 +62,16 @@ class Indexing(Builder):
 
     def squeeze(self, dim: str | Iterable[str] | None = None, drop: bool = False) -> Plan:
         """Drops these dimensions, or else all that have one cell."""
+        plan = self._itself
+        dims = [it for it, n in plan.sizes.items() if n == 1] if dim is None else names(dim)
+        return self._with_one_cell(dims).isel(dict.fromkeys(dims, 0), drop=drop)
+
+    def _with_one_cell(self, dims: list[str]) -> Plan:
+        """The same plan, which is refused if any of these dimensions is longer."""
         sizes = self._itself.sizes
-        dims = [it for it in sizes if sizes[it] == 1] if dim is None else names(dim)
         if longer := [it for it in dims if sizes.get(it, 1) > 1]:
             raise Invalid(f"cannot squeeze {longer[0]!r}, which has {sizes[longer[0]]} cells")
-        ones = self._expecting(sizes=dict.fromkeys(dims, 1))
-        return ones.isel(dict.fromkeys(dims, 0), drop=drop)
+        return self._itself
 
     def _counts(self, indexers: Indexers, more: Mapping[str, int]) -> dict[str, int]:
         counts = {**(indexers or {}), **more} or dict.fromkeys(self._itself.dims, 5)
@@ -85,16 +89,10 @@ class Indexing(Builder):
     ) -> Plan:
         ranges = {dim: _select.pick(dim, selection, end) for dim, selection in indexers.items()}
         selected = self._then(op, ranges=ranges, **more)
-        for dim, at in indexers.items():
-            selected = selected._holding(
-                [at.start, at.stop] if isinstance(at, slice) else [at], dim
-            )
         if not drop:
             return selected
-        before, after = self._itself._outline.coords, selected._outline.coords
-        return selected.drop_vars(
-            [str(name) for name, it in after.items() if before[name].ndim and not it.ndim]
-        )
+        before, after = self._itself._coord_dims, selected._coord_dims
+        return selected.drop_vars([name for name, it in after.items() if before[name] and not it])
 
 
 class Locator:

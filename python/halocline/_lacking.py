@@ -91,8 +91,6 @@ def _with_keywords(method: Callable[..., Any]) -> Callable[..., Any]:
             return result
         if not flag("keep_attrs", keeps_attrs):
             return result.drop_attrs()
-        before = vars(self).get("_subject", self).attrs
-        lost = {name: value for name, value in before.items() if name not in result.attrs}
-        return result.assign_attrs(lost) if lost else result
+        return result._then("keep_attrs", of=vars(self).get("_subject", self)._step)
 
     return checked

@@ -28,8 +28,7 @@ class Naming(Builder):
         """Sets attributes, as in `(sst - 273.15).assign_attrs(units="degC")`."""
         from ._labels import plain  # noqa: PLC0415 - xarray is slow to import.
 
-        given = {**(attrs or {}), **more}
-        return self._then("assign_attrs", attrs=plain(given))._holding(given.values())
+        return self._then("assign_attrs", attrs=plain({**(attrs or {}), **more}))
 
     def drop_attrs(self) -> Plan:
         """Drops the array's attributes. Its coordinates keep theirs."""
@@ -44,7 +43,6 @@ class Naming(Builder):
         # The labels that the array must have before its coordinates are replaced, and after.
         before: dict[str, Variable] = {}
         after: list[tuple[str, Variable]] = []
-        held: list[object] = []
         for name, given in {**(coords or {}), **more}.items():
             value = given(self) if callable(given) else given
             value = value.compute() if isinstance(value, Builder) else value
@@ -53,27 +51,22 @@ class Naming(Builder):
             if name in old.dims and coord.dims != (name,):
                 raise Invalid(f"the coordinate {name!r} must run along that dimension alone")
             new[name] = coord.variable
-            held.append(value if is_labelled or not coord.dims else coord.variable)
-            if is_labelled and not coord.dims and value.name in old._outline.xindexes:
-                # It is one of today's labels, or a figure of them all.
-                before[value.name] = old._outline[value.name].variable
             for dim in map(str, coord.dims):
-                own = old._outline[dim].variable if dim in old.coords else None
-                theirs = value[dim].variable if is_labelled and dim in value.coords else None
-                # A value that was made from today's labels is of no use to a run that has others.
-                if own is not None and (callable(given) if theirs is None else own.equals(theirs)):
-                    before[dim] = own
-                elif theirs is not None and dim != name:
+                if not (is_labelled and dim in value.coords):
+                    continue
+                if old._has_labels(dim, theirs := value[dim].variable):
+                    before[dim] = theirs
+                elif dim != name:
                     after.append((dim, theirs))
         plan = old
-        for dim, index in before.items():
-            arguments = _meeting(plan, dim, index)._step.arguments
-            plan = plan._plan(plan._step.guarded("where", arguments))
+        # A value that was made for today's labels is of no use to a run that has others.
+        for dim, index in before.items() if self._step.is_latest else ():
+            plan = _meeting(plan, dim, index)
         for name, variable in new.items():
             plan = _meeting(plan.drop_vars(name, errors="ignore"), name, variable)
         for dim, index in after:
             plan = _meeting(plan, dim, index)
-        return plan._holding(held)
+        return plan
 
     def drop_vars(
         self, coords: str | Iterable[str], *, errors: Literal["raise", "ignore"] = "raise"
@@ -82,7 +75,7 @@ class Naming(Builder):
         if errors not in ("raise", "ignore"):
             raise Invalid(f'errors is "raise" or "ignore", not {errors!r:.40}')
         given = names(coords.keys() if isinstance(coords, Mapping) else coords)
-        dropped = [it for it in given if errors == "raise" or it in self._itself.coords]
+        dropped = [it for it in given if errors == "raise" or it in self._itself._coord_dims]
         return self._then("drop_vars", names=dropped) if dropped else self._itself
 
 

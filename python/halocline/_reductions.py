@@ -93,10 +93,8 @@ class Reductions(Familiar, ABC):
 
     def _fold(self, op: str, dim: Dims, skipna: bool | None, **arguments: object) -> Plan:
         result = self._reduce(op, dim, **arguments)
-        if skipna is None or skipna:
+        if skipna is None or skipna or result.dtype.kind != "f":
             return result
-        if result.dtype.kind != "f":
-            return result._expecting(dtype=result.dtype.name)
         return result.where(self._mapped(lambda x: x.notnull()).min(dim))
 
 
@@ -132,7 +130,7 @@ class GroupBy(Reductions, Operators):
         skipna: bool | None = None,
     ) -> Plan:
         """A running total that starts again with each group. See `Plan.cumsum`."""
-        dim = dim or str(self._subject._coord(self._by.rpartition(".")[0] or self._by).dims[0])
+        dim = dim or self._subject._dims_of(self._by.rpartition(".")[0] or self._by)[0]
         return self._subject._cumsum(dim, missing, dtype, reverse, skipna, by=self._by)
 
     def fillna(self, value: Operand) -> Plan:

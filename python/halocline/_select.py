@@ -66,18 +66,9 @@ def index(value: Any) -> int:
     raise Invalid(f"isel takes whole numbers, not {value!r}; use sel for labels")
 
 
-class Copied(str):
-    """A label that was taken out of a DataArray, as `sst.time[-1]` is, rather than typed."""
-
-    __slots__ = ()
-
-
 def label(value: Any) -> object:
     """A number, or text. A time becomes an exact instant, and not the period that it starts."""
-    if value is None:
-        return None
-    written = _written(_scalar(value))
-    return Copied(written) if hasattr(value, "coords") and isinstance(written, str) else written
+    return None if value is None else _written(_scalar(value))
 
 
 def _written(value: Any) -> object:

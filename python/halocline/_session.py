@@ -22,7 +22,7 @@ from .errors import Invalid
 
 if TYPE_CHECKING:
     from . import _rust
-    from ._copied import Reading
+    from ._graph import Step
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -73,8 +73,8 @@ class Session:
         self._token = token
         self._timeout = timeout
         self._client: _rust.Client | None = None
-        #: The times that the user has been given, from the earliest.
-        self.readings: dict[object, Reading] = {}
+        #: By name, the step that plans on an array's latest version start from.
+        self.latest: dict[str, Step] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _shared, (tuple(sorted(self._connected().urls())), self._token, self._timeout)

@@ -25,7 +25,7 @@ class Averaged(Protocol):
 
 def variance(cells: Averaged, dtype: np.dtype[Any], dim: Dims, skipna: bool | None) -> Plan:
     """The mean squared distance from the mean, in float64, of cells of this type."""
-    wide = cells._mapped(lambda x: x._expecting(dtype=dtype.name).astype(float))
+    wide = cells._mapped(lambda x: x.astype(float))
     center = wide.mean(dim)
     distances = wide._less(center)
     result = distances._mapped(lambda x: x**2).mean(dim, skipna=skipna)

@@ -35,7 +35,7 @@ class Weighted(Familiar):
         """
         if self._subject.dtype.kind != "f" and self._weight_type.kind != "f":
             return self._exact_products().sum(dim, skipna=skipna)
-        products = self._typed.astype(float) * self._weights
+        products = self._subject.astype(float) * self._weights
         return products.sum(dim, skipna=skipna).astype(self._dtype)
 
     def sum_of_weights(self, dim: Dims = None) -> Plan:
@@ -46,7 +46,7 @@ class Weighted(Familiar):
         """The one total divided by the other, computed in float64."""
         # Their units cancel, so they must not dispute the subject's.
         weights = self._changed_weights(lambda it: it.drop_attrs())
-        total = (self._typed.astype(float) * weights).sum(dim, skipna=skipna)
+        total = (self._subject.astype(float) * weights).sum(dim, skipna=skipna)
         return narrowed(total / _total(self._counted().astype(float), dim), self._dtype)
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
@@ -67,11 +67,6 @@ class Weighted(Familiar):
         return (self._subject * self._weights).dtype
 
     @cached_property
-    def _typed(self) -> Plan:
-        """The subject, for steps that are chosen by its type."""
-        return self._subject._expecting(dtype=self._subject.dtype.name)
-
-    @cached_property
     def _weight_type(self) -> np.dtype[Any]:
         """The type of the weights, once they are decoded."""
         return (self._subject.notnull() * self._weights).dtype
@@ -88,9 +83,8 @@ class Weighted(Familiar):
     def _exact_products(self) -> Plan:
         """The products of integers, in 64 bits. One that does not fit fails the job."""
         wide = "uint64" if self._dtype.kind == "u" else "int64"
-        cells = self._typed.astype(wide)
-        given = self._weight_type.name
-        products = cells * self._changed_weights(lambda it: it._expecting(dtype=given).astype(wide))
+        cells = self._subject.astype(wide)
+        products = cells * self._changed_weights(lambda it: it.astype(wide))
         if self._dtype.itemsize < 8:
             return products
         # A product that has wrapped is a multiple of 2**64 from the true one. No int64 holds that

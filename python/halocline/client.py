@@ -20,6 +20,7 @@ from ._upload import Chunks, Source, chunk_lengths, note_outcome, upload
 from .array import Array
 from .errors import Gone, HaloclineError, Invalid, NotFound, Unauthenticated
 from .job import Job
+from .latest import Latest, open_latest
 from .plan import Plan
 
 
@@ -81,6 +82,10 @@ class Client(AccessCalls, Space):
             "GET", route("arrays", name, version=number if pinned else version)
         )
         return Array(self._session, stored, is_numbered=bool(pinned) or version is not None)
+
+    def latest(self, name: str) -> Latest:
+        """The version of an array that is current whenever a plan runs. Use it for `save`."""
+        return open_latest(self._session, name)
 
     def __getitem__(self, name: str) -> Array:
         return self.open(name)

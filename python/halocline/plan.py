@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 import os
 import re
-import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property
@@ -17,7 +16,6 @@ from numpy.typing import DTypeLike, NDArray
 from . import _graph, _html, _read, _select
 from ._builder import Operand
 from ._conversion import check_not_for_xarray, check_small
-from ._copied import lengths, readings, remember
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
@@ -28,7 +26,7 @@ from ._integrals import Integrals
 from ._naming import Naming
 from ._patience import briefly
 from ._reductions import Dims, GroupBy, Reductions, listed
-from ._saving import checks_of_times, replace_file, warn_of_fixed_times
+from ._saving import check_versions, replace_file
 from ._scans import Scans
 from ._session import Json, _encode, request_id, route
 from ._space import Ttl, ttl_text
@@ -40,6 +38,7 @@ from .errors import HaloclineError, Invalid, NotFound
 if TYPE_CHECKING:
     import xarray as xr
 
+    from ._types import Variable
     from .job import Job
 
 P = ParamSpec("P")
@@ -60,13 +59,11 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     @property
     def shape(self) -> tuple[int, ...]:
         """The length of each axis."""
-        self._note_lengths()
         return tuple(self._schema["shape"])
 
     @property
     def sizes(self) -> dict[str, int]:
         """The length of each dimension, by name."""
-        self._note_lengths()
         return frozen(dict(zip(self.dims, self.shape, strict=True)))
 
     @property
@@ -109,7 +106,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         """Its coordinates. `plan["lat"]`, `plan.lat` and `plan["time.month"]` give one."""
         from ._coordinates import Coordinates  # noqa: PLC0415 - xarray is slow to import.
 
-        return Coordinates(self._outline.copy(deep=False), self._note_given)
+        return Coordinates(self._outline.copy(deep=False))
 
     def groupby(self, group: str | xr.DataArray) -> GroupBy:
         """Groups cells by a part of their date: "time.month", or `plan.time.dt.dayofyear`."""
@@ -144,8 +141,8 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
 
         Returns once the cluster has recorded the job. With `reuse=False`, it ignores all
         earlier work, for measuring. With a `ttl` such as `"7d"`, the result is removed that long
-        after its commit. Without `overwrite`, it refuses to drop times of an imported array that
-        it does not read.
+        after its commit. Without `overwrite`, it refuses to replace an imported or uploaded array,
+        even one that it reads.
         """
         if not isinstance(output, str):
             raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
@@ -165,7 +162,6 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
             with suppress(HaloclineError), briefly():
                 job._discard()
         result.name, result.encoding = self._source["name"], {}
-        self._note_given(result, outline=result)
         return result
 
     load = compute
@@ -196,14 +192,11 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the plan as JSON, for `halocline run`.
 
-        Each run reads the versions that are current then, except of arrays opened by number.
-        If the plan holds a value that was taken from such an array's times, a run is refused once
-        those have changed.
+        Each array in it must come from `client.latest`, or be opened by number.
         """
+        check_versions(self._step)
         self._ask()
-        warn_of_fixed_times(self)
-        request = _graph.request(self._step, follow=True, checks=checks_of_times(self))
-        replace_file(path, _encode(request, indent=1) + b"\n")
+        replace_file(path, _encode(_graph.request(self._step), indent=1) + b"\n")
 
     def read(self) -> NDArray[Any]:
         """The cells, as a NumPy array."""
@@ -222,7 +215,6 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
             decode_times: If False, times stay numbers.
         """
         array = self._labelled(decode_times)
-        self._note_given(array, outline=array)
         if isinstance(chunks, Mapping):
             chunks = array.encoding["preferred_chunks"] | dict(chunks)
         return array if chunks is None else array.chunk(chunks)
@@ -250,7 +242,6 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
     def __len__(self) -> int:
         if not self.dims:
             raise TypeError("a plan with no dimensions has no len()")
-        self._note_lengths()
         return self.shape[0]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
@@ -299,7 +290,7 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         try:
             return _html.render(self, self._step.text, note, self._outline)
         except HaloclineError as cause:
-            return _html.failure(self._step.text, cause)
+            return _html.notice(self._step.text, str(cause))
 
     @property
     def _source(self) -> Json:
@@ -329,20 +320,24 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         try:
             return self._outline[name]
         except KeyError:
-            known = ", ".join(map(str, self.coords)) or "none"
-            raise NotFound(f"no coordinate {name!r}; the array has {known}") from None
+            raise self._no_coord(name) from None
 
-    def _note_given(self, given: xr.DataArray, outline: xr.DataArray | None = None) -> None:
-        """Remembers that the user has these times, and may put values of them into a plan."""
-        for reading in readings(self._step, self._outline if outline is None else outline, given):
-            remember(self._session.readings, reading)
+    @property
+    def _coord_dims(self) -> dict[str, list[str]]:
+        """The dimensions of each coordinate."""
+        return {str(name): list(map(str, it.dims)) for name, it in self._outline.coords.items()}
 
-    def _note_lengths(self) -> None:
-        """As `_note_given`, unless it is this package that asks for them."""
-        caller = sys._getframe(1).f_back
-        if caller and caller.f_globals.get("__package__") != __package__:
-            for reading in lengths(self._step, self.sizes):
-                remember(self._session.readings, reading)
+    def _dims_of(self, coord: str) -> list[str]:
+        if coord not in self._coord_dims:
+            raise self._no_coord(coord)
+        return self._coord_dims[coord]
+
+    def _no_coord(self, name: str) -> NotFound:
+        known = ", ".join(self._coord_dims) or "none"
+        return NotFound(f"no coordinate {name!r}; the array has {known}")
+
+    def _has_labels(self, dim: str, labels: Variable) -> bool:
+        return dim in self._outline.coords and self._outline[dim].variable.equals(labels)
 
     def _ask(self, **query: object) -> Json:
         return dict(self._session.call("POST", route("plan", **query), _graph.request(self._step)))
@@ -393,4 +388,6 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         return self - totals
 
     def _plan(self, step: Step) -> Plan:
-        return Plan(self._session, step)
+        from .latest import Latest  # noqa: PLC0415 - it is a plan, and so imports us.
+
+        return (Latest if step.is_latest else Plan)(self._session, step)

@@ -1,7 +1,6 @@
 """Dates have one reading: the client, selections, exports and Zarr URLs all give the same ones."""
 
 import datetime
-import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 from fractions import Fraction
@@ -297,22 +296,3 @@ def test_nanoseconds_beside_a_missing_time_are_imported_whole(
         time.units, time[:3] = "nanoseconds since 1970-01-01", ticks
     cluster.run("import", tmp_path / "fast.nc", name := fresh())
     assert since_1970(client[name].time.values) == [*ticks, None]
-
-
-def test_saving_a_plan_says_that_a_copied_time_is_fixed(
-    client: halocline.Client, tmp_path: Path
-) -> None:
-    sst, path = stored(client, np.arange(40), "days since 2000-01-01"), tmp_path / "plan.json"
-    for label, instead in [
-        (sst.time[-1], r"2000-02-09 is now fixed.*isel\(time=-1\)"),
-        (sst.time.values[-1], r"isel\(time=-1\)"),
-        (slice(sst.time[-30], None), r"isel\(time=slice\(-30, None\)\)"),
-        (slice(sst.time.max() - np.timedelta64(6, "D"), None), r"slice\(-7, None\)"),
-    ]:
-        with pytest.warns(UserWarning, match=instead):
-            (sst.sel(time=label) * 2).save(path)
-    with warnings.catch_warnings(action="error"):
-        (sst.sel(time="2000-02-09") * 2).save(path)
-        (sst.sel(time=np.datetime64("2000-01-09")) * 2).save(path)
-        (sst.isel(time=-1) * 2).save(path)
-        (client[f"{sst.name}@1"].sel(time=sst.time[-1]) * 2).save(path)

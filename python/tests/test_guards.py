@@ -127,22 +127,6 @@ def test_a_coordinate_is_assigned_along_eight_years_of_hours(client: halocline.C
     assert stored.assign_coords(month=stored.time.dt.month).count().item() == 70_000
 
 
-@pytest.mark.parametrize("kept", ["label", "type"])
-def test_a_saved_plan_follows_its_array_or_is_refused(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path, kept: str
-) -> None:
-    def plan(array: halocline.Plan) -> halocline.Plan:
-        if kept == "type":
-            return array.var("time")
-        return array.assign_coords(last=lambda it: it.time[-1])
-
-    name, output = client.put(fresh(), series(3)).name, fresh()
-    plan(client[name]).save(tmp_path / "plan.json")
-    client.put(name, series(5, "float64"))
-    if not cluster.run("run", tmp_path / "plan.json", output, check=False).returncode:
-        assert client[output].compute().equals(plan(client[name]).compute())
-
-
 def test_put_takes_dates_whose_encoding_has_finer_units(client: halocline.Client) -> None:
     cells = series(3)
     cells.time.encoding["units"] = "milliseconds since 2000-01-01"

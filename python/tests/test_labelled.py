@@ -1,9 +1,7 @@
-"""Labelled cells are matched by label or refused, and a saved plan holds nothing of its day."""
+"""Labelled cells are matched by label or refused."""
 
 import datetime
 import pickle
-from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import cftime
@@ -12,49 +10,11 @@ import pytest
 import xarray as xr
 
 import halocline
-from conftest import Cluster
-from support import N, assert_same, fresh, run
+from support import assert_same, fresh, run
 
 DAY = np.timedelta64(1, "D")
 MONTHS = xr.DataArray([1.0, 2, 3, 4, 5], {"time": xr.date_range("2001", periods=5, freq="MS")})
 GRID = xr.DataArray(np.arange(9.0).reshape(3, 3), {"lat": [0.0, 40, 80], "lon": [0, 1, 2]})
-
-
-@pytest.mark.parametrize("op", ["integrate", "cumulative_integrate"])
-def test_a_saved_integral_measures_the_times_of_each_run(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path, op: str
-) -> None:
-    flux, output = client.put(fresh(), MONTHS[:4]), fresh()
-    getattr(flux.tail(time=3), op)("time", "D").save(tmp_path / "plan.json")
-    client.put(flux.name, MONTHS[4:], append_dim="time")
-    cluster.run("run", tmp_path / "plan.json", output)
-    xr.testing.assert_equal(client[output].compute(), getattr(MONTHS[2:], op)("time", "D"))
-
-
-@pytest.mark.parametrize(
-    ("recipe", "first", "refusal"),
-    [
-        (lambda x: x.tail(time=1).assign_coords(time=lambda it: it.time - DAY), MONTHS, "differ"),
-        (lambda x: x.assign_coords(last=lambda it: it.time[-1]), MONTHS, "time"),
-        (lambda x: x.var(), MONTHS.astype("float32"), "made for cells of float32"),
-        (lambda x: x.squeeze() + 1, MONTHS, "of length 1, not 2"),
-        (lambda x: x.sum(skipna=False), MONTHS.astype(int), "made for cells of int64"),
-        (lambda x: x.weighted(2).sum(), MONTHS.astype(int), "made for cells of int64"),
-    ],
-)
-def test_a_saved_plan_is_refused_once_what_it_relied_on_has_changed(
-    cluster: Cluster,
-    client: halocline.Client,
-    tmp_path: Path,
-    recipe: Callable[[Any], Any],
-    first: xr.DataArray,
-    refusal: str,
-) -> None:
-    flux = client.put(fresh(), first[:1])
-    recipe(flux).save(tmp_path / "plan.json")
-    cluster.run("run", tmp_path / "plan.json", fresh())
-    client.put(flux.name, MONTHS[:2] * [1.5, N])
-    assert refusal in cluster.run("run", tmp_path / "plan.json", fresh(), check=False).stderr
 
 
 def test_an_integral_takes_steps_of_centuries(client: halocline.Client) -> None:

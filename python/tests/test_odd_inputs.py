@@ -191,7 +191,8 @@ def test_the_codecs_of_numcodecs_are_read_at_their_defaults(
 def test_a_plan_may_start_with_a_byte_order_mark(
     cluster: Cluster, client: halocline.Client, tmp_path: Path
 ) -> None:
-    client.put(fresh(), along("x", [1, 2])).cumsum("x").save(plan := tmp_path / "plan.json")
+    client.put(source := fresh(), along("x", [1, 2]))
+    client.latest(source).cumsum("x").save(plan := tmp_path / "plan.json")
     plan.write_bytes(b"\xef\xbb\xbf" + plan.read_bytes())
     cluster.run("run", plan, name := fresh())
     assert client[name].read().tolist() == [1, 2]

@@ -1,34 +1,12 @@
 """Known issues of values and labels that do not show where they came from."""
 
-import math
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 import xarray as xr
 
 import halocline
-from conftest import Cluster
-from support import fresh, sea
-
-
-@pytest.mark.xfail(
-    reason="a bare number does not show its origin", raises=AssertionError, strict=True
-)
-@pytest.mark.parametrize("origin", ["date", "shape"])
-def test_a_number_calculated_from_the_array_is_refused_later(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path, origin: str
-) -> None:
-    data = sea(4, 2, 2)
-    sst = client.put(fresh(), data[:3])
-    number = (
-        math.sqrt(len(sst))
-        if origin == "shape"
-        else math.sin(sst.time[-1].dt.dayofyear.item() / 58)
-    )
-    (sst * number).save(path := tmp_path / "plan.json")
-    client.put(sst.name, data[3:], append_dim="time")
-    assert cluster.run("run", path, fresh(), check=False).returncode
+from support import fresh
 
 
 @pytest.mark.xfail(reason="the label might name a sensor", raises=AssertionError, strict=True)

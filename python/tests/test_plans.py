@@ -22,7 +22,10 @@ def sst(client: halocline.Client) -> halocline.Array:
     return client.put(fresh(), DATA, chunks={"time": 16})
 
 
-def test_a_shared_step_is_sent_once(sst: halocline.Array, tmp_path: Path) -> None:
+def test_a_shared_step_is_sent_once(
+    client: halocline.Client, sst: halocline.Array, tmp_path: Path
+) -> None:
+    sst = client.open(sst.name, sst.version)
     plan: halocline.Plan = sst
     for _ in range(60):
         plan = plan + plan
@@ -52,21 +55,6 @@ def test_explain_shows_what_is_stored(sst: halocline.Array) -> None:
     assert all(op in str(plan.explain()) for op in ("multiply", "smooth", "cumsum", "written"))
     first, last = (sst - sst.mean("time")).explain().stages
     assert first["bytes_written"] * 70 == last["bytes_written"]
-
-
-def test_a_saved_plan_reads_current_versions(
-    cluster: Cluster, client: halocline.Client, tmp_path: Path
-) -> None:
-    name, output, path = fresh(), fresh(), tmp_path / "plan.json"
-    first = client.put(name, DATA[:30])
-    weights: Any = np.cos(np.deg2rad(first.lat))
-    (weights * (client[name] - client[f"{name}@1"].mean("time"))).save(path)
-    second = client.put(name, DATA[30:], append_dim="time")
-    cluster.run("run", path, output)
-    expected = (DATA - DATA[:30].mean("time")) * weights
-    xr.testing.assert_allclose(client[output].to_xarray(), expected, atol=1e-5)
-    with pytest.raises(halocline.Invalid, match="by number"):
-        (second.mean("time") - first.mean("time")).save(path)
 
 
 def test_a_selection_is_exported(sst: halocline.Array, tmp_path: Path) -> None:

@@ -207,6 +207,11 @@ impl Described {
         self.coords.iter().map(|view| view.coord.name.clone())
     }
 
+    /// The dimensions of each coordinate.
+    pub fn dims_by_name(&self) -> BTreeMap<String, Vec<String>> {
+        self.coords.iter().map(|view| (view.coord.name.clone(), view.dims.clone())).collect()
+    }
+
     /// Renames coordinates, and the dimensions that they still have.
     pub fn rename(&mut self, renamed: impl Fn(&String) -> String) {
         for view in &mut self.coords {

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use halocline_core::{
     Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
 };
+pub use lower::coord_hash;
 pub use stages::Explained;
 pub use text::describe;
 

@@ -20,6 +20,7 @@ pub fn describe(source: &str, version: u64, steps: &[Step]) -> String {
             (Step::Open { source, version: Some(version) }, _) => format!("{source}@{version}"),
             (Step::Open { source, .. }, _) => source.clone(),
             (Step::Recall { step }, _) => earlier(*step).to_owned(),
+            (Step::Expect { .. }, _) => current,
             (Step::Values(values), _) => array(values),
             (_, Some((BinaryOp { sign, .. }, with))) => {
                 let by = with.by.as_ref().map(|by| format!(".groupby({by:?})")).unwrap_or_default();

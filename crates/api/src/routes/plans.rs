@@ -12,7 +12,7 @@ use halocline_core::{
     Digest, ErrorKind, Labels, Region, Result, Step, drop_ranges, ensure, error, limits,
 };
 use halocline_engine::Reservation;
-use halocline_planner::{Calculation, Source};
+use halocline_planner::{Calculation, Source, coord_hash};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
@@ -217,11 +217,16 @@ impl Prepared {
         let cells = calculation.output.region.minus(&source.region.start());
         let source_box = (&Region::from_iter(source.squeeze(&cells.0))).into();
         let stages = calculation.explain(&self.sources, &self.steps);
+        let labels = detail.labels.then(|| self.labels()).transpose()?;
+        let hashes = labels.as_ref().filter(|_| detail.hashes).map(|labels| {
+            labels.coords.iter().map(|coord| (coord.name.clone(), coord_hash(coord))).collect()
+        });
         Ok(Planned {
             schema: (&calculation.output).into(),
             source_box,
             stages: stages.into_iter().map(present::stage).collect(),
-            labels: detail.labels.then(|| self.labels()).transpose()?.map(shown),
+            labels: labels.map(shown),
+            hashes,
         })
     }
 }
@@ -245,6 +250,9 @@ pub struct Detail {
     /// Whether those come with the dates that each time coordinate stands for.
     #[serde(default)]
     dates: bool,
+    /// Whether they come with the hash of each coordinate.
+    #[serde(default)]
+    hashes: bool,
 }
 
 /// The array that some steps would make, and the stages that would make it. Nothing runs.
@@ -257,6 +265,7 @@ pub async fn plan(
 ) -> Reply<Json<Planned>> {
     let labels = detail.labels;
     ensure!(labels || !detail.dates, Invalid, "dates are a part of labels; add labels=true");
+    ensure!(labels || !detail.hashes, Invalid, "hashes are made from labels; add labels=true");
     let opened = open(&api, &plan).await?;
     // A client may put these labels into its next plan, or into an upload.
     let task =

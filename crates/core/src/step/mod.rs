@@ -108,11 +108,19 @@ pub enum Step {
     },
     Integrate(Integral),
     CumulativeIntegrate(Integral),
-    /// Changes nothing, and refuses an array of another type, or with other lengths or last labels.
+    /// Changes nothing, and refuses an array that is not as described.
     Expect {
         dtype: Option<DType>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        dims: Option<Vec<String>>,
         #[serde(default)]
         sizes: BTreeMap<String, u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        coords: Option<BTreeMap<String, Vec<String>>>,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        hashes: BTreeMap<String, String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        attrs: Option<Attrs>,
         #[serde(default)]
         last: Vec<WrittenCoord>,
     },
@@ -170,6 +178,9 @@ pub enum Step {
         attrs: Attrs,
     },
     DropAttrs {},
+    KeepAttrs {
+        of: Operand,
+    },
 }
 
 /// The trapezoidal rule along a coordinate.

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use halocline_core::Step;
 use halocline_protocol::check_unique_keys;
+use serde_json::Value;
 
 use super::{jobs::Running, selection::Selection, space::Life, values::Named};
 use crate::{
@@ -41,7 +42,7 @@ struct Target {
     /// Show the stages, and the bytes that they would read, write and send. Nothing runs
     #[arg(long)]
     explain: bool,
-    /// Replace an imported array although it has times that the result lacks
+    /// Replace an imported or uploaded array
     #[arg(long)]
     overwrite: bool,
     #[command(flatten)]
@@ -58,8 +59,29 @@ impl Saved {
         let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json);
         let plan = check_unique_keys(json).and_then(|()| serde_json::from_slice(json));
         let plan = plan.with_context(|| format!("{path} is not a plan"))?;
+        ensure!(
+            !may_hold_its_day(json)?,
+            "{path} has the form that Python saved before 0.4.0, and such a plan may hold lengths, \
+             times or values of the day on which it was saved; make it again from \
+             client.latest(NAME), or if it holds none, add \"version\": null beside each \
+             \"source\" that has no version"
+        );
         self.target.run(plan, client, out).await
     }
+}
+
+/// Whether a plan is in the form that Python saved before 0.4.0, and follows an array as it grows.
+///
+/// Those files have no mark but their layout, which is an indent of one space with `source` first.
+/// Today's give every `version`, with null for the latest.
+fn may_hold_its_day(json: &[u8]) -> Result<bool> {
+    let starts = ["{\n \"source\": ", "{\r\n \"source\": "];
+    if !starts.iter().any(|start| json.starts_with(start.as_bytes())) {
+        return Ok(false);
+    }
+    let plan: Value = serde_json::from_slice(json)?;
+    let mut parts = plan["steps"].as_array().into_iter().flatten().chain([&plan]);
+    Ok(parts.any(|part| part.get("source").is_some() && part.get("version").is_none()))
 }
 
 impl Derive {

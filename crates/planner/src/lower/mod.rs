@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod cells;
+mod expect;
 mod functions;
 mod integrals;
 mod interpolate;
@@ -20,7 +21,7 @@ use halocline_core::{
 };
 
 use self::broadcast::Argument;
-pub use self::functions::BinaryOp;
+pub use self::{expect::coord_hash, functions::BinaryOp};
 use crate::{
     Source,
     graph::{Frame, Graph},
@@ -70,7 +71,7 @@ fn used_by(step: &Step) -> Vec<usize> {
             [other.as_ref(), None]
         }
         Step::Where { cond, other } => [Some(cond), other.as_ref()],
-        Step::Fillna { value, .. } => [Some(value), None],
+        Step::Fillna { value, .. } | Step::KeepAttrs { of: value } => [Some(value), None],
         Step::Clip { min, max } => [min.as_ref(), max.as_ref()],
         _ => [BinaryOp::of(step).map(|(_, with)| &with.other), None],
     };
@@ -128,10 +129,10 @@ impl Lowering<'_> {
             }
             Step::Integrate(integral) => self.integrate(input, integral),
             Step::CumulativeIntegrate(integral) => self.cumulative_integrate(input, integral),
-            Step::Expect { dtype, sizes, last } => {
-                last.iter()
-                    .try_for_each(|due| select::expect_last(&input, &inline::coord(due)?))?;
-                select::expect(input, *dtype, sizes)
+            Step::Expect { dtype, dims, sizes, coords, hashes, attrs, last } => {
+                expect::coords(&input, coords.as_ref(), hashes, last)?;
+                expect::schema(&input, *dtype, dims.as_deref(), sizes)?;
+                expect::attrs(&input, attrs.as_ref()).map(|()| input)
             }
             Step::Stencil(weights) => self.weights(input, weights),
             Step::Sum(totals) => self.reduce(input, Fold::Sum, totals),
@@ -159,6 +160,12 @@ impl Lowering<'_> {
                 Labels::drop_packing(own);
             })),
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
+            Step::KeepAttrs { of } => match self.argument(of)? {
+                Argument::Array(earlier) => Ok(relabel::keep_attrs(input, &earlier)),
+                Argument::Number(_) => {
+                    Err(error!(Invalid, "keep_attrs takes an earlier step, as in {{\"step\": 0}}"))
+                }
+            },
             _ => unreachable!("any other step is binary"),
         }
     }

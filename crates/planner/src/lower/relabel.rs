@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Attrs, Result, ensure, limits};
+use halocline_core::{Attrs, Labels, Result, ensure, limits};
 
 use crate::value::Value;
 
@@ -49,6 +49,16 @@ pub fn drop_vars(mut value: Value, names: &[String]) -> Result<Value> {
     }
     value.labels.drop_coords(names);
     Ok(value)
+}
+
+/// Adds those attributes of an earlier result that the array lacks.
+pub fn keep_attrs(value: Value, earlier: &Value) -> Value {
+    with_attrs(value, |own| {
+        for (name, kept) in &*earlier.labels.attrs {
+            own.entry(name).or_insert_with(|| kept.clone());
+        }
+        Labels::drop_packing(own);
+    })
 }
 
 /// The same array, with its attributes changed.

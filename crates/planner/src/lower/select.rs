@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{
-    Coord, DType, IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure,
-};
+use halocline_core::{IndexRange, Label, LabelRange, Labels, Lookup, Method, Pick, Result, ensure};
 
 use crate::value::Value;
 
@@ -38,31 +36,6 @@ pub fn by_label(
         value.select(dim, halocline_formats::locate(&labels, &value.schema, dim, lookup)?)?;
     }
     Ok(value)
-}
-
-/// Refuses an array for which the steps that follow were not made.
-pub fn expect(value: Value, dtype: Option<DType>, sizes: &BTreeMap<String, u64>) -> Result<Value> {
-    const REMEDY: &str = "make the plan again, and save it";
-    let own = value.schema.dtype;
-    let due = dtype.unwrap_or(own);
-    ensure!(own == due, Invalid, "the plan was made for cells of {due}, not {own}; {REMEDY}");
-    for (dim, &due) in sizes {
-        let own = value.schema.region.len(value.schema.axis(dim)?);
-        ensure!(own == due, Invalid, "the plan needs {dim:?} of length {due}, not {own}; {REMEDY}");
-    }
-    Ok(value)
-}
-
-/// Refuses an array whose coordinate no longer ends in the one label that `due` has.
-pub fn expect_last(value: &Value, due: &Coord) -> Result<()> {
-    let name = &due.name;
-    ensure!(
-        value.labels.ends_with(due),
-        Invalid,
-        "the plan holds values that were taken from the coordinate {name:?} when it was saved, and \
-         its labels now differ; make the plan again, and save it"
-    );
-    Ok(())
 }
 
 fn indices(dim: &str, pick: &Pick<i64, IndexRange>, len: u64) -> Result<Pick<u64, Range<u64>>> {

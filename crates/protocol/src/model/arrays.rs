@@ -1,6 +1,6 @@
 //! Arrays and their versions.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use halocline_core::{Attrs, DType, Error, Field, Region, Schema, Step, error};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,9 @@ pub struct Planned {
     /// Its coordinates and attributes, if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub labels: Option<Labels>,
+    /// The hash of each coordinate, for an `expect` step, if they were asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hashes: Option<BTreeMap<String, String>>,
 }
 
 /// One pass over the bricks. Sizes are estimates, before compression, for one copy of its output.
