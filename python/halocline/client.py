@@ -190,6 +190,8 @@ class Client(AccessCalls, Space):
         valid_range: bool = True,
         assume_same: bool = False,
         overwrite: bool = False,
+        allow_unwritten: bool = False,
+        unverified: bool = False,
     ) -> Job:
         """Has the nodes read NetCDF files or Zarr stores. Returns once every header is checked.
 
@@ -206,6 +208,8 @@ class Client(AccessCalls, Space):
             valid_range: Whether cells outside their file's valid range become NaN.
             assume_same: As for `put`, and among the files too.
             overwrite: As for `put`.
+            allow_unwritten: Takes files whose last steps were never written.
+            unverified: Restores an export that has no hashes.
         """
         sizes = {} if region is None else self.open(name).sizes
         options: dict[str, Any] = {
@@ -215,6 +219,7 @@ class Client(AccessCalls, Space):
         }
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
+        options |= {"allow_unwritten": bool(allow_unwritten), "unverified": bool(unverified)}
         options |= {"overwrite": bool(overwrite)}
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None

@@ -86,6 +86,7 @@ class Job(ReadOnly):
         record = until_unmoved(attempt) if self._again else attempt()
         if record["state"] == "committed":
             _report_masked(record)
+            _report_absent(record)
             return _announced(Array(self._session, record["result"]))
         if record["state"] == "cancelled":
             raise JobCancelled(f"job {self.id} was cancelled", self.id)
@@ -138,6 +139,14 @@ def _report_masked(record: Json) -> None:
             f"masked are not counted; {remedy}",
             stacklevel=3,
         )
+
+
+def _report_absent(record: Json) -> None:
+    """Says how many chunks an import's files do not store, since those may have been lost."""
+    if absent := record["request"].get("absent_chunks"):
+        chunks = f"{absent:,} chunk{'s' * (absent > 1)}"
+        message = f"found {chunks} that the files do not store; those cells hold the fill value"
+        warnings.warn(message, stacklevel=3)
 
 
 def _announced(array: Array) -> Array:

@@ -120,7 +120,7 @@ def test_other_programs_open_an_export_and_their_copies_can_be_imported(
         assert opened.attrs == {}
     # xarray leaves out the chunks that hold only NaN.
     (xr.load_dataset(tmp_path / "a.zarr") * np.nan).to_zarr(tmp_path / "b.zarr")
-    site.run("import", tmp_path / "b.zarr", fresh())
+    site.run("import", tmp_path / "b.zarr", fresh(), "--allow-unwritten")
 
 
 def test_an_export_that_was_changed_on_purpose_is_imported_as_the_message_says(

@@ -33,9 +33,9 @@ Copy = Callable[..., xr.DataArray]
 def copy(cluster: Cluster, tmp_path: Path) -> Copy:
     """Imports a file, exports it, and opens the export with stock xarray."""
 
-    def round_trip(path: Path, variable: str | None = None) -> xr.DataArray:
+    def round_trip(path: Path, variable: str | None = None, *flags: str) -> xr.DataArray:
         name = fresh()
-        cluster.run("import", path, name, *(["--variable", variable] if variable else []))
+        cluster.run("import", path, name, *(["--variable", variable] if variable else []), *flags)
         cluster.run("export", name, tmp_path / name)
         return read(tmp_path / name, name)
 
@@ -264,7 +264,7 @@ def test_netcdf4_library(copy: Copy, tmp_path: Path, variable: str) -> None:
         # xarray takes the cells that were never written for data.
         with netCDF4.Dataset(path) as file:
             due.values = file[variable][:].filled(np.nan)
-    assert_alike(copy(path, variable), due)
+    assert_alike(copy(path, variable, "--allow-unwritten"), due)
 
 
 @pytest.mark.parametrize("libver", ["earliest", "latest"])
@@ -297,7 +297,7 @@ def test_h5netcdf_library(copy: Copy, tmp_path: Path, libver: str) -> None:
 )
 def test_zarr_python(copy: Copy, tmp_path: Path, options: Options) -> None:
     array = zarr.create_array(tmp_path / "in.zarr", shape=(21, 10), chunks=(4, 3), **options)
-    array[:9] = np.arange(90).reshape(9, 10)
+    array[12:] = np.arange(90).reshape(9, 10)
     assert_alike(copy(tmp_path / "in.zarr"), xr.DataArray(array[:]))
 
 

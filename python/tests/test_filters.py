@@ -53,7 +53,7 @@ CHAINS: list[tuple[str, list[Any]]] = [
 
 def check(cluster: Cluster, client: halocline.Client, path: Path, **options: Any) -> None:
     array = zarr.create_array(path, shape=(21, 10), chunks=(4, 3), **options)
-    array[:14] = np.random.default_rng(3).uniform(274, 305, (14, 10)).astype(array.dtype)
+    array[7:] = np.random.default_rng(3).uniform(274, 305, (14, 10)).astype(array.dtype)
     cluster.run("import", path, name := fresh())
     due = np.asarray(array[:])
     assert_same(client[name].read(), due.astype("f4" if due.dtype == "f2" else due.dtype.name))

@@ -51,7 +51,7 @@ def test_a_coordinate_may_have_such_edges_beside_a_shorter_variable(
         x = with_unfiltered_edges(file, "x", np.array(labels, dtype), **settings)
         x.make_scale()
         with_unfiltered_edges(file, "v", np.arange(3.0), **settings).dims[0].attach_scale(x)
-    cluster.run("import", path, name := fresh())
+    cluster.run("import", path, name := fresh(), "--allow-unwritten")
     np.testing.assert_array_equal(client[name], [0, 1, 2, np.nan, np.nan])
     due = list(map(float, labels)) if dtype == "f8" else labels
     assert client[name].to_xarray().x.values.tolist() == due
@@ -65,6 +65,7 @@ def test_a_variable_may_have_very_many_attributes(
         file.createDimension("x", 5)
         file.createVariable("depth", "f4")[...] = 5
         file.createVariable("sst", "f4", ("x",)).setncatts(attrs | {"last": "the last one" * 40})
+        file["sst"][:] = 1
         file.setncatts(attrs | {"coordinates": "depth"})
     cluster.run("import", path, name := fresh())
     assert dict(client[name].attrs).items() >= attrs.items()

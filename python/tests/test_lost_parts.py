@@ -80,13 +80,13 @@ def test_a_pattern_does_not_pass_over_a_dead_link_to_a_folder(
     for day, folder in enumerate([top / "2020", elsewhere, top / "2022"]):
         folder.mkdir(parents=True)
         days(day, day + 1).to_netcdf(folder / "a.nc")
-    (top / "2021").symlink_to(elsewhere)
-    for unrelated in ("notes.txt", ".lock", "2020/plot.png"):
+    (top / "2021.feb").symlink_to(elsewhere)
+    for unrelated in [".lock"] if "**" in pattern else [".lock", "2020/plot.png"]:
         (top / unrelated).symlink_to(files.path())
     assert files.load(f"{reader}{top}/{pattern}").shape == (3, 2)
 
     elsewhere.rename(files.path())
-    assert "2021 is a link that leads nowhere" in files.refusal(f"{reader}{top}/{pattern}")
+    assert "2021.feb is a link that leads nowhere" in files.refusal(f"{reader}{top}/{pattern}")
     assert files.load(f"{reader}{top}/202[02]/*.nc").shape == (2, 2)
 
 
@@ -104,20 +104,16 @@ def test_consolidated_metadata_may_lag_an_append_but_not_lead_it(
     assert "consolidated metadata gives it [5" in files.refusal(before)
 
 
-def test_netcdf3_records_that_the_header_does_not_count_are_missed(files: Importer) -> None:
+def test_a_netcdf3_stream_must_end_with_a_record(files: Importer) -> None:
     with netCDF4.Dataset(path := files.path(".nc"), "w", format="NETCDF3_CLASSIC") as file:
         file.createDimension("time", None)
         file.createDimension("x", 3000)
         file.createVariable("v", "f4", ("time", "x"))[:8] = 1
     whole = path.read_bytes()
-    # As the writer leaves it if it last synced after three.
-    path.write_bytes(whole[:4] + (3).to_bytes(4, "big") + whole[8:])
-    assert "holds 8 records and its header counts 3" in files.refusal(path)
-
     stream = whole[:4] + b"\xff" * 4 + whole[8:]
     path.write_bytes(stream[:-100])
     assert "cut short" in files.refusal(path)
-    for sound in (stream, whole.ljust(200_000, b"\7")):
+    for sound in (stream, whole + b"\7" * 5000):
         path.write_bytes(sound)
         assert files.load(path).shape == (8, 3000)
 

@@ -182,11 +182,13 @@ def bring(site: Site, way: str, path: Path, apply: bool = True) -> tuple[halocli
     name, options = fresh(), {} if apply else {"valid_range": False}
     if way.startswith("command"):
         source = path if way == "command" else f"file://{path}"
-        done = site.cluster.run("import", source, name, *([] if apply else ["--no-valid-range"]))
+        flags = ["--allow-unwritten"] + ([] if apply else ["--no-valid-range"])
+        done = site.cluster.run("import", source, name, *flags)
         return site.client[name], said(done.stderr)
     with warnings.catch_warnings(record=True) as caught:
         warnings.simplefilter("always")
         if way == "nodes":
+            options["allow_unwritten"] = True
             array = site.client.import_files(name, f"file://{path}", **options).result()  # type: ignore[arg-type]
         else:
             engine = "zarr" if path.is_dir() else "netcdf4"

@@ -80,8 +80,9 @@ def test_what_a_file_without_filling_never_wrote_is_missing(site: Importer, kind
         sst[0] = sst[2] = 280
         file.createVariable("never", "f4", ("x",))
     due = np.array([280, np.nan, 280, np.nan, np.nan])
-    np.testing.assert_array_equal(site.load(path, "--variable=sst").read().T, [due] * 3)
-    assert np.isnan(site.load(path, "--variable=never").read()).all()
+    found = site.load(path, "--variable=sst", "--allow-unwritten")
+    np.testing.assert_array_equal(found.read().T, [due] * 3)
+    assert np.isnan(site.load(path, "--variable=never", "--allow-unwritten").read()).all()
 
 
 @pytest.mark.parametrize("most", [None, (None, 4), (None, None)])
@@ -116,6 +117,7 @@ def test_a_variable_may_have_the_name_of_its_second_dimension(site: Importer) ->
         file.createDimension("y", 3)
         file.createVariable("y", "f8", ("x", "y"))[:] = values
         file.createVariable("v", "f8", ("x", "y")).coordinates = "y"
+        file["v"][:] = 1
     assert_same(site.load(path).coords["y"].values, values)
     assert_same(site.load(path, "--variable=y").read(), values)
 

@@ -166,6 +166,7 @@ def test_characters_along_a_real_dimension_are_one_each(
         file.createDimension("station", 3)
         file.createVariable("qc", "S1", ("station",))[:] = np.array([*"ABC"], "S1")
         file.createVariable("rain", "f4", ("station",)).coordinates = "qc"
+        file["rain"][:] = 1
     assert imported(cluster, client, path)["qc"].values.tolist() == [*"ABC"]
 
 

@@ -59,7 +59,8 @@ def test_a_copy_that_lacks_an_array_or_its_manifest_is_refused(
     store = export(site, DATA)
     if is_old:
         as_release_020(store)
-    xr.testing.assert_equal(site.load(store).to_xarray(), DATA)
+    flags = ["--unverified"] if is_old else []
+    xr.testing.assert_equal(site.load(store, *flags).to_xarray(), DATA)
     others = ["sst", "time", "lon"]
     for lost in [
         [f"sst/{MANIFEST}", "sst/c"],
@@ -73,7 +74,16 @@ def test_a_copy_that_lacks_an_array_or_its_manifest_is_refused(
         copy = shutil.copytree(store, site.path())
         for path in (copy / name for name in lost):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-        site.refusal(copy)
+        site.refusal(copy, *flags)
+
+
+def test_an_export_without_hashes_is_restored_only_on_request(site: Importer) -> None:
+    as_release_020(store := export(site, DATA))
+    zipped = shutil.make_archive(str(site.path()), "zip", store)
+    for source in [store, store / "sst", store / "area", zipped, f"file://{store}"]:
+        assert "--unverified" in site.refusal(source)
+    restored = site.client.import_files(fresh(), f"file://{store}", unverified=True).result(60)
+    xr.testing.assert_equal(restored.to_xarray(), DATA)
 
 
 def test_a_coordinate_of_another_export_is_refused(site: Importer) -> None:

@@ -74,7 +74,7 @@ def test_nodes_that_are_upgraded_too_early_keep_their_formats(tmp_path: Path) ->
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("running/*.xz")))
-def test_an_import_and_a_job_finish_after_the_upgrade(name: str, tmp_path: Path) -> None:
+def test_an_upgrade_finishes_a_job_and_fails_an_import(name: str, tmp_path: Path) -> None:
     unpack(ARCHIVES / "running" / name, tmp_path)
     files = [xr.load_dataset(path)["sst"] for path in sorted(tmp_path.glob("files/*/*.nc"))]
     with (
@@ -82,8 +82,12 @@ def test_an_import_and_a_job_finish_after_the_upgrade(name: str, tmp_path: Path)
         running(tmp_path / "lab", "--locations", offer_files(tmp_path, bucket)) as cluster,
         halocline.connect(cluster.dir) as client,
     ):
-        for job, cells in [(3, WHOLE.cumsum("time")), (2, xr.concat(files, "time"))]:
-            xr.testing.assert_equal(client.job(job).result(timeout=120).to_xarray().load(), cells)
+        heat = client.job(3).result(timeout=120)
+        xr.testing.assert_equal(heat.to_xarray().load(), WHOLE.cumsum("time"))
+        with pytest.raises(halocline.JobFailed, match="start the import again"):
+            client.job(2).result(timeout=120)
+        again = client.import_files("packed", "s3://sea/*.nc").result(timeout=120)
+        xr.testing.assert_equal(again.to_xarray().load(), xr.concat(files, "time"))
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("nights/*.xz")))

@@ -209,6 +209,10 @@ impl Files for Bucket {
             self.clients().reader.list(Some(&key)).try_filter_map(file).try_collect().await
         })
     }
+
+    fn is_remote(&self, _: &Path) -> bool {
+        true
+    }
 }
 
 impl Place for Bucket {

@@ -20,8 +20,9 @@ use crate::{Gateway, check::Check, gateway::Work};
 /// The headers that one chore reads.
 const CHORE_FILES: usize = 32;
 
-/// What a plan starts with. Raise its number when a [`Series`] is laid out differently.
-const PLAN_TAG: &str = "import plan 3\n";
+/// What a plan starts with. Raise its number when a [`Series`] is laid out differently, or when a
+/// file comes to give other cells.
+const PLAN_TAG: &str = "import plan 4\n";
 
 /// An import that is ready to be submitted.
 pub struct Import {
@@ -37,12 +38,15 @@ pub struct Import {
     pub variable: Option<String>,
     /// Whether a valid range can mask some of its cells.
     pub has_range: bool,
+    /// The chunks that its files were found not to store.
+    pub absent_chunks: u64,
 }
 
 /// All the files of an import, as one array.
 pub(crate) struct Joined {
     series: Series,
     labels: Labels,
+    absent_chunks: u64,
 }
 
 /// The bytes of the coordinates in the headers that have come so far.
@@ -92,14 +96,14 @@ impl Gateway {
         let headers: Vec<Bytes> = answers.and_then(count).try_collect().await?;
 
         let check = Check::Join { question: survey.question.clone(), headers: headers.clone() };
-        let Joined { series, labels } =
+        let Joined { series, labels, absent_chunks } =
             self.confirm(check, self.join(survey.question, headers)).await?;
         let encoding = self.blocking(move |_| compress(&series).map(|plan| (plan, series)));
         let (plan, series) = encoding.await?;
         let plan = [PLAN_TAG.as_bytes(), &plan].concat();
         let (op, files) = (engine.ingest().plan_import(&plan).await?, series.files());
         let Series { schema, variable, has_range, .. } = series;
-        Ok(Import { op, schema, labels, files, variable, has_range })
+        Ok(Import { op, schema, labels, files, variable, has_range, absent_chunks })
     }
 
     /// Reads some headers for another node, and gives them compressed once a witness agrees.
@@ -138,25 +142,22 @@ impl Gateway {
             for answer in answers {
                 headers.extend(decompress::<Vec<Header>>(&answer)?);
             }
+            let absent_chunks = Header::absent_chunks(&headers);
             let (series, labels) = question.join(&gateway.files(), headers)?;
             let hash = Digest::of_value(&(&series, &labels));
-            Ok((Joined { series, labels }, hash))
+            Ok((Joined { series, labels, absent_chunks }, hash))
         });
         joining.await
     }
 
     pub(crate) fn open_plan(&self, plan: &[u8]) -> Result<Box<dyn Intake>> {
-        // No brick of an earlier decoding is reused, so the array does not mix two.
-        let series = match plan.strip_prefix(PLAN_TAG.as_bytes()) {
-            Some(plan) => Some(decompress(plan)?),
-            None => zstd::decode_all(plan).ok().and_then(|it| Series::of_earlier_release(&it)),
-        };
-        let series = series.ok_or_else(|| {
+        let plan = plan.strip_prefix(PLAN_TAG.as_bytes()).ok_or_else(|| {
             let cause =
                 "an earlier release began this import, and it cannot go on after the upgrade";
             halocline_core::error!(Conflict, "{cause}; start the import again")
         })?;
-        Ok(Box::new(Planned { gateway: self.clone(), reader: Reader::new(self.files(), series) }))
+        let reader = Reader::new(self.files(), decompress(plan)?);
+        Ok(Box::new(Planned { gateway: self.clone(), reader }))
     }
 }
 

@@ -120,6 +120,10 @@ impl Files for Places {
         let (Allowed { url, place, .. }, path) = self.find(url)?;
         Ok(place.walk(path)?.into_iter().map(|(path, stamp)| (url.join(path), stamp)).collect())
     }
+
+    fn is_remote(&self, url: &Path) -> bool {
+        self.find(url).is_ok_and(|(allowed, path)| allowed.place.is_remote(path))
+    }
 }
 
 #[cfg(test)]

@@ -72,17 +72,24 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
         no_valid_range: request.no_valid_range,
         onto,
         assume_same: request.assume_same,
+        allow_unwritten: request.allow_unwritten,
+        unverified: request.unverified,
         ..Question::default()
     };
-    let Import { op, schema, mut labels, files, variable: found, has_range } =
+    let Import { op, schema, mut labels, files, variable: found, has_range, absent_chunks } =
         api.gateway.plan(&api.engine, &user.name, &sources, question).await?;
     let schema = schema.rechunked(chunks.iter().map(|(dim, &cells)| (dim.as_str(), cells)))?;
     if !chunks.is_empty() {
         ExportedGrid::take(&mut labels.attrs);
     }
     sources.truncate(RECORDED_SOURCES);
-    let origin =
-        Origin::Import { sources, files: files as u64, variable, has_valid_range: has_range };
+    let origin = Origin::Import {
+        sources,
+        files: files as u64,
+        variable,
+        has_valid_range: has_range,
+        absent_chunks: (absent_chunks > 0).then_some(absent_chunks),
+    };
     let aim = edit::Aim {
         append_dim,
         region,

@@ -63,7 +63,6 @@ pub struct LocalFile {
     /// Its inode, if every machine gives it the same one.
     number: Option<u64>,
     stamp: Stamp,
-    earlier_stamp: Stamp,
 }
 
 impl LocalFile {
@@ -73,25 +72,15 @@ impl LocalFile {
         // Each mount of a FUSE file system may number the files in its own way.
         let is_fuse = u64::try_from(rustix::fs::fstatfs(&file)?.f_type) == Ok(FUSE);
         let number = (!is_fuse).then(|| metadata.ino());
-        let earlier_stamp = Digest::of_value(&state(&metadata)).number() as u64;
-        Ok(Self {
-            file,
-            size: metadata.len(),
-            number,
-            stamp: stamp(&metadata, number),
-            earlier_stamp,
-        })
+        Ok(Self { file, size: metadata.len(), number, stamp: stamp(&metadata, number) })
     }
 }
 
 /// A copy can keep the time of modification, but nothing can keep the time of change. Two files
 /// can have even that in common, and then only their numbers differ.
 fn stamp(of: &Metadata, number: Option<u64>) -> Stamp {
-    Digest::of_value(&(number, state(of))).number() as u64
-}
-
-fn state(of: &Metadata) -> (u64, [i64; 4]) {
-    (of.len(), [of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec()])
+    let times = [of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec()];
+    Digest::of_value(&(number, of.len(), times)).number() as u64
 }
 
 impl Blob for LocalFile {
@@ -101,10 +90,6 @@ impl Blob for LocalFile {
 
     fn stamp(&self) -> Stamp {
         self.stamp
-    }
-
-    fn earlier_stamp(&self) -> Stamp {
-        self.earlier_stamp
     }
 
     fn flush(&self) {

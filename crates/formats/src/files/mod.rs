@@ -43,6 +43,11 @@ pub trait Files: Send + Sync {
     fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
         walk(self, folder)
     }
+
+    /// Whether each read at this path is a request to a server.
+    fn is_remote(&self, _: &Path) -> bool {
+        false
+    }
 }
 
 /// One name in a folder.
@@ -63,11 +68,6 @@ pub trait Blob: Send + Sync {
 
     /// Its state when it was opened.
     fn stamp(&self) -> Stamp;
-
-    /// Its stamp as 0.1.0 and 0.2.0 made it, which the plans of their imports hold.
-    fn earlier_stamp(&self) -> Stamp {
-        self.stamp()
-    }
 
     /// Makes any later change show in its state. A store to a mapped page shows only if the page
     /// has been written out since the last one.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use glob::{MatchOptions, Pattern};
 use halocline_core::{Result, ensure, error, limits};
 
-use super::{Entry, Files, about_file, check_path, fault, lost};
+use super::{Files, about_file, check_path, fault, lost};
 
 /// As in a shell, `*` passes over hidden files, such as a download that has not finished.
 const OPTIONS: MatchOptions = MatchOptions {
@@ -49,7 +49,7 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
                 true => !name.starts_with('.'),
                 false => !rest.is_empty() && part.matches_with(&name, OPTIONS),
             };
-            if entry.is_lost && is_entered() && may_be_folder(entry, part, &entries) {
+            if entry.is_lost && is_entered() {
                 let cause = lost(&folder.join(&entry.name));
                 return Err(error!(
                     Invalid,
@@ -73,15 +73,4 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
     ensure!(!found.is_empty(), Invalid, "no file matches {shown}");
     found.sort();
     Ok(found)
-}
-
-/// Whether an entry that is lost, and that `part` matches, may have been a folder. It was a file if
-/// it has an ending such as `.txt` that neither the pattern nor a folder beside it has.
-fn may_be_folder(entry: &Entry, part: &Pattern, beside: &[Entry]) -> bool {
-    let Some(ending) = entry.name.extension() else { return true };
-    let is_usual = ending.len() <= 4 && ending.to_string_lossy().starts_with(char::is_alphabetic);
-    let is_version = ending.to_string_lossy().trim_start_matches('v').parse::<u32>().is_ok();
-    let mut folders = (beside.iter().filter(|it| it.is_folder).map(|it| it.name.as_path()))
-        .chain([part.as_str(), "a.zarr"].map(Path::new));
-    !is_usual || is_version || folders.any(|folder| folder.extension() == Some(ending))
 }

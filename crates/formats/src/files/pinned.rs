@@ -77,8 +77,7 @@ impl Files for Pinned {
                 Some(pins) => pins.0.get(&key(path)).copied(),
                 None => *self.seen.lock().entry(path.to_owned()).or_insert(stamp),
             };
-            let is_due = stamp == due || file.as_ref().map(|file| file.earlier_stamp()) == due;
-            if is_due { Ok(file) } else { Err(changed()) }
+            if stamp == due { Ok(file) } else { Err(changed()) }
         });
         let watched = |file| Arc::new(Watched { file, failure: self.failure.clone() }) as _;
         Ok(noted(&self.failure, file)?.map(watched))
@@ -94,6 +93,10 @@ impl Files for Pinned {
 
     fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
         noted(&self.failure, self.files.walk(folder))
+    }
+
+    fn is_remote(&self, path: &Path) -> bool {
+        self.files.is_remote(path)
     }
 }
 
@@ -122,25 +125,5 @@ impl Blob for Watched {
             return Err(io::Error::other(format!("{len} bytes from {offset} are past its {size}")));
         }
         noted(&self.failure, self.file.read(offset, len))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::MetadataExt;
-
-    use super::*;
-    use crate::files::LocalFiles;
-
-    #[test]
-    fn a_file_that_an_earlier_release_pinned_opens_until_it_changes() {
-        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
-        let of = path.metadata().unwrap();
-        let state = (of.len(), of.mtime(), of.mtime_nsec(), of.ctime(), of.ctime_nsec());
-        let pins = Pins::from_iter([(path.to_owned(), Digest::of_value(&state).number() as u64)]);
-        let files = Pinned::new(Arc::new(LocalFiles), Some(Arc::new(pins)));
-        assert!(files.open(&path).is_ok());
-        std::fs::write(&path, "changed").unwrap();
-        assert!(files.open(&path).is_err());
     }
 }

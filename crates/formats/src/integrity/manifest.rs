@@ -51,6 +51,12 @@ impl Manifest {
         (count == Some(manifest.files.len() as u64)).then_some(manifest)
     }
 
+    /// Whether it cannot tell its own files from those of another export.
+    pub fn lacks_hashes(&self) -> bool {
+        self.hashes.len() < self.files.len()
+            || self.coordinate_manifests.len() < self.coordinates.len()
+    }
+
     /// Whether these bytes are what the export wrote under a key such as `c/0/1`.
     pub fn has(&self, key: &str, bytes: &[u8]) -> bool {
         self.place(key).zip(FileSums::of(bytes)).is_some_and(|(place, found)| {

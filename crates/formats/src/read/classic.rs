@@ -13,8 +13,10 @@ use netcdf_reader::{
 use super::{
     damaged,
     dataset::{Content, Dataset, File, Variable},
+    finished::{Gaps, Search},
     netcdf::{self, Contents},
     stored::{Fetch, Stored, bytes_of},
+    unwritten,
 };
 use crate::{
     files::{Blob, fault},
@@ -27,9 +29,6 @@ use crate::{
 const FIRST_READ_BYTES: u64 = 64 << 10;
 /// An export's header is a little longer than its labels.
 const HEADER_BYTES: u64 = 4 * limits::LABEL_BYTES as u64;
-/// A sound file that was built in memory may end with the rest of its buffer. That is too often a
-/// whole number of records, by chance, if they are shorter than this.
-const TELLING_RECORD_BYTES: u64 = 1 << 10;
 
 struct Classic {
     file: Arc<NcFile>,
@@ -38,6 +37,8 @@ struct Classic {
     padded: BTreeMap<String, String>,
     /// Those of an export.
     records: Option<Attrs>,
+    /// The whole records that follow those which its header counts.
+    uncounted: u64,
 }
 
 /// A file that gives at least `header_bytes` to any read of its start. The library asks for more of
@@ -68,7 +69,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let end = end_of_cells(root)?;
     netcdf::check_length(file.size(), end)?;
     let front = front(&*file, &parsed, root)?;
-    check_records(&*file, root)?;
+    let uncounted = uncounted_records(&*file, root)?;
     if root.attributes.is_empty()
         && root.dimensions.iter().all(|dim| !dim.is_unlimited)
         && let Some(last) = root.variables.last()
@@ -87,7 +88,8 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let groups = [(String::new(), netcdf::attrs(&root.attributes))].into();
     // An export of 0.2.0 has only its trailer, and one that is cut within that has only its records.
     let records = records::decode(&front).or_else(|| (file.size() < size).then(Attrs::new));
-    let file = Box::new(Classic { file: Arc::new(parsed), bytes: file, padded, records });
+    let file =
+        Box::new(Classic { file: Arc::new(parsed), bytes: file, padded, records, uncounted });
     Ok(Dataset { variables, groups, damaged: BTreeMap::new(), file })
 }
 
@@ -123,30 +125,21 @@ fn end_of_cells(root: &NcGroup) -> Result<u64> {
     })
 }
 
-/// Refuses a file whose length shows records that would go unread. A writer counts its records in
-/// the header only as it syncs or closes the file, and a stream has no count.
-fn check_records(file: &dyn Blob, root: &NcGroup) -> Result<()> {
+/// The records that a file has room for after those that are counted. A writer counts its records in
+/// the header only as it syncs or closes the file. A stream has no count, and must end with a record.
+fn uncounted_records(file: &dyn Blob, root: &NcGroup) -> Result<u64> {
     let records = root.variables.iter().filter(|it| it.is_record_var);
-    let Some(first) = records.min_by_key(|it| it.data_offset) else { return Ok(()) };
+    let Some(first) = records.min_by_key(|it| it.data_offset) else { return Ok(0) };
     let (stride, count) =
         (compute_record_stride(&root.variables).map_err(damaged)?, first.shape()[0]);
     let end = first.data_offset.saturating_add(stride.saturating_mul(count));
-    let rest = file.size().saturating_sub(end);
-    // Up to three bytes are padding.
-    if rest < 4 {
-        return Ok(());
+    // A file is padded to a multiple of four bytes.
+    if file.size().div_ceil(4) <= end.div_ceil(4) {
+        return Ok(0);
     }
     let is_stream = file.read(4, 4).map_err(|cause| fault(&cause))? == [u8::MAX; 4][..];
     ensure!(!is_stream, Corrupt, "it is cut short: it ends within record {count}");
-    ensure!(
-        stride < TELLING_RECORD_BYTES || !rest.is_multiple_of(stride),
-        Invalid,
-        "it holds {} records and its header counts {count}, so a program is still writing it, or \
-         died before closing it; import again once it is at rest, or, to take the counted records, \
-         import a copy made by nccopy",
-        count + rest / stride
-    );
-    Ok(())
+    Ok((file.size() - end).checked_div(stride).unwrap_or(0))
 }
 
 /// All that comes before the first variable. It refuses variables that lie over the header or each
@@ -185,6 +178,22 @@ impl File for Classic {
 
     fn records(&self, _: &Variable) -> Option<Attrs> {
         self.records.clone()
+    }
+
+    fn gaps(&self, variable: &Variable, dtype: DType, _: Search) -> Result<Gaps> {
+        let stored = self.file.variable(&self.padded[&variable.path]).map_err(damaged)?;
+        let trace = (stored.is_record_var && self.uncounted > 0).then(|| {
+            let counted = variable.shape[0];
+            format!("it holds {} records and its header counts {counted}", counted + self.uncounted)
+        });
+        // A new record is filled as a whole, and is what NetCDF-4 would leave as absent chunks.
+        let has_maps = stored.is_record_var && variable.shape.len() > 1;
+        let is_fill_a_gap = unwritten::is_fill_unnamed(variable, dtype)
+            || has_maps && variable.attrs.contains_key("_FillValue");
+        let lacks_end = variable.has_steps()
+            && is_fill_a_gap
+            && unwritten::ends_in_fill(&self.numbers(variable, dtype)?, variable, dtype)?;
+        Ok(Gaps { absent_chunks: 0, lacks_end, trace })
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {

@@ -1,14 +1,14 @@
 //! What NetCDF files and Zarr stores have in common.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::collections::BTreeMap;
 
 use halocline_core::{Attrs, DType, Error, Result, error};
 
-use super::stored::Stored;
-use crate::{
-    cf::{Declared, Decoder, Ranges},
-    files::Stamp,
+use super::{
+    finished::{Gaps, Search},
+    stored::Stored,
 };
+use crate::cf::{Declared, Decoder, Ranges};
 
 /// A file's variables, in all its groups.
 pub struct Dataset {
@@ -32,11 +32,12 @@ pub trait File {
     fn records(&self, _: &Variable) -> Option<Attrs> {
         None
     }
-    /// Refuses a variable that shows an unfinished write. `files` are those in its folder, if it has
-    /// one.
-    fn check_finished(&self, _: &Variable, _files: &[(PathBuf, Stamp)]) -> Result<()> {
-        Ok(())
+    /// Whether a variable is of an export that has too little to be checked by.
+    fn lacks_hashes(&self, _: &Variable) -> bool {
+        false
     }
+    /// What was never written of a variable of [`Content::Numbers`] of this type.
+    fn gaps(&self, variable: &Variable, dtype: DType, search: Search) -> Result<Gaps>;
     /// Reads all of a variable of [`Content::Text`].
     fn text(&self, variable: &Variable) -> Result<Vec<String>>;
 }
@@ -70,6 +71,11 @@ impl Variable {
     /// The path of its group.
     pub fn group(&self) -> &str {
         self.path.rsplit_once('/').map_or("", |(group, _)| group)
+    }
+
+    /// Whether it has a first dimension, and any cells.
+    pub fn has_steps(&self) -> bool {
+        !self.shape.is_empty() && !self.shape.contains(&0)
     }
 
     /// Its name in its group.

@@ -6,12 +6,13 @@ mod codecs;
 mod consolidated;
 mod coords;
 mod dataset;
-mod drafts;
 mod edges;
 mod exported;
 mod filters;
+mod finished;
 mod halves;
 mod hdf5;
+mod hdf5_gaps;
 mod heaps;
 mod left_out;
 mod misread;
@@ -25,6 +26,7 @@ mod stored;
 mod text;
 mod unwritten;
 mod zarr;
+mod zarr_gaps;
 mod zarr_metadata;
 
 use std::{
@@ -33,6 +35,7 @@ use std::{
     sync::Arc,
 };
 
+pub use finished::Waivers;
 use halocline_core::{DType, Digest, Error, Labels, Packing, Region, Result, Schema, error};
 pub use left_out::hash_of_kept;
 use serde::{Deserialize, Serialize};
@@ -40,19 +43,20 @@ pub use stored::Stored;
 
 use self::{
     dataset::{Dataset, Variable},
+    finished::Search,
     store::Store,
     zarr::Scope,
 };
 use crate::{
     cf::{Decoded, Decoder, NOT_A_TIME, Ranges},
-    files::{Blob, Files, Pinned, Pins, Stamp, changed, fault},
+    files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
     integrity::records,
     numbers::cells,
 };
 
 /// Raised whenever the same file comes to give other cells, so that no earlier import is reused.
-const DECODING_VERSION: u32 = 4;
+const DECODING_VERSION: u32 = 5;
 
 /// All of a variable but its cells.
 pub struct Description {
@@ -68,6 +72,8 @@ pub struct Description {
     pub has_range: bool,
     /// For each coordinate, the number of its cells that a valid range masked.
     pub masked_labels: Vec<u64>,
+    /// The chunks that its file was found not to store.
+    pub absent_chunks: u64,
     /// A hash of the state of every file that was read for it, its coordinates' included.
     pub state: Digest,
 }
@@ -91,20 +97,6 @@ pub struct Address {
     ranges: Ranges,
 }
 
-/// An [`Address`] as 0.1.0 stored it.
-#[derive(Deserialize)]
-pub struct FirstAddress {
-    root: PathBuf,
-    variable: String,
-    pins: Arc<Pins>,
-}
-
-impl From<FirstAddress> for Address {
-    fn from(FirstAddress { root, variable, pins }: FirstAddress) -> Self {
-        Self { root, variable, pins, ranges: Ranges::Ignore }
-    }
-}
-
 /// A variable's cells.
 pub struct Opened {
     files: Arc<Pinned>,
@@ -120,6 +112,7 @@ impl Description {
         variable: Option<&str>,
         ranges: Ranges,
         joined: Option<Joined>,
+        waivers: Waivers,
     ) -> Result<Self> {
         let (root, implied) = store::find(&**files, path).map_err(|cause| fault(&cause))?;
         let watched = Pinned::new(files.clone(), None);
@@ -135,22 +128,13 @@ impl Description {
             let (packing, has_range) = (decoder.packing(), decoder.has_range());
             let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
             left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
-            let pins = match file {
-                Some(file) => {
-                    for array in
-                        roles::coordinates(&dataset, variable)?.into_iter().chain([variable])
-                    {
-                        dataset.file.check_finished(array, &[]).map_err(about(array))?;
-                    }
-                    vec![(root.clone(), file.stamp())]
-                }
-                None => pin_store(&watched, &root, &dataset, variable)?,
-            };
+            let (pins, absent_chunks) =
+                pin_finished(&watched, (&root, file.as_deref()), &dataset, variable, waivers)?;
             let name = match dataset.file.records(variable) {
                 Some(records) => records::restore(records, &mut labels),
                 None => Some(variable.name().to_owned()).filter(|name| !name.is_empty()),
             };
-            let (root, pins) = (root.clone(), Arc::new(pins.into_iter().collect()));
+            let (root, pins) = (root.clone(), Arc::new(pins));
             let address = Address { root, variable: variable.path.clone(), pins, ranges };
             let state = watched.state();
             Ok(Self {
@@ -162,6 +146,7 @@ impl Description {
                 labels,
                 has_range,
                 masked_labels,
+                absent_chunks,
                 state,
             })
         };
@@ -191,23 +176,36 @@ fn with_missing_times(dataset: &Dataset, variable: &Variable, ranges: Ranges) ->
     Ok(ranges)
 }
 
-/// The state of a variable's files. It fails unless its metadata and its coordinates are still as
-/// they were read, so that they and its cells are of one state of the store.
-fn pin_store(
+/// The state of a finished variable's files, and the number of its absent chunks. `root` is one
+/// `file`, or else a store's folder.
+///
+/// It fails unless a store's metadata and coordinates are still as they were read, so that they and
+/// the cells are of one state of the store.
+fn pin_finished(
     files: &Pinned,
-    root: &Path,
+    (root, file): (&Path, Option<&dyn Blob>),
     dataset: &Dataset,
     variable: &Variable,
-) -> Result<Vec<(PathBuf, Stamp)>> {
-    let (mut folders, mut pins) = (Vec::new(), Vec::new());
-    // The variable is last, so its files are the ones that are kept.
-    for array in roles::coordinates(dataset, variable)?.into_iter().chain([variable]) {
-        let folder = root.join(&array.path);
-        pins = files.walk(&folder).map_err(|cause| fault(&cause))?;
-        dataset.file.check_finished(array, &pins).map_err(about(array))?;
-        folders.push(folder);
+    waivers: Waivers,
+) -> Result<(Pins, u64)> {
+    let (mut folders, reads) = (Vec::new(), Search::reads(files.is_remote(root)));
+    let mut files_of = |array: &Variable| match file {
+        Some(file) => Ok(vec![(root.to_owned(), file.stamp())]),
+        None => {
+            let folder = root.join(&array.path);
+            folders.push(folder.clone());
+            files.walk(&folder).map_err(|cause| fault(&cause))
+        }
+    };
+    let pins = files_of(variable)?;
+    let absent = finished::check_cells(dataset, variable, Search { files: &pins, reads }, waivers);
+    let absent = absent.map_err(about(variable))?;
+    for coord in roles::coordinates(dataset, variable)? {
+        let search = Search { files: &files_of(coord)?, reads };
+        finished::check_coordinate(dataset, coord, search, waivers).map_err(about(coord))?;
     }
-    files.check_unchanged(&folders).map(|()| pins).map_err(|cause| fault(&cause))
+    files.check_unchanged(&folders).map_err(|cause| fault(&cause))?;
+    Ok((pins.into_iter().collect(), absent))
 }
 
 /// The variables of a file, or else those of a folder that are in `scope`.
@@ -264,7 +262,7 @@ impl Address {
 
     /// A hash that differs whenever the variable's cells might.
     pub fn fingerprint(&self) -> Digest {
-        Digest::of_value(&(DECODING_VERSION, &self.variable, &self.pins, self.ranges))
+        Digest::by_names(&(DECODING_VERSION, &self.variable, &self.pins, self.ranges))
     }
 }
 

@@ -32,9 +32,11 @@ use super::{
     damaged,
     dataset::{Content, Dataset, File, Variable, child},
     edges::Cells,
-    halves, hdf5, heaps, netcdf,
+    finished::{Gaps, Search},
+    halves, hdf5, hdf5_gaps, heaps, netcdf,
     scales::{self, Member, Scales},
     stored::Stored,
+    unwritten,
 };
 use crate::files::Blob;
 
@@ -198,6 +200,22 @@ impl File for Netcdf4 {
 
     fn is_half(&self, variable: &Variable) -> bool {
         halves::is_half(self.cells[&variable.path].dtype())
+    }
+
+    fn gaps(&self, variable: &Variable, dtype: DType, search: Search) -> Result<Gaps> {
+        if !variable.has_steps() {
+            return Ok(Gaps::default());
+        }
+        let (cells, shape) = (&self.cells[&variable.path], &variable.shape);
+        let mut gaps = hdf5_gaps::find(&self.hdf5, cells, shape, search.reads)?;
+        // Room that the last step shares with earlier ones may have been stored for their sake.
+        let is_shared =
+            cells.chunks().is_none_or(|it| !(shape[0] - 1).is_multiple_of(it[0].into()));
+        if !gaps.lacks_end && is_shared && unwritten::is_fill_unnamed(variable, dtype) {
+            let stored = self.numbers(variable, dtype)?;
+            gaps.lacks_end = unwritten::ends_in_fill(&stored, variable, dtype)?;
+        }
+        Ok(gaps)
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {

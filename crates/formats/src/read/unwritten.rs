@@ -1,7 +1,7 @@
-//! The cells of a NetCDF-4 variable that nobody wrote, and that HDF5 would give as zeros.
+//! The cells of a NetCDF variable that nobody wrote, which hold its fill value.
 //!
-//! They are the records past a variable's own length and, if it was written with filling off, the
-//! chunks that were never stored.
+//! HDF5 would give some as zeros: the records past a variable's own length and, if it was written
+//! with filling off, the chunks that were never stored.
 
 use std::collections::HashSet;
 
@@ -12,11 +12,13 @@ use hdf5_reader::{
     messages::{HdfMessage, fill_value::FillTime},
 };
 
-use super::{chunk_index, damaged, dataset::Variable};
+use super::{chunk_index, damaged, dataset::Variable, stored::Stored};
 use crate::{cf, grid, numbers::cast};
 
 /// HDF5's "never", which the library takes for another setting.
 const NEVER_FILLED: FillTime = FillTime::Always;
+/// The last step is searched for a written cell in slabs of this size.
+const SLAB_BYTES: u64 = 256 << 10;
 
 /// Where a variable has no cells, and what stands for them.
 pub struct Unwritten {
@@ -38,7 +40,8 @@ impl Unwritten {
         let is_unfilled = (header.messages.iter())
             .any(|it| matches!(it, HdfMessage::FillValue(fill) if fill.fill_time == NEVER_FILLED));
         let stored = if is_unfilled { chunk_index::stored(hdf5, cells)? } else { None };
-        Ok(Self { fill: fill(variable, dtype), own: Region::of_shape(cells.shape()), stored })
+        let fill = fill(variable, "_FillValue", dtype);
+        Ok(Self { fill, own: Region::of_shape(cells.shape()), stored })
     }
 
     /// A region's cells, with the fill value in those that are unwritten.
@@ -67,9 +70,35 @@ impl Unwritten {
     }
 }
 
-/// The bytes of a variable's `_FillValue`, or else of NetCDF's default for its type.
-fn fill(variable: &Variable, dtype: DType) -> Vec<u8> {
-    let named = variable.attrs.get("_FillValue");
+/// Whether a variable's fill is NetCDF's default, and it does not name that as its missing value.
+/// Among bytes the default is an ordinary number.
+pub fn is_fill_unnamed(variable: &Variable, dtype: DType) -> bool {
+    let is_missing_value = variable.attrs.contains_key("missing_value")
+        && fill(variable, "missing_value", dtype) == fill(variable, "_FillValue", dtype);
+    dtype.size() > 1 && !variable.attrs.contains_key("_FillValue") && !is_missing_value
+}
+
+/// Whether every cell at the last index of a variable's first dimension holds its fill.
+pub fn ends_in_fill(stored: &Stored, variable: &Variable, dtype: DType) -> Result<bool> {
+    let (shape, fill) = (&variable.shape, fill(variable, "_FillValue", dtype));
+    let last = Region::of_shape(shape).with(0, shape[0] - 1..shape[0]);
+    let sides = match stored.unit() {
+        Some(unit) => unit.to_vec(),
+        None => grid::rows(&last.shape(), dtype.size(), SLAB_BYTES),
+    };
+    // A map often starts with land, so its middle cell is the likelier to end the search.
+    let middle = last.0.iter().map(|it| it.start.midpoint(it.end)).map(|at| at..at + 1).collect();
+    for slab in [middle].into_iter().chain(grid::pieces(&last, &sides)) {
+        if stored.read_once(&slab)?.chunks_exact(fill.len()).any(|cell| cell != fill) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// The bytes of the value that a variable's `attribute` names, or else of NetCDF's default fill.
+fn fill(variable: &Variable, attribute: &str, dtype: DType) -> Vec<u8> {
+    let named = variable.attrs.get(attribute);
     if dtype.is_float() {
         let named = named.and_then(|it| it.as_f64().or_else(|| it.as_str()?.parse().ok()));
         return cast(named.unwrap_or(cf::FLOAT_FILL).to_le_bytes().into(), DType::Float64, dtype);

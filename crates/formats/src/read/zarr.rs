@@ -1,6 +1,6 @@
 //! Zarr v2 and v3 stores.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{Attrs, DType, Error, Region, Result, ensure, error, limits};
 use serde_json::{Value, json};
@@ -11,18 +11,17 @@ use super::{
     consolidated::Consolidated,
     damaged,
     dataset::{Dataset, File, Variable, child, is_within},
-    drafts,
     exported::Exported,
     filters,
+    finished::{Gaps, Search},
     halves::widen,
     roles,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
-    text,
+    text, zarr_gaps,
     zarr_metadata::{Node, node, read},
 };
 use crate::{
-    files::Stamp,
     grid,
     integrity::{self, Manifest},
 };
@@ -173,14 +172,20 @@ impl File for Zarr {
         Some(self.manifests.get(&variable.path)?.records.clone())
     }
 
-    fn check_finished(&self, variable: &Variable, files: &[(PathBuf, Stamp)]) -> Result<()> {
+    fn lacks_hashes(&self, variable: &Variable) -> bool {
+        self.manifests.get(&variable.path).is_some_and(|manifest| manifest.lacks_hashes())
+    }
+
+    fn gaps(&self, variable: &Variable, _: DType, search: Search) -> Result<Gaps> {
+        if !variable.has_steps() {
+            return Ok(Gaps::default());
+        }
         let metadata = &self.metadata[&variable.path];
-        let sides = metadata.pointer("/chunk_grid/configuration/chunk_shape");
-        let sides = sides.unwrap_or(&metadata["chunks"]);
-        let count =
-            |(axis, len): (usize, &u64)| len.div_ceil(sides[axis].as_u64().unwrap_or(0).max(1));
-        let counts: Vec<_> = variable.shape.iter().enumerate().map(count).collect();
-        drafts::check(&self.store.keys(&variable.path, files), &counts)
+        let array = self.array(variable, metadata.clone())?;
+        let keys = self.store.keys(&variable.path, search.files);
+        let sides = outer_chunks(&array)?.into_iter().zip(chunks(&array)?);
+        let shard: Vec<_> = sides.map(|(outer, inner)| outer / inner).collect();
+        zarr_gaps::find((&array, metadata), &shard, &keys, search.reads)
     }
 
     fn text(&self, variable: &Variable) -> Result<Vec<String>> {

@@ -18,7 +18,7 @@ use crate::{
     grid,
     integrity::ExportedGrid,
     numbers::{cast, cells},
-    read::{Address, Description, Joined},
+    read::{Address, Description, Joined, Waivers},
 };
 
 /// The files of a series, before they are read.
@@ -42,6 +42,10 @@ pub struct Question {
     pub onto: Option<DType>,
     /// Whether the user vouches for files whose names, units or scalar positions differ.
     pub assume_same: bool,
+    /// Whether a file is taken although its writer may not have finished.
+    pub allow_unwritten: bool,
+    /// Whether an export is taken although it has no hashes.
+    pub unverified: bool,
     /// The number of files, which share the room for coordinates. A [`Survey`] sets it.
     pub files: u64,
 }
@@ -71,6 +75,7 @@ pub struct Header {
     /// The cells that a valid range masked in all its coordinates, and in those that are its own.
     pub(super) masked_labels: u64,
     pub(super) masked_own: u64,
+    absent_chunks: u64,
     /// The coordinates that may differ from file to file: scalars, and those along the dimension.
     pub(super) own: Vec<Coord>,
     /// The others.
@@ -90,6 +95,11 @@ impl Header {
             return Ok(());
         }
         Err(about_file(&self.path)(fault(&changed())))
+    }
+
+    /// The chunks that some files were found not to store.
+    pub fn absent_chunks(all: &[Self]) -> u64 {
+        all.iter().map(|header| header.absent_chunks).fold(0, u64::saturating_add)
     }
 
     /// The bytes that it adds to the coordinates of a series.
@@ -192,7 +202,8 @@ impl Question {
             _ => Ranges::Mask,
         };
         let joined = self.dim.as_deref().map(|dim| Joined { dim, files: self.files.max(1) });
-        Description::read(files, path, self.variable.as_deref(), ranges, joined)
+        let waivers = Waivers { unwritten: self.allow_unwritten, unverified: self.unverified };
+        Description::read(files, path, self.variable.as_deref(), ranges, joined, waivers)
     }
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
@@ -240,6 +251,7 @@ impl Question {
             has_range: file.has_range,
             masked_labels: file.masked_labels.iter().sum(),
             masked_own,
+            absent_chunks: file.absent_chunks,
             own,
             grid,
             left_out,

@@ -6,7 +6,6 @@
 
 mod agree;
 mod coords;
-mod earlier;
 mod edit;
 mod follow;
 mod header;

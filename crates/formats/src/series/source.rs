@@ -10,7 +10,7 @@ use halocline_core::{Labels, Region, Result, Schema};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{Pass, Question, Reader, Series, Survey};
+use super::{Header, Pass, Question, Reader, Series, Survey};
 use crate::files::{Files, LocalFiles};
 
 /// For each read. Memory lets a client have only a few bricks in hand, too few to use its cores.
@@ -22,6 +22,8 @@ pub struct Source {
     pub schema: Schema,
     /// Its coordinates and attributes, decoded.
     pub labels: Labels,
+    /// The chunks that its files were found not to store.
+    pub absent_chunks: u64,
     reader: Arc<Reader>,
     pass: Pass,
     /// The cells that a valid range masked, by the corner of each read, since a read may be repeated.
@@ -45,11 +47,12 @@ impl Source {
         let files: Arc<dyn Files> = Arc::new(LocalFiles);
         let survey = Survey::of(&files, Survey::list(&*files, sources)?, question)?;
         let headers = survey.paths.par_iter().map(|path| survey.question.ask(&files, path));
-        let headers = headers.inspect(|_| seen(survey.paths.len())).collect::<Result<_>>()?;
+        let headers = headers.inspect(|_| seen(survey.paths.len())).collect::<Result<Vec<_>>>()?;
+        let absent_chunks = Header::absent_chunks(&headers);
         let (series, labels) = survey.finish(&files, headers)?;
         let reader = Reader::new(files, series);
         let (schema, pass) = (reader.series.schema.clone(), reader.pass());
-        Ok(Self { schema, labels, pass, reader, masked: Mutex::default() })
+        Ok(Self { schema, labels, absent_chunks, pass, reader, masked: Mutex::default() })
     }
 
     /// Its files.

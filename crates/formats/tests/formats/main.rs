@@ -11,7 +11,7 @@ mod zarr;
 use std::{fmt::Debug, path::Path};
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Result};
-use halocline_formats::Source;
+use halocline_formats::{Question, Source};
 use serde_json::Value;
 
 fn bytes<T: bytemuck::Pod>(cells: &[T]) -> Vec<u8> {
@@ -34,8 +34,18 @@ fn texts(texts: &[&str]) -> Vec<String> {
     texts.iter().map(|&text| text.into()).collect()
 }
 
+/// Lets a test leave out the chunks that it does not look at.
+fn sparse() -> Question {
+    Question { allow_unwritten: true, ..Question::default() }
+}
+
+fn open_sparse(path: &Path, variable: Option<&str>) -> Result<Source> {
+    let question = Question { variable: variable.map(Into::into), ..sparse() };
+    Source::open_many(&[path.to_owned()], question, |_| {})
+}
+
 fn read_all(path: &Path, variable: Option<&str>) -> Result<Vec<u8>> {
-    let source = Source::open(path, variable)?;
+    let source = open_sparse(path, variable)?;
     source.read(&source.schema.region)
 }
 

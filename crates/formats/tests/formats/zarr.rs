@@ -3,12 +3,12 @@
 use std::{fs, io::Write, path::Path};
 
 use halocline_core::{CoordValues, DType};
-use halocline_formats::{Question, Source};
+use halocline_formats::Source;
 use serde_json::{Value, json};
 use tempfile::tempdir;
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
-use crate::{assert_refused, attrs, bytes, read_all, texts};
+use crate::{assert_refused, attrs, bytes, open_sparse, read_all, sparse, texts};
 
 fn put(folder: &Path, key: &str, value: impl AsRef<[u8]>) {
     let path = folder.join(key);
@@ -32,11 +32,11 @@ fn a_v2_fill_value_is_a_mask_only_where_xarray_could_have_written_it() {
     put(store.path(), ".zarray", v2(json!({})));
     put(store.path(), "0", bytes(&[1i16, 7]));
     assert_eq!(read_all(store.path(), None), Ok(bytes(&[1i16, 7, 7, 7])));
-    assert_eq!(Source::open(store.path(), None).unwrap().schema.dims, ["dim_0"]);
+    assert_eq!(open_sparse(store.path(), None).unwrap().schema.dims, ["dim_0"]);
 
     put(store.path(), ".zattrs", r#"{"_ARRAY_DIMENSIONS": ["x"], "a": NaN, "b": "a \" NaN"}"#);
     assert_eq!(read_all(store.path(), None), Ok(bytes(&[1.0, f32::NAN, f32::NAN, f32::NAN])));
-    let labels = Source::open(store.path(), None).unwrap().labels;
+    let labels = open_sparse(store.path(), None).unwrap().labels;
     assert_eq!(labels.attrs, attrs(json!({"a": "NaN", "b": "a \" NaN"})));
 }
 
@@ -59,7 +59,7 @@ fn attributes_decide_the_type_as_in_xarray() {
         (json!({"dtype": "bool"}), DType::Bool, vec![1, 0]),
     ] {
         put(store.path(), ".zattrs", attributes.to_string());
-        assert_eq!(Source::open(store.path(), None).unwrap().schema.dtype, dtype, "{attributes}");
+        assert_eq!(open_sparse(store.path(), None).unwrap().schema.dtype, dtype, "{attributes}");
         assert_eq!(read_all(store.path(), None), Ok(due), "{attributes}");
     }
 }
@@ -93,7 +93,7 @@ fn a_zip_is_read_with_its_coordinates_and_its_checksums() {
     }
     zip.finish().unwrap();
     assert_eq!(read_all(&path, None), Ok(b"CELL".to_vec()));
-    let source = Source::open(&path.join("sea.zarr/sst"), None).unwrap();
+    let source = open_sparse(&path.join("sea.zarr/sst"), None).unwrap();
     assert_eq!(source.labels.coords[0].values, CoordValues::Text(texts(&["ø"])));
 
     let mut zip = fs::read(&path).unwrap();
@@ -129,10 +129,10 @@ fn coordinates_with_no_room_among_the_labels_are_named_and_left_out() {
     }
     put(store.path(), "x/.zarray", v2(json!({"shape": [2000], "chunks": [2000]})));
     put(store.path(), "x/.zattrs", r#"{"_ARRAY_DIMENSIONS": ["x"]}"#);
-    let labels = Source::open(store.path(), None).unwrap().labels;
+    let labels = open_sparse(store.path(), None).unwrap().labels;
     assert_eq!(labels.attrs[halocline_formats::LEFT_OUT], "lat lon");
     assert_eq!(labels.coords.iter().map(|coord| &coord.name).collect::<Vec<_>>(), ["x"]);
-    assert_eq!(Source::open(store.path(), Some("lat")).unwrap().schema.dims, ["y", "x"]);
+    assert_eq!(open_sparse(store.path(), Some("lat")).unwrap().schema.dims, ["y", "x"]);
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn coordinates_that_are_left_out_still_tell_grids_apart() {
         store
     };
     let stores = [day(1, 60.0), day(2, 60.0), day(3, -60.0)];
-    let join = |stores| Source::open_many(stores, Question::default(), |_| {}).map(|it| it.schema);
+    let join = |stores| Source::open_many(stores, sparse(), |_| {}).map(|it| it.schema);
     assert_eq!(join(&stores[..2]).unwrap().region.shape(), [2, 3000, 2000]);
     assert_refused(join(&stores), &["too large to keep have other values"]);
 }
@@ -169,7 +169,7 @@ fn a_chunk_that_changes_appears_or_vanishes_after_opening_is_noticed() {
         let store = tempdir().unwrap();
         put(store.path(), ".zarray", v2(json!({})));
         put(store.path(), "0", bytes(&[1i16, 2]));
-        let source = Source::open(store.path(), None).unwrap();
+        let source = open_sparse(store.path(), None).unwrap();
         change(store.path());
         assert_refused(source.read(&source.schema.region), &["changed during the import"]);
     }

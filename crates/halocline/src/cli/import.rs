@@ -49,6 +49,12 @@ pub struct Arguments {
     /// Nothing is converted
     #[arg(long)]
     assume_same: bool,
+    /// Take files whose last steps were never written, though their writer may not have finished
+    #[arg(long)]
+    allow_unwritten: bool,
+    /// Restore an export that has no hashes, though it may be a mix of several
+    #[arg(long)]
+    unverified: bool,
     /// Replace the array even if it has times that the files lack
     #[arg(long, conflicts_with_all = ["append_dim", "region"])]
     overwrite: bool,
@@ -63,7 +69,7 @@ impl Arguments {
         self.check_name()?;
         let urls: Vec<_> =
             self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
-        let Imported { job, masked, bookmark } = match urls.len() {
+        let Imported { job, masked, absent_chunks, bookmark } = match urls.len() {
             0 => self.upload(client, out).await?,
             count if count == self.paths.len() => self.on_nodes(urls, client, out).await?,
             _ => bail!(
@@ -75,6 +81,12 @@ impl Arguments {
         shown?;
         let array = committed(&job)?;
         report_masked(&job, masked);
+        if absent_chunks > 0 {
+            complain(format_args!(
+                "note: found {} that the files do not store; those cells hold the fill value",
+                counted(absent_chunks, "chunk")
+            ));
+        }
         let attrs =
             client.array(&array.name, Some(array.version)).await.ok().and_then(|it| it.attrs);
         if let Some(names) = attrs.as_ref().and_then(|attrs| attrs.get(INCOMPLETE)) {
@@ -124,6 +136,8 @@ impl Arguments {
             region: placing.region.clone(),
             no_valid_range: self.no_valid_range,
             assume_same: self.assume_same,
+            allow_unwritten: self.allow_unwritten,
+            unverified: self.unverified,
             overwrite: self.overwrite,
             ttl: self.life.ttl,
         };
@@ -150,7 +164,11 @@ impl Arguments {
         };
         let job = placing.until_unmoved(import).await?;
         let masked = job.stats.counts.get("cells_masked").copied().unwrap_or(0);
-        Ok(Imported { job, masked, bookmark })
+        let absent_chunks = match job.request {
+            Origin::Import { absent_chunks: Some(count), .. } => count,
+            _ => 0,
+        };
+        Ok(Imported { job, masked, absent_chunks, bookmark })
     }
 
     async fn upload(self, client: &Client, out: Output) -> Result<Imported> {
@@ -172,6 +190,8 @@ impl Arguments {
             no_valid_range: self.no_valid_range,
             onto,
             assume_same,
+            allow_unwritten: self.allow_unwritten,
+            unverified: self.unverified,
             ..Question::default()
         };
         let bar = out.bar(Unit::Files, "reading headers".into(), 0);
@@ -211,7 +231,8 @@ impl Arguments {
             out,
         };
         let job = placing.until_unmoved(|| sending.send(request.clone())).await?;
-        Ok(Imported { job, masked: sending.source.masked(), bookmark: sending.bookmark })
+        let Sending { source, bookmark, .. } = sending;
+        Ok(Imported { job, masked: source.masked(), absent_chunks: source.absent_chunks, bookmark })
     }
 }
 
@@ -238,6 +259,8 @@ struct Imported {
     job: Job,
     /// The cells that it read and that a valid range masked.
     masked: u64,
+    /// The chunks that its files were found not to store.
+    absent_chunks: u64,
     /// Kept until the user has been told how the job ended.
     bookmark: Option<Bookmark>,
 }

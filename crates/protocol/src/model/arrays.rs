@@ -123,6 +123,9 @@ pub enum Origin {
         /// Whether the files have a valid range that was applied.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_valid_range: bool,
+        /// The chunks that the files were found not to store, if there are any.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        absent_chunks: Option<u64>,
     },
     /// The nodes made synthetic sea temperatures.
     Generate {

@@ -35,6 +35,12 @@ pub struct NewImport {
     /// Joins cells although their names, units or scalar positions differ. Nothing is converted.
     #[serde(default)]
     pub assume_same: bool,
+    /// Takes files whose last steps were never written, though their writer may not have finished.
+    #[serde(default)]
+    pub allow_unwritten: bool,
+    /// Restores an export that has no hashes, though it may be a mix of several.
+    #[serde(default)]
+    pub unverified: bool,
     /// Replaces the output although it has times that the new cells lack.
     #[serde(default)]
     pub overwrite: bool,
