@@ -172,9 +172,17 @@ def test_every_label_shown_selects_its_own_cell(
         if times.dtype.kind == "f":
             # xarray has no missing value among cftime's dates, so it is left the numbers.
             assert None in shown
-            dates = cftime.num2date(np.nan_to_num(times), copy.time.units, copy.time.calendar)
+            calendar = copy.time.attrs.get("calendar", "standard")
+            dates = cftime.num2date(np.nan_to_num(times), copy.time.units, calendar)
             times = np.where(np.isnan(times), None, dates)
         assert since_1970(times) == shown
+
+
+def test_a_label_cut_to_microseconds_selects_its_own_cell_although_another_is_nearer(
+    client: halocline.Client,
+) -> None:
+    array = stored(client, np.array([776, 1777, 2778]), "nanoseconds since 1970-01-01", "julian")
+    assert [array.sel(time=label).read() for label in array.time] == [0, 1, 2]
 
 
 def test_an_origin_with_a_months_name_gives_dates(

@@ -114,7 +114,7 @@ impl<'a> Scale<'a> {
     }
 
     /// The time in the coordinate that an instant stands for. Where times are rounded on their
-    /// way to a user, that is the nearest one within the rounding.
+    /// way to a user, that is the one that is shown so, or else the nearest within the rounding.
     fn settle(&self, units: TimeUnits, instant: i128, are_rounded: bool) -> i128 {
         let close = self.values.iter().filter(|_| are_rounded).filter_map(|value| {
             let own = value.instant(units)?;
@@ -122,7 +122,8 @@ impl<'a> Scale<'a> {
                 if self.dtype.is_float() { units.precision(value.float()) } else { 0.0 };
             (own.abs_diff(instant) as f64 <= MICROSECOND + precision).then_some(own)
         });
-        close.min_by_key(|own| own.abs_diff(instant)).unwrap_or(instant)
+        let shown = |own: i128| own - own.rem_euclid(MICROSECOND as i128);
+        close.min_by_key(|&own| (shown(own) != instant, own.abs_diff(instant))).unwrap_or(instant)
     }
 
     fn number(&self, label: &Label) -> Option<Number> {
