@@ -18,3 +18,8 @@ The same holds for coordinates, for default fills of integers, and for a DataArr
 large upload does not run to its end first. Imports still mask, since there the range comes with the file's own cells.
 
 The cost is one argument for a DataArray straight from a file whose range does mask cells.
+
+## The rules stay in Python too
+
+`_storage.py` repeats rules of `formats/src/cf/marks.rs`. Calling those through the extension would remove about 75 lines, and need about as many, by estimate, to pass
+attributes with their types. The rest follows what xarray has already done to the cells, which the importer knows nothing of. One table in `test_marks.py` holds both to the same results.

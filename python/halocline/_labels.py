@@ -41,7 +41,8 @@ def source_of(array: xr.DataArray, valid_range: bool | None = None, remedy: str 
     """A DataArray's cells, still lazy, with its labels and its Dask chunks if it has any."""
     _check_types(array)
     valid_range = None if valid_range is None else flag("valid_range", valid_range)
-    variable, marks = unpacked(array.variable), Marks(array.variable, valid_range, remedy)
+    variable = unpacked(array.variable, valid_range)
+    marks = Marks(array.variable, valid_range, remedy)
     coords = [
         _encode_coord(str(name), marks.coordinate(str(name), coord.variable))
         for name, coord in array.coords.items()

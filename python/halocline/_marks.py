@@ -22,11 +22,13 @@ from .errors import Invalid
 OUTSIDE = "outside the valid range or equal to a default fill"
 
 
-def unpacked(variable: Variable) -> Variable:
+def unpacked(variable: Variable, valid_range: bool | None) -> Variable:
     """A variable with the fills and packing in its attributes applied, lazily."""
     stored = Storage(variable)
     attrs = {name: value for name, value in variable.attrs.items() if name != "_Unsigned"}
     if not stored.is_raw or variable.dtype.kind not in "iuf":
+        return variable
+    if stored.is_raw_by_range and valid_range is False:
         return variable
     if stored.dtype.kind != variable.dtype.kind:
         attrs["_Unsigned"] = "true" if stored.dtype.kind == "u" else "false"
@@ -96,6 +98,8 @@ class Marks:
             for fill in self._fills:
                 if (is_fill := cells == self._stored.decoded(fill, cells.dtype)).any():
                     cells = np.where(is_fill, np.nan, cells)
+        if self._stored.is_raw_by_range:
+            self._check_told(cells[cells > np.iinfo(np.int8).max].astype(int) - 256)
         if not self.has_range:
             return cells
         outside = np.zeros(cells.shape, bool)
@@ -107,12 +111,15 @@ class Marks:
         self._counts[part] = int(outside.sum())
         if not self._counts[part]:
             return cells
-        if self._valid_range is None:
-            raise Invalid(
-                f"the value {cells[outside][0]!s} is {OUTSIDE}, but may be real, since xarray "
-                f"keeps such marks through arithmetic and joins; {self._remedy}"
-            )
+        self._check_told(cells[outside])
         return np.where(outside, np.nan, cells.astype(np.promote_types(cells.dtype, np.float32)))
+
+    def _check_told(self, outside: NDArray[Any]) -> None:
+        if outside.size and self._valid_range is None:
+            raise Invalid(
+                f"the value {outside[0]!s} is {OUTSIDE}, but may be real, since xarray keeps such "
+                f"marks through arithmetic and joins; {self._remedy}"
+            )
 
     def announce(self) -> None:
         """Says how many cells it has masked, if any."""
@@ -124,7 +131,7 @@ class Marks:
         """One of the array's coordinates, decoded in memory by its own marks."""
         # CF allows a dimension's own coordinate no missing values, so its range is never applied.
         own = Marks(variable, variable.dims != (name,) and self._valid_range, self._remedy)
-        variable = unpacked(variable.to_base_variable()).compute()
+        variable = unpacked(variable.to_base_variable(), self._valid_range).compute()
         if variable.dtype.kind not in "iuf":
             return variable
         try:

@@ -63,12 +63,15 @@ class Storage:
         self._factors = {n: numbers_of(self._marks[n]) for n in FACTORS if n in self._marks}
         self._is_packed = bool(self._factors)
         self.dtype = declared
+        #: Whether a range is the only sign that these bytes are still to be decoded, as unsigned.
+        self.is_raw_by_range = False
         unsigned = str(self._marks.get("_Unsigned")).strip().lower()
         if declared.kind in "iu" and unsigned in ("true", "false"):
             self.dtype = np.dtype(f"{'u' if unsigned == 'true' else 'i'}{declared.itemsize}")
         elif declared == np.int8 and self._has_unsigned_range():
             if not self.is_raw and variable.dtype != declared:
                 raise Invalid("its range says that its bytes are unsigned; open it undecoded")
+            self.is_raw_by_range = not self.is_raw
             self.dtype, self.is_raw = np.dtype(np.uint8), True
 
     def _has_unsigned_range(self) -> bool:

@@ -350,13 +350,18 @@ def test_put_asks_only_if_a_range_would_mask_a_cell(site: Site, name: str) -> No
     for variable, is_decoded in [("v", True), ("v", False), ("depth", True)]:
         path = write(site.path(), "NETCDF4", case, variable)
         values = xr.load_dataset(path, mask_and_scale=is_decoded).v
-        if case.counted:
+        if case.counted or name == "unsigned by range":
             with pytest.raises(halocline.Invalid, match=r"valid_range=False .* valid_range=True"):
                 site.client.put(output := fresh(), values)
             assert output not in site.client
         else:
             found = site.client.put(fresh(), values).to_xarray().to_dataset(name="v")
             assert_values(found[variable], case.due)
+
+
+def test_a_range_that_is_turned_off_leaves_bytes_signed(site: Site) -> None:
+    change = xr.DataArray(i1([1, -56]), attrs={"valid_range": i2([0, 255])})
+    assert site.client.put(fresh(), change, valid_range=False).read().tolist() == [1, -56]
 
 
 @pytest.mark.parametrize("is_decoded", [True, False])
