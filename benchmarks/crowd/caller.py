@@ -19,7 +19,8 @@ class Caller:
         urls = [urlsplit(url) for url in lab.pids]
         places = (urls[index % len(urls)] for index in range(count))
         return [
-            cls(lab.token, *await asyncio.open_connection(url.hostname, url.port)) for url in places
+            cls(lab.token, *await asyncio.open_connection(url.hostname, url.port, ssl=lab.trust))
+            for url in places
         ]
 
     async def send(self, method: str, route: str, body: dict[str, Any] | None = None) -> bytes:

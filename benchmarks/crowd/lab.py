@@ -1,6 +1,7 @@
 """A local cluster, and calls to its nodes."""
 
 import json
+import ssl
 import subprocess
 import tempfile
 import time
@@ -8,6 +9,7 @@ import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
@@ -37,11 +39,17 @@ class Lab:
         """The last node, which is the least likely to lead."""
         return next(reversed(self.pids))
 
+    @cached_property
+    def trust(self) -> ssl.SSLContext:
+        """For TLS to the nodes, which a token needs."""
+        pem = subprocess.check_output([self.binary, "ca", "--cluster", self.folder], text=True)
+        return ssl.create_default_context(cadata=pem)
+
     def call(self, route: str, body: dict[str, Any] | None = None, method: str = "GET") -> Any:
         data = None if body is None else json.dumps({"request_id": fresh(), **body}).encode()
         headers = {"Authorization": f"Bearer {self.token}"}
-        request = Request(f"{self.url}/v1/{route}", data, headers, method=method)
-        with urlopen(request) as response:
+        url = f"{self.url.replace('http:', 'https:')}/v1/{route}"
+        with urlopen(Request(url, data, headers, method=method), context=self.trust) as response:
             return json.load(response)
 
     def job(self, route: str, **body: Any) -> None:

@@ -8,14 +8,10 @@ from contextlib import closing
 from urllib.parse import urlsplit
 
 BROKEN = (OSError, http.client.HTTPException)
-_LOOPBACK = ("127.0.0.1", "localhost", "::1")
 
 
 class Wire:
     def __init__(self, urls: list[str], token: str) -> None:
-        for url in map(urlsplit, urls):
-            if url.scheme != "https" and url.hostname not in _LOOPBACK:
-                raise ValueError(f"{url.geturl()} would expose the token; use https")
         self.urls = urls
         self._token = token
         self._trust: ssl.SSLContext | None = None
@@ -42,8 +38,6 @@ class Wire:
 
     def _connect(self, node: str, timeout: float) -> http.client.HTTPConnection:
         url = urlsplit(node)
-        if url.scheme == "http":
-            return http.client.HTTPConnection(url.netloc, timeout=timeout)
         self._trust = self._trust or self._fetch_authority(url.netloc, timeout)
         return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._trust)
 

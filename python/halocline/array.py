@@ -3,6 +3,7 @@
 import math
 from functools import cached_property
 from typing import Any
+from urllib.parse import urlsplit
 
 from ._export import export_by_nodes
 from ._frozen import frozen
@@ -42,16 +43,19 @@ class Array(Plan):
             known = self._session.call("GET", route("arrays", self.name, version=self.version))
         return frozen(known["attrs"], INSTEAD["attrs"])
 
-    def zarr_url(self, expires_in: Ttl | None = None) -> str:
+    def zarr_url(self, expires_in: Ttl | None = None, *, https: bool = False) -> str:
         """A read-only URL of this version for any Zarr client. Whoever has it can read it.
 
         It lasts for `expires_in`, which is seconds, a period or text such as `"7d"`: a day unless
-        given, and at most 30 days.
+        given, and at most 30 days. A local cluster gives a plain `http` URL, which also ends when
+        its node stops. With `https` it lasts, and its reader must trust `Client.ca_pem`.
         """
         query = {"version": self.version, "expires_in": ttl_text(expires_in)}
         target = route("arrays", self.name, "url", request_id=request_id(), **query)
-        path = self._session.call("POST", target, {})["path"]
-        return f"{self._session.url}{path}"
+        made, node = self._session.call("POST", target, {}), urlsplit(self._session.url)
+        if https or node.scheme == "https":
+            return f"https://{node.netloc}{made['path']}"
+        return str(made["plain_url"] or made["url"])
 
     def export(self, url: str) -> None:
         """Has the nodes write a Zarr v3 store at a `file://` or `s3://` URL, in parallel.

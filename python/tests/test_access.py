@@ -1,6 +1,7 @@
 """Tokens and Zarr URLs: who sees them, and how they end."""
 
 import json
+import ssl
 from pathlib import Path
 
 import pytest
@@ -27,7 +28,7 @@ def test_a_revoked_token_and_its_urls_end_on_every_node(
     user, name = fresh(), client.put(fresh(), [1, 2]).name
     lost = json.loads(cluster.run("token", "create", user, "--json").stdout)
     tokens = [lost["token"], client.create_token(user)]
-    urls = [halocline.connect(cluster.dir, token)[name].zarr_url() for token in tokens]
+    urls = [halocline.connect(cluster.dir, token)[name].zarr_url(https=True) for token in tokens]
     listed = cluster.run("token", "ls", "--user", user).stdout
     assert lost["id"] in listed
     assert listed.count(user) == 2
@@ -46,8 +47,11 @@ def test_a_revoked_token_and_its_urls_end_on_every_node(
 
 def test_a_user_sees_and_revokes_only_their_own(cluster: Cluster, client: halocline.Client) -> None:
     user, array = fresh(), client.put(fresh(), [1])
-    own, theirs = halocline.connect(cluster.dir, client.create_token(user)), array.zarr_url()
-    own[array.name].zarr_url()
+    own, theirs = (
+        halocline.connect(cluster.dir, client.create_token(user)),
+        array.zarr_url(https=True),
+    )
+    own[array.name].zarr_url(https=True)
     assert [(token["user"], token["current"]) for token in own.tokens()] == [(user, True)]
     assert [url["user"] for url in own.urls()] == [user]
     for call in (own.tokens, own.revoke_tokens, own.urls, own.revoke_urls):
@@ -69,7 +73,10 @@ def test_an_owner_sees_and_revokes_the_urls_that_others_made(
     (owner, maker), other = tokens, client.put(fresh(), [2]).name
     owners, makers = (halocline.connect(cluster.dir, token) for token in tokens.values())
     name = owners.put(fresh(), [1]).name
-    urls, of_other = [makers[name].zarr_url() for _ in range(4)], makers[other].zarr_url()
+    urls, of_other = (
+        [makers[name].zarr_url(https=True) for _ in range(4)],
+        makers[other].zarr_url(https=True),
+    )
     http = Http(cluster.file["url"], tokens[owner])
     monkeypatch.setenv("HALOCLINE_TOKEN", tokens[owner])
     printed = json.loads(cluster.run("urls", "--json").stdout)
@@ -92,7 +99,7 @@ def test_the_say_over_urls_passes_with_the_array(
     name, heir = fresh(), fresh()
     old, new = (halocline.connect(cluster.dir, client.create_token(it)) for it in (fresh(), heir))
     old.put(name, [1])
-    client[name].zarr_url()
+    client[name].zarr_url(https=True)
     client.set_owner(name, heir)
     assert (old.revoke_urls(name=name), len(new.urls())) == ([], 1)
     new.delete(name, purge=True)
@@ -103,12 +110,13 @@ def test_the_say_over_urls_passes_with_the_array(
 def test_urls_are_revoked_singly_or_by_version(cluster: Cluster, client: halocline.Client) -> None:
     name = fresh()
     versions = [client.put(name, [number]) for number in (1, 2)]
-    urls = [version.zarr_url() for version in versions for _ in range(2)]
+    urls = [version.zarr_url(https=True) for version in versions for _ in range(2)]
 
     def answers() -> list[set[int]]:
         return [statuses(cluster, None, chunk(url, name)) for url in urls]
 
-    opened = xr.open_zarr(urls[0])[name]
+    trust = {"ssl": ssl.create_default_context(cadata=client.ca_pem())}
+    opened = xr.open_zarr(urls[0], storage_options=trust)[name]
     assert len(client.revoke_urls(urls[0])) == 1
     assert answers() == [{410}, {200}, {200}, {200}]
     with pytest.raises(Exception, match="has been revoked"):
@@ -121,6 +129,15 @@ def test_urls_are_revoked_singly_or_by_version(cluster: Cluster, client: halocli
     assert "no such URL" in cluster.run("urls", name, "--revoke", check=False).stderr
 
 
+def test_any_node_revokes_a_plain_url(cluster: Cluster, client: halocline.Client) -> None:
+    array = client.put(fresh(), [1])
+    for node in cluster.file["nodes"]:
+        opened = xr.open_zarr(url := array.zarr_url())[array.name]
+        assert len(halocline.connect(node["url"], cluster.file["token"]).revoke_urls(url)) == 1
+        with pytest.raises(Exception, match="has been revoked"):
+            opened.load()
+
+
 def test_an_administrator_remains_and_no_secret_is_written(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -130,7 +147,7 @@ def test_an_administrator_remains_and_no_secret_is_written(
         refusal = cluster.run("token", "revoke", "--user", "admin", check=False).stderr
         assert "no administrator's token" in refusal
         second = cluster.run("token", "create", "bo", "--admin").stdout.strip()
-        url = halocline.connect(cluster.dir, second).put("sst", [1]).zarr_url()
+        url = halocline.connect(cluster.dir, second).put("sst", [1]).zarr_url(https=True)
         cluster.run("token", "revoke", "--user", "admin")
         assert statuses(cluster, first, "/v1/status") == {401}
 

@@ -8,7 +8,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +17,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
+from secure import tls_connection
 from support import fresh
 from test_http import Http
 
@@ -141,7 +141,7 @@ def test_one_users_stalled_uploads_leave_room_for_anothers_reads(tmp_path: Path)
     with started(tmp_path / "cluster", "--memory", "512MiB") as cluster, ExitStack() as links:
         client, size = halocline.connect(cluster.dir), 64 << 20
         client.put("small", np.arange(4, dtype="u1"), dims=["x"])
-        address, sender = cluster.file["url"].removeprefix("http://"), client.create_token("sender")
+        url, sender = cluster.file["url"], client.create_token("sender")
         head = "PUT /v1/uploads/1/parts/0 HTTP/1.1\r\nHost: node\r\n"
         head += f"Authorization: Bearer {sender}\r\nContent-Length: {size}\r\n\r\n"
         admitted = threading.Semaphore(0)
@@ -151,14 +151,14 @@ def test_one_users_stalled_uploads_leave_room_for_anothers_reads(tmp_path: Path)
                 link.sendall(head.encode() + bytes(size - 1))
                 admitted.release()
 
-        host, port = address.split(":")
         for _ in range(8):
-            link = links.enter_context(socket.create_connection((host, int(port))))
+            (connection := tls_connection(url)).connect()
+            link = links.enter_context(connection.sock)
             links.callback(link.shutdown, socket.SHUT_RDWR)
             threading.Thread(target=send_most, args=[link]).start()
         assert admitted.acquire(timeout=50)
         assert admitted.acquire(timeout=50)
-        reader = HTTPConnection(address, timeout=50)
+        reader = tls_connection(url, timeout=50)
         links.callback(reader.close)
         token = {"Authorization": f"Bearer {cluster.file['token']}"}
         reader.request("GET", "/v1/arrays/small/cells?version=1", headers=token)

@@ -34,7 +34,7 @@ def browser(chromium: str) -> Iterator[Browser]:
 @pytest.fixture
 def page(browser: Browser) -> Iterator[Page]:
     """A tab, which must not throw, break its policy, ask another host or put a token in a URL."""
-    page = browser.new_page(viewport={"width": 1360, "height": 1400})
+    page = browser.new_page(viewport={"width": 1360, "height": 1400}, ignore_https_errors=True)
     faults: list[str] = []
     urls: list[str] = []
     page.on("pageerror", lambda error: faults.append(error.message))
@@ -48,8 +48,14 @@ def page(browser: Browser) -> Iterator[Page]:
 
 
 def visit(page: Page, cluster: Cluster, place: str = "", node: int = -1) -> None:
-    page.goto(f"{cluster.file['nodes'][node]['url']}/#/{place}")
-    page.get_by_label("Token").fill(cluster.file["token"])
+    """Opens a page, and signs in with a link."""
+    url = cluster.file["nodes"][node]["url"]
+    page.goto(f"{url}/#/{place}")
+    page.goto(Http(url, cluster.file["token"]).ok("POST", "/v1/sessions")["dashboard"])
+
+
+def paste(page: Page, token: str) -> None:
+    page.get_by_label("Token").fill(token)
     page.keyboard.press("Enter")
 
 
@@ -68,13 +74,12 @@ def test_only_a_good_token_signs_in(page: Page, cluster: Cluster, client: halocl
     user = fresh()
     with halocline.connect(cluster.file["url"], token=client.create_token(user)) as theirs:
         theirs.put(fresh(), sea())
-    response = page.goto(cluster.file["url"])
+    response = page.goto(cluster.file["url"].replace("http:", "https:"))
     assert response
     assert "default-src 'none'" in response.headers["content-security-policy"]
-    page.get_by_label("Token").fill(cluster.file["token"] + "x")
-    page.keyboard.press("Enter")
+    paste(page, cluster.file["token"] + "x")
     expect(page.locator(".notice")).to_contain_text("token")
-    visit(page, cluster, node=0)
+    paste(page, cluster.file["token"])
     expect(card(page, "Cluster")).to_contain_text("5 of 5 nodes up")
     expect(card(page, "Losses tolerable")).to_contain_text("2 nodes")
     expect(card(page, "Repair")).to_contain_text("Settled")
@@ -83,6 +88,27 @@ def test_only_a_good_token_signs_in(page: Page, cluster: Cluster, client: halocl
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
     assert page.evaluate("sessionStorage.length + localStorage.length + document.cookie") == "0"
+
+
+def test_without_tls_a_link_signs_in_and_no_token_is_asked_for(
+    page: Page, cluster: Cluster
+) -> None:
+    link = cluster.run("dashboard").stdout.strip()
+    page.goto(link)
+    expect(card(page, "Cluster")).to_contain_text("5 of 5 nodes up")
+    assert link.split("=")[1] not in page.url
+    page.get_by_role("button", name="Sign out").click()
+    expect(card(page, "Sign in")).to_contain_text("halocline dashboard")
+    expect(page.locator("input")).to_have_count(0)
+
+
+def test_a_tab_keeps_no_token_that_plain_http_was_allowed_for(page: Page, tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--plain-http") as cluster:
+        page.goto(cluster.file["url"])
+        paste(page, cluster.file["token"])
+        expect(card(page, "Cluster")).to_contain_text("5 of 5 nodes up")
+        (kept,) = page.evaluate("Object.values(sessionStorage)")
+        assert kept.startswith("hcs_")
 
 
 def test_an_array_can_be_explored(page: Page, cluster: Cluster, client: halocline.Client) -> None:
@@ -224,7 +250,7 @@ def test_an_open_tab_gives_an_impostor_nothing_that_works(page: Page, own_cluste
     own_cluster.run("up")
     nodes = own_cluster.file["nodes"]
     assert {Http(node["url"], kept)("GET", "/v1/jobs")[0] for node in nodes} == {401}
-    expect(page.get_by_label("Token")).to_be_visible()
+    expect(card(page, "Sign in")).to_contain_text("halocline dashboard")
     expect(page.locator(".notice")).to_contain_text("Your session has ended")
 
 

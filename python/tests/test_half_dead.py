@@ -6,10 +6,10 @@ import resource
 import signal
 import time
 from collections.abc import Callable
-from http.client import HTTPConnection
 from typing import Any
 
 from conftest import Cluster
+from secure import tls_connection
 
 
 def await_status(cluster: Cluster, is_wanted: Callable[[Any], bool]) -> Any:
@@ -43,7 +43,7 @@ def test_a_dead_node_counts_against_its_racks_and_stays_listed(own_cluster: Clus
 
 def test_nothing_is_called_damaged_for_lack_of_descriptors(own_cluster: Cluster) -> None:
     own_cluster.run("generate", "sst", "--shape", "time=4,lat=8,lon=8")
-    connection = HTTPConnection(own_cluster.file["url"].removeprefix("http://"))
+    connection = tls_connection(own_cluster.file["url"])
 
     def verify() -> Any:
         headers = {"Authorization": f"Bearer {own_cluster.file['token']}"}

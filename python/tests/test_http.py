@@ -3,7 +3,6 @@
 import json
 import re
 from dataclasses import dataclass
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +11,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
+from secure import tls_connection
 from support import fresh
 
 
@@ -21,7 +21,7 @@ class Http:
     token: str | None
 
     def __call__(self, method: str, path: str, body: Any = None) -> tuple[int, Any]:
-        connection = HTTPConnection(self.url.removeprefix("http://"))
+        connection = tls_connection(self.url)
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
         connection.request(method, path, json.dumps(body) if type(body) is dict else body, headers)
         with connection.getresponse() as response:
@@ -58,7 +58,13 @@ def test_the_description_matches_the_routes_and_the_manual(cluster: Cluster) -> 
     manual = (Path(__file__).parents[2] / "docs" / "http.md").read_text()
     assert set(described) == set(re.findall(r"^\| `([A-Z]+) (/[^?`]*)", manual, re.MULTILINE))
 
-    public = {"/ca.pem": 200, "/v1/health": 200, "/v1/openapi.json": 200, "/zarr/1/1": 403}
+    public = {
+        "/ca.pem": 200,
+        "/v1/health": 200,
+        "/v1/sign-in": 200,
+        "/v1/openapi.json": 200,
+        "/zarr/1/1": 403,
+    }
     for (method, template), operation in described.items():
         path = re.sub(r"\{\w+\}", "1", template)
         assert anyone(method, path)[0] == public.get(path, 401), path
@@ -93,7 +99,7 @@ def test_every_failure_has_one_shape(
 
 
 def test_a_body_past_the_limit_is_refused_unread(http: Http) -> None:
-    connection = HTTPConnection(http.url.removeprefix("http://"))
+    connection = tls_connection(http.url)
     headers = {"Authorization": f"Bearer {http.token}", "Content-Length": str(1 << 40)}
     connection.request("POST", "/v1/jobs", None, headers)
     with connection.getresponse() as response:

@@ -3,7 +3,6 @@
 import re
 import socket
 from contextlib import ExitStack
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
@@ -14,6 +13,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
+from secure import tls_connection
 from support import fresh
 from test_http import Http
 
@@ -69,7 +69,7 @@ def test_coordinates_are_limited(http: Http, names: list[str], dims: list[str], 
 
 def test_a_long_body_is_refused_before_it_is_sent(http: Http) -> None:
     for path in ("/v1/jobs", "/v1/generate", "/v1/uploads", "/v1/tokens"):
-        connection = HTTPConnection(http.url.removeprefix("http://"))
+        connection = tls_connection(http.url)
         headers = {"Authorization": f"Bearer {http.token}", "Content-Length": str(1 << 40)}
         connection.request("POST", path, headers=headers)
         assert b"past the limit" in connection.getresponse().read()

@@ -7,7 +7,6 @@ import shutil
 import signal
 import subprocess
 import time
-from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -15,6 +14,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster
+from secure import tls_connection
 
 GUIDE = Path(__file__).resolve().parents[2] / "docs" / "operating.md"
 
@@ -29,7 +29,7 @@ def open_upload(cluster: Cluster) -> int:
         "dtype": "float32",
         "chunks": [16, 1024],
     }
-    connection = HTTPConnection(cluster.file["url"].removeprefix("http://"))
+    connection = tls_connection(cluster.file["url"])
     headers = {"Authorization": f"Bearer {cluster.file['token']}"}
     connection.request("POST", "/v1/uploads", json.dumps(request), headers)
     with connection.getresponse() as response:

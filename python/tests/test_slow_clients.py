@@ -12,6 +12,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
+from secure import tls_connection
 from support import assert_same_bytes, fresh
 from test_http import Http
 
@@ -30,7 +31,7 @@ class Node:
         self.tokens = {user: self.client.create_token(user) for user in ["ann", "bob", "eve"]}
 
     def begin(self, user: str, method: str, path: str, **headers: str) -> HTTPConnection:
-        link = HTTPConnection(self.url.removeprefix("http://"), timeout=DEADLINE)
+        link = tls_connection(self.url, timeout=DEADLINE)
         self.links.callback(link.close)
         link.putrequest(method, path)
         for name, value in (headers | {"Authorization": f"Bearer {self.tokens[user]}"}).items():

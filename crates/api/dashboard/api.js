@@ -25,6 +25,17 @@ export function isSignedIn() {
   return sessionStorage.getItem(TOKEN) !== null;
 }
 
+/** Whether the node accepts a token from this page. If not, the page must not send one. */
+export async function takesTokens() {
+  if (location.protocol === "https:") return true;
+  return (await (await send("GET", "sign-in", {}, null, null)).json()).takes_tokens === true;
+}
+
+/** Signs in with the key in a link from `halocline dashboard`. @param {string} key */
+export function useKey(key) {
+  if (/^hcs_[\w-]+$/.test(key)) sessionStorage.setItem(TOKEN, key);
+}
+
 /**
  * Signs in, if the cluster knows the token. Without TLS, any program may take the node's port once
  * it stops, so the tab then keeps only a key that ends with the node's process.
@@ -51,7 +62,7 @@ export function signOut(reason = "") {
  * @param {AbortSignal | null} signal
  */
 async function send(method, path, query, token, signal) {
-  const headers = { Authorization: `Bearer ${token}` };
+  const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
   const asking = fetch(`/v1/${path}${search(query)}`, {
     method,
     headers,

@@ -1,6 +1,6 @@
 // Shows the page that the URL's fragment names, such as `#/job?id=7`.
 
-import { isSignedIn, signOut } from "./api.js";
+import { isSignedIn, signOut, useKey } from "./api.js";
 import { arrayPage } from "./array.js";
 import { arraysPage } from "./arrays.js";
 import { fill } from "./dom.js";
@@ -23,12 +23,21 @@ const PAGES = new Map(
   }),
 );
 
+const SIGN_IN = "#key=";
+
 const [nav, main, leave] = ["nav", "main", "#sign-out"].map(
   (selector) => /** @type {HTMLElement} */ (document.querySelector(selector)),
 );
 let visit = new AbortController();
+/** The last page that was asked for, which a link that signs in comes back to. */
+let place = "#/";
 
 function show() {
+  if (location.hash.startsWith(SIGN_IN)) {
+    useKey(location.hash.slice(SIGN_IN.length));
+    history.replaceState(null, "", place);
+  }
+  place = location.hash || "#/";
   visit.abort();
   visit = new AbortController();
   const [path, query] = location.hash.slice(2).split("?");

@@ -1,5 +1,7 @@
 //! Lets in a request that has a good token, and whose user is not calling too fast.
 
+mod connection;
+
 use std::time::{Duration, Instant};
 
 use axum::{
@@ -8,6 +10,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+pub use connection::{Connection, Origins, is_plain};
 use halocline_catalog::{FIRST_USER, User};
 use halocline_core::{Digest, ErrorKind, Result, ensure, error};
 use headers::{Authorization, HeaderMapExt, authorization::Bearer};
@@ -30,7 +33,10 @@ pub struct Credential(pub Digest);
 /// Gives handlers the caller's [`User`] and [`Credential`] as extensions.
 pub async fn admit(State(api): State<Api>, mut request: Request, next: Next) -> Reply<Response> {
     let bearer = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
-        error!(Unauthenticated, "no token; send the header `Authorization: Bearer TOKEN`")
+        error!(
+            Unauthenticated,
+            "no token; send the header `Authorization: Bearer TOKEN` over https"
+        )
     })?;
     let (token, method, path) = (bearer.token(), request.method(), request.uri().path());
     let hash = if token.starts_with(sessions::PREFIX) {
@@ -38,6 +44,12 @@ pub async fn admit(State(api): State<Api>, mut request: Request, next: Next) -> 
         ensure!(method == Method::GET, Denied, "a session only reads; send a token instead");
         hash
     } else {
+        ensure!(
+            request.extensions().get::<Connection>().is_some_and(|it| it.takes_tokens),
+            Denied,
+            "a token needs TLS, since any program may take a stopped node's port; use https:// and \
+             trust the output of `halocline ca`, or restart the nodes with --plain-http"
+        );
         Digest::of(token.as_bytes())
     };
     let user = identify(&api, hash, method, path);

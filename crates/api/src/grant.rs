@@ -5,26 +5,40 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use halocline_catalog::ShareKey;
-use halocline_core::{Result, ensure, error};
+use halocline_core::{Digest, Result, ensure, error};
 
 /// Keeps these signatures apart from any others made with the cluster's key, and from later formats.
 const CONTEXT: &str = "halocline zarr grant 2";
 
-/// The share's key and its signature, as one segment of a path.
-pub fn seal(share: ShareKey, key: &[u8; 32]) -> String {
-    let mut bytes = postcard::to_stdvec(&share).expect("plain data always serialises");
+/// What a Zarr URL allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub share: ShareKey,
+    /// For a plain URL, the one [process](crate::sessions::Sessions::process) that serves it.
+    pub process: Option<Digest>,
+}
+
+/// The grant and its signature, as one segment of a path.
+pub fn seal(Grant { share, process }: Grant, key: &[u8; 32]) -> String {
+    let bytes = match process {
+        Some(process) => postcard::to_stdvec(&(share, process)),
+        None => postcard::to_stdvec(&share),
+    };
+    let mut bytes = bytes.expect("plain data always serialises");
     bytes.extend(signature(key, &bytes).as_bytes());
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }
 
-/// The share in a sealed segment, if this cluster signed it.
-pub fn open(sealed: &str, key: &[u8; 32]) -> Result<ShareKey> {
+/// The grant in a sealed segment, if this cluster signed it.
+pub fn open(sealed: &str, key: &[u8; 32]) -> Result<Grant> {
     let altered = || error!(Denied, "this URL is altered, cut short or from another cluster");
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(sealed).map_err(|_| altered())?;
     let (signed, given) = bytes.split_last_chunk::<32>().ok_or_else(altered)?;
     // Comparing a `Hash` takes constant time.
     ensure!(signature(key, signed) == *given, Denied, "{}", altered());
-    Ok(postcard::from_bytes(signed)?)
+    let (share, rest) = postcard::take_from_bytes(signed)?;
+    let process = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest)?) };
+    Ok(Grant { share, process })
 }
 
 fn signature(key: &[u8; 32], bytes: &[u8]) -> blake3::Hash {
@@ -39,9 +53,16 @@ mod tests {
 
     #[test]
     fn any_change_or_another_key_is_refused() {
-        let (share, key) = (ShareKey { expires_ms: 100, id: u64::MAX }, [7; 32]);
-        let sealed = seal(share, &key);
-        assert_eq!(open(&sealed, &key), Ok(share));
+        let share = ShareKey { expires_ms: 100, id: u64::MAX };
+        for process in [None, Some(Digest::of(b"process"))] {
+            assert_only_it_opens(Grant { share, process });
+        }
+    }
+
+    fn assert_only_it_opens(grant: Grant) {
+        let key = [7; 32];
+        let sealed = seal(grant, &key);
+        assert_eq!(open(&sealed, &key), Ok(grant));
         assert_eq!(open(&sealed, &[8; 32]).unwrap_err().kind, ErrorKind::Denied);
         for at in 0..sealed.len() {
             let other = if &sealed[at..=at] == "A" { "B" } else { "A" };

@@ -56,6 +56,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(cluster::ca))
         .routes(routes!(cluster::health))
         .routes(routes!(cluster::openapi))
+        .routes(routes!(browsers::sign_in))
         .routes(routes!(zarr::item));
     let private = OpenApiRouter::new()
         .routes(routes!(cluster::status))

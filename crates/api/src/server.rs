@@ -5,8 +5,13 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use halocline_core::Result;
 use halocline_engine::Engine;
 use halocline_outside::Gateway;
-use halocline_transport::{Clients, Secrets};
-use hyper::server::conn::http1;
+use halocline_transport::{ClientStream, Clients, Secrets};
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -14,7 +19,7 @@ use hyper_util::{
 use tokio::{io, select, sync::Semaphore, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::{Api, rate::Rates, room::Room, routes, sessions::Sessions};
+use crate::{Api, gate::Connection, rate::Rates, room::Room, routes, sessions::Sessions};
 
 /// Open connections. Further ones wait.
 const CONNECTIONS: usize = 8192;
@@ -24,12 +29,14 @@ pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 const LINGER: Duration = Duration::from_secs(10);
 
 /// Serves the API to `clients` until the node is shutting down and has answered those that it has.
-/// Each user may make `request_rate` requests a second.
+/// Each user may make `request_rate` requests a second. With `plain_http`, tokens need no TLS on
+/// loopback.
 pub async fn serve(
     engine: Engine,
     gateway: Gateway,
     secrets: Arc<Secrets>,
     request_rate: u32,
+    plain_http: bool,
     mut clients: Clients,
 ) -> Result<()> {
     let catalog = engine.catalog().clone();
@@ -48,9 +55,15 @@ pub async fn serve(
             () = catalog.stopping() => break,
             arrival = arrival => arrival,
         };
+        let has_tls = matches!(stream, ClientStream::Right(_));
+        let connection = Connection { takes_tokens: has_tls || plain_http, from: client.ip() };
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(CLIENT_TIMEOUT));
-        let service = TowerToHyperService::new(router.clone());
+        let router = TowerToHyperService::new(router.clone());
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(connection);
+            router.call(request)
+        });
         let catalog = catalog.clone();
         tokio::spawn(async move {
             let mut stream = pin!(stream);

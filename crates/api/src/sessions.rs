@@ -1,8 +1,8 @@
-//! Keys that a browser keeps in place of a token.
+//! Secrets that only this process accepts, and that may therefore go over plain HTTP.
 //!
-//! Over plain HTTP on loopback, a browser cannot tell a node from a program that has taken its port.
-//! So the dashboard sends the token once, and gets a key that only this process accepts. By the time
-//! that anything else can listen on the port, the key is worthless.
+//! A browser or a Zarr client on loopback cannot tell a node from a program that has taken its port.
+//! So the dashboard has a key in place of a token, and a plain Zarr URL names this process. By the
+//! time that anything else can listen on the port, both are worthless.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use halocline_core::{Digest, Result, error};
@@ -19,6 +19,11 @@ impl Sessions {
     /// `seed` must be secret, and new each time that a node starts.
     pub fn new(seed: &str) -> Self {
         Self { secret: blake3::derive_key("halocline dashboard session 1", seed.as_bytes()) }
+    }
+
+    /// Tells this process from every other, on any node. It is no secret.
+    pub fn process(&self) -> Digest {
+        Digest::of(&blake3::derive_key("halocline process 1", &self.secret))
     }
 
     /// A key that stands for the token with this hash.

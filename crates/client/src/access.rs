@@ -5,7 +5,8 @@ use reqwest::Method;
 
 use super::{Call, Client, without_scheme};
 use crate::model::{
-    Authority, Recover, Recovery, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo,
+    Authority, Recover, Recovery, Session, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter,
+    UrlInfo,
 };
 
 impl Client {
@@ -49,6 +50,11 @@ impl Client {
     /// Revokes Zarr URLs, and gives them.
     pub async fn revoke_urls(&self, filter: &UrlFilter) -> Result<Vec<UrlInfo>> {
         self.json(urls(Method::DELETE, filter).once()).await
+    }
+
+    /// A key with which a browser reads as this user, at one node, until that node stops.
+    pub async fn session(&self) -> Result<Session> {
+        self.json(Call::post(&["sessions"])).await
     }
 
     /// A certificate for other programs to trust, which is good only for the nodes' hosts.

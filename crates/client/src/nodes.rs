@@ -104,9 +104,12 @@ impl Nodes {
     }
 
     /// The URLs that the cluster gave, less any that would not lead to it from here, shuffled.
+    /// A user who gave `https` keeps it at every node, since it decides the kind of a Zarr URL.
     pub fn usable<'a>(&self, urls: impl IntoIterator<Item = &'a String>) -> Vec<Url> {
         let is_local = self.given.iter().any(is_loopback);
-        let parsed = urls.into_iter().filter_map(|url| parse(url).ok());
+        let is_https = self.given.iter().all(|url| url.scheme() == "https");
+        let scheme = if is_https { "https://" } else { "http://" };
+        let parsed = urls.into_iter().filter_map(|url| parse(&url.replace("http://", scheme)).ok());
         let mut urls: Vec<Url> = parsed.filter(|url| is_local || !is_loopback(url)).collect();
         fastrand::shuffle(&mut urls);
         urls
@@ -189,6 +192,14 @@ mod tests {
         let firsts = || (0..200).map(|key| nodes.usable_for(key, &replicas).remove(0));
         assert!(firsts().eq(firsts()));
         assert_eq!(firsts().collect::<std::collections::HashSet<_>>().len(), 3);
+    }
+
+    #[test]
+    fn learnt_nodes_keep_the_scheme_that_the_user_gave() {
+        for scheme in ["http", "https"] {
+            let nodes = Nodes::new([format!("{scheme}://127.0.0.1:1")]).unwrap();
+            assert_eq!(nodes.usable(&["http://127.0.0.1:2".into()])[0].scheme(), scheme);
+        }
     }
 
     #[test]

@@ -16,7 +16,8 @@ mod recovery;
 mod space;
 
 pub use access::{
-    Authority, Session, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo, ZarrUrl,
+    Authority, Session, SignIn, Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo,
+    ZarrUrl,
 };
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, PlannedStage, Ranges, UrlRequest, Verification,

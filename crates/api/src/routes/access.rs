@@ -18,10 +18,9 @@ use crate::{
     Api,
     extract::{Admin, Path, Payload, Query},
     failure::Reply,
-    gate::Credential,
-    grant,
+    gate::{Credential, Origins, is_plain},
+    grant::{self, Grant},
     model::{Token, TokenFilter, TokenInfo, TokenRequest, UrlFilter, UrlInfo, UrlRequest, ZarrUrl},
-    node_url,
 };
 
 const USUAL_LIFE: Duration = Duration::from_hours(24);
@@ -172,6 +171,7 @@ pub async fn url(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Extension(Credential(token)): Extension<Credential>,
+    origins: Origins,
     Path(name): Path<String>,
     Query(which): Query<NewUrl>,
     Payload(request, _): Payload<UrlRequest>,
@@ -208,8 +208,14 @@ pub async fn url(
     let key = share.key;
     catalog.share(share.clone()).await?;
     let UrlInfo { id, expires_ms, .. } = url_info(share, clock_ms);
-    let path = format!("/zarr/{}", grant::seal(key, &api.secrets.signing_key()));
-    Ok(Json(ZarrUrl { id, url: node_url(&catalog.me().addr) + &path, path, expires_ms }))
+    let signing_key = api.secrets.signing_key();
+    let path =
+        |process| format!("/zarr/{}", grant::seal(Grant { share: key, process }, &signing_key));
+    let at = |origin: &str| {
+        format!("{origin}{}", path(is_plain(origin).then(|| api.sessions.process())))
+    };
+    let (url, plain_url) = (at(&origins.usual), origins.plain.as_deref().map(at));
+    Ok(Json(ZarrUrl { id, url, plain_url, path: path(None), expires_ms }))
 }
 
 /// The Zarr URLs that have not expired, the soonest to do so first.
@@ -271,7 +277,7 @@ fn url_id(api: &Api, text: &str) -> Result<u64> {
         return id.map_err(|_| error!(Invalid, "give a Zarr URL, or its id from `halocline urls`"));
     };
     let sealed = path.split_once('/').map_or(path, |(sealed, _)| sealed);
-    Ok(grant::open(sealed, &api.secrets.signing_key())?.id)
+    Ok(grant::open(sealed, &api.secrets.signing_key())?.share.id)
 }
 
 fn url_info(share: Share, clock_ms: u64) -> UrlInfo {

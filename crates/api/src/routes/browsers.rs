@@ -9,8 +9,8 @@ use halocline_transport::{constrained_ca, host_of};
 use crate::{
     Api,
     failure::Reply,
-    gate::Credential,
-    model::{Authority, Session},
+    gate::{Connection, Credential, Origins},
+    model::{Authority, Session, SignIn},
 };
 
 /// A certificate to trust, which is good only for the hosts that the cluster's nodes have now.
@@ -27,6 +27,14 @@ pub async fn authority(State(api): State<Api>) -> Reply<Json<Authority>> {
 pub async fn create_session(
     State(api): State<Api>,
     Extension(Credential(token)): Extension<Credential>,
+    origins: Origins,
 ) -> Json<Session> {
-    Json(Session { key: api.sessions.key(token) })
+    let key = api.sessions.key(token);
+    Json(Session { dashboard: format!("{}/#key={key}", origins.usual), key })
+}
+
+/// Whether a token may be sent on this connection. The dashboard asks before it invites one.
+#[utoipa::path(get, path = "/v1/sign-in", security(()), responses((status = OK, body = SignIn)))]
+pub async fn sign_in(Extension(connection): Extension<Connection>) -> Json<SignIn> {
+    Json(SignIn { takes_tokens: connection.takes_tokens })
 }

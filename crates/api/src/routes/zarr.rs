@@ -7,12 +7,13 @@
 use std::{ops::Bound, sync::Arc};
 
 use axum::{
+    Extension,
     extract::State,
     http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use halocline_catalog::{SharedVersion, Version};
+use halocline_catalog::{ShareKey, SharedVersion, Version};
 use halocline_core::{Error, ErrorKind, Result, StageId, ensure, error};
 use halocline_formats::{ZarrItem, ZarrView};
 use headers::{AcceptRanges, ContentRange, HeaderMapExt, Range};
@@ -20,7 +21,14 @@ use hyper::ext::ReasonPhrase;
 use quick_cache::{Weighter, sync::Cache};
 
 use super::dates;
-use crate::{Api, blocking, extract::Path, failure::Failure, grant, present};
+use crate::{
+    Api, blocking,
+    extract::Path,
+    failure::Failure,
+    gate::Connection,
+    grant::{self, Grant},
+    present,
+};
 
 const CACHE_BYTES: u64 = 96 << 20;
 /// What a view is taken to weigh, apart from its coordinates' values.
@@ -65,23 +73,43 @@ pub(super) async fn view(api: &Api, version: &Version) -> Result<Arc<ZarrView>> 
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn item(
     State(api): State<Api>,
+    Extension(connection): Extension<Connection>,
     Path((grant, key)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Response {
-    match fetch(&api, &grant, &key, headers.typed_get()).await {
+    let fetched =
+        async { fetch(&api, admit(&api, connection, &grant)?, &key, headers.typed_get()).await };
+    match fetched.await {
         Ok(Some(answer)) => answer,
         Ok(None) => Failure::from(error!(NotFound, "the group has no key {key:?}")).into_response(),
         Err(error) => refusal(error),
     }
 }
 
+/// The share that a URL names, if this process may serve it on this connection.
+fn admit(api: &Api, connection: Connection, sealed: &str) -> Result<ShareKey> {
+    let Grant { share, process } = grant::open(sealed, &api.secrets.signing_key())?;
+    ensure!(
+        process.is_none_or(|process| process == api.sessions.process()),
+        Gone,
+        "a plain URL works only at its own node, until that stops; get a new one with \
+         `halocline url`, or a lasting one with `halocline url --https`"
+    );
+    ensure!(
+        process.is_some() || connection.takes_tokens,
+        Denied,
+        "this URL needs TLS; begin it with https:// and trust the output of `halocline ca`, \
+         or get a plain one with `halocline url`"
+    );
+    Ok(share)
+}
+
 async fn fetch(
     api: &Api,
-    sealed: &str,
+    share: ShareKey,
     key: &str,
     range: Option<Range>,
 ) -> Result<Option<Response>> {
-    let share = grant::open(sealed, &api.secrets.signing_key())?;
     let SharedVersion { user, version } = api.catalog().shared(share).await?;
     let view = view(api, &version).await?;
     let region = match view.get(key) {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use halocline_core::ensure;
 use halocline_transport::Secrets;
+use serde_json::json;
 
 use super::values::Named;
 use crate::{
@@ -138,5 +139,11 @@ fn url_table(urls: &[UrlInfo]) -> String {
 pub async fn ca(client: &Client, out: Output) -> Result<()> {
     let authority = client.ca().await?;
     out.show(&authority, authority.pem.trim_end());
+    Ok(())
+}
+
+pub async fn dashboard(client: &Client, out: Output) -> Result<()> {
+    let url = client.session().await?.dashboard;
+    out.show(&json!({"url": url}), &url);
     Ok(())
 }

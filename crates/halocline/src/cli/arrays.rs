@@ -23,6 +23,9 @@ pub enum Command {
         /// How long it works, up to 30 days [default: 24h]
         #[arg(long, value_name = "TIME", value_parser = node::duration)]
         expires_in: Option<Duration>,
+        /// Give an https URL even on a local cluster, whose plain URLs end when their node stops
+        #[arg(long)]
+        https: bool,
     },
     /// List the arrays
     Ls,
@@ -54,10 +57,13 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         match self {
-            Self::Url { array, expires_in } => {
+            Self::Url { array, expires_in, https } => {
                 let request =
                     UrlRequest { expires_in_seconds: expires_in.map(|time| time.as_secs()) };
-                let url = client.zarr_url(&array.open(client).await?, &request).await?;
+                let mut url = client.zarr_url(&array.open(client).await?, &request).await?;
+                if https || client.node_url().starts_with("https:") {
+                    url.url = url.https_url();
+                }
                 out.show(&url, &url.url);
             }
             Self::Ls => list(&client.arrays().await?, out),

@@ -135,10 +135,12 @@ enum Command {
     /// Manage users' tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
-    /// List the Zarr URLs that you have made, or revoke some. An administrator sees everyone's
+    /// List the Zarr URLs made by you or of your arrays, or revoke some. An administrator sees all
     Urls(access::Urls),
     /// Print the certificate of the cluster's authority, for other programs to trust
     Ca,
+    /// Print a link that opens the dashboard as you. It only reads, and ends when its node stops
+    Dashboard,
     /// Time whole-array jobs against the disks' floor, and check their answers
     Bench(bench::Arguments),
     /// Print the script that completes these commands in a shell
@@ -244,6 +246,7 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Token(command) => command.run(cluster.as_deref(), client, out).await,
         Command::Urls(command) => command.run(&client()?, out).await,
         Command::Ca => access::ca(&client()?, out).await,
+        Command::Dashboard => access::dashboard(&client()?, out).await,
         Command::Bench(arguments) => arguments.run(&client()?, out).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -106,6 +106,7 @@ pub fn run(options: &Options) -> Result<()> {
 async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -> Result<()> {
     let secrets = Arc::new(Secrets::load(&options.secrets)?);
     let (mut catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
+    let plain_http = options.settings.allows_plain_http()?;
     let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
     let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
     let folder = Arc::new(format::MarkedFolder::open(&options.dir)?);
@@ -126,7 +127,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let catalog = started.get_or_init(|| engine.catalog().clone());
     let rate = options.settings.request_rate.unwrap_or(limits::REQUEST_RATE);
     tokio::select! {
-        served = halocline_api::serve(engine, gateway, secrets, rate, clients) => Ok(served?),
+        served = halocline_api::serve(engine, gateway, secrets, rate, plain_http, clients) => Ok(served?),
         refusal = catalog.refused() => {
             if refusal.kind == ErrorKind::Gone {
                 fs::write(options.dir.join(REMOVED), &refusal.message)?;

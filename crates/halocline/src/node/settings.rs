@@ -1,9 +1,9 @@
 //! The flags that tune a node. `up` takes the same ones, remembers them and passes them on.
 
-use std::{path::PathBuf, time::Duration};
+use std::{env, path::PathBuf, time::Duration};
 
 use bytesize::ByteSize;
-use halocline_core::limits;
+use halocline_core::{error, limits};
 use halocline_outside::Locations;
 use halocline_transport::Certificate;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,10 @@ pub struct Settings {
     /// The PEM private key of that certificate
     #[arg(long, value_name = "FILE", requires = "tls_cert", value_parser = absolute)]
     pub tls_key: Option<PathBuf>,
+    /// Accept tokens without TLS on loopback. A program on a stopped node's port can then hear them
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "true")]
+    pub plain_http: Option<bool>,
     /// A TOML file of the folders and buckets that nodes may import from and export to [default: none]
     #[arg(long, value_name = "FILE", value_parser = locations)]
     pub locations: Option<PathBuf>,
@@ -66,6 +70,21 @@ impl Settings {
         files.map(|(chain, key)| Certificate::load(chain, key)).transpose()
     }
 
+    /// Whether tokens need no TLS on loopback, by the flag or else by the environment. The variable
+    /// is read here and not by the parser, so that `up` does not remember it.
+    pub(crate) fn allows_plain_http(&self) -> halocline_core::Result<bool> {
+        let variable = env::var_os("HALOCLINE_PLAIN_HTTP").unwrap_or_default();
+        match (self.plain_http, variable.to_str()) {
+            (Some(flag), _) => Ok(flag),
+            (None, Some("1" | "true")) => Ok(true),
+            (None, Some("" | "0" | "false")) => Ok(false),
+            _ => Err(error!(
+                Invalid,
+                "HALOCLINE_PLAIN_HTTP cannot be {variable:?}; set it to 1 or 0"
+            )),
+        }
+    }
+
     /// These settings, with `earlier` filling in what is left out.
     pub(crate) fn or(&self, earlier: &Self) -> Self {
         Self {
@@ -80,6 +99,7 @@ impl Settings {
             request_rate: self.request_rate.or(earlier.request_rate),
             tls_cert: self.tls_cert.clone().or_else(|| earlier.tls_cert.clone()),
             tls_key: self.tls_key.clone().or_else(|| earlier.tls_key.clone()),
+            plain_http: self.plain_http.or(earlier.plain_http),
             locations: self.locations.clone().or_else(|| earlier.locations.clone()),
             scrub_interval: self.scrub_interval.or(earlier.scrub_interval),
         }
@@ -104,6 +124,7 @@ impl Settings {
             flag("request-rate", self.request_rate),
             flag("tls-cert", self.tls_cert.as_ref().map(|path| path.display())),
             flag("tls-key", self.tls_key.as_ref().map(|path| path.display())),
+            flag("plain-http", self.plain_http),
             flag("locations", self.locations.as_ref().map(|path| path.display())),
         ];
         flags.into_iter().flatten().collect()
@@ -187,7 +208,8 @@ mod tests {
     #[test]
     fn settings_survive_being_passed_on() {
         let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
-                     --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h";
+                     --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h \
+                     --plain-http";
         let settings = parse(typed.split_whitespace());
         assert_eq!(settings.memory, Some(1 << 30));
         assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));

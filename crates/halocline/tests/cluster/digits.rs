@@ -71,8 +71,8 @@ impl Site {
 
     /// The path of one key of a new Zarr URL.
     async fn zarr_key(&self, array: &ArrayInfo, key: &str) -> String {
-        let url = self.lab.client.zarr_url(array, &UrlRequest::default()).await.unwrap().url;
-        format!("{}/{key}", url[url.find("/zarr/").unwrap()..].trim_end_matches('/'))
+        let url = self.lab.client.zarr_url(array, &UrlRequest::default()).await.unwrap();
+        format!("{}/{key}", url.path)
     }
 
     /// Imports through `node`, or through another if that one refuses, and gives the labels stored.

@@ -162,10 +162,15 @@ impl Lab {
 
     /// One request to one node, with no token, no retry and no fail-over.
     pub async fn get(&self, node: usize, path: &str) -> Response {
+        self.bare_request(node, path).send().await.unwrap()
+    }
+
+    /// The request that [`Self::get`] sends. It goes over TLS.
+    pub fn bare_request(&self, node: usize, path: &str) -> reqwest::RequestBuilder {
         // The client has already installed the TLS provider that this needs.
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let url = format!("{}{path}", self.cluster.nodes[node].url);
-        http.get(url).timeout(HANG).send().await.unwrap()
+        let http = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+        let url = format!("{}{path}", self.cluster.nodes[node].url.replace("http:", "https:"));
+        http.build().unwrap().get(url).timeout(HANG)
     }
 
     /// The files in which a node keeps arrays.

@@ -178,8 +178,7 @@ async fn a_restore_never_accepts_what_was_revoked_after_the_backup() {
         }
         tar("-xf");
         lab.up("").await;
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let listing = http.get(format!("{}/v1/arrays", lab.url(0))).bearer_auth(&token).send();
+        let listing = lab.bare_request(0, "/v1/arrays").bearer_auth(&token).send();
         let (listing, zarr_status) = tokio::join!(listing, lab.zarr_status(0, &url.path));
         assert_eq!((listing.unwrap().status().as_u16(), zarr_status), (503, 503));
 

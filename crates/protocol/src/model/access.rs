@@ -56,12 +56,22 @@ pub struct TokenFilter {
 pub struct ZarrUrl {
     /// Names it in lists, and is no secret.
     pub id: String,
-    /// The group on the node that answered.
+    /// The group on the node that answered: plain for a local cluster, and otherwise `https`.
     pub url: String,
-    /// The URL's path, which works on every node.
+    /// For a caller on loopback, an `http` URL. It works only at that node, and ends when it stops.
+    pub plain_url: Option<String>,
+    /// A path that works over TLS on every node, and outlasts their restarts.
     pub path: String,
-    /// When it stops working.
+    /// When it stops working, at the latest.
     pub expires_ms: u64,
+}
+
+impl ZarrUrl {
+    /// The lasting form of [`Self::url`].
+    pub fn https_url(&self) -> String {
+        let address = self.url.split('/').nth(2).unwrap_or_default();
+        format!("https://{address}{}", self.path)
+    }
 }
 
 /// What is known of a Zarr URL. The URL itself is not kept.
@@ -110,4 +120,13 @@ pub struct Authority {
 pub struct Session {
     /// A bearer token for `GET` requests to the node that made it, until that node stops.
     pub key: String,
+    /// A link that opens that node's dashboard with the key.
+    pub dashboard: String,
+}
+
+/// How a browser may sign in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SignIn {
+    /// True over TLS, and on loopback if the node was started with `--plain-http`.
+    pub takes_tokens: bool,
 }
