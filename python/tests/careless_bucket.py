@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
+from xml.sax.saxutils import escape
 
 from storage import BUCKET
 
@@ -37,15 +38,20 @@ class Careless:
                 continue
             name, slash, _ = key.removeprefix(prefix).partition("/")
             if delimiter and slash:
-                entries.add(f"<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
+                folder = _as_xml(f"{prefix}{name}/")
+                entries.add(f"<CommonPrefixes><Prefix>{folder}</Prefix></CommonPrefixes>")
             else:
                 entries.add(
-                    f"<Contents><Key>{key}</Key><Size>{len(contents)}</Size>"
+                    f"<Contents><Key>{_as_xml(key)}</Key><Size>{len(contents)}</Size>"
                     f"<ETag>{_tag(contents)}</ETag>"
                     "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
                 )
         end = "<IsTruncated>true</IsTruncated>" if self.cuts_listings else ""
         return f"<ListBucketResult>{''.join(sorted(entries))}{end}</ListBucketResult>".encode()
+
+
+def _as_xml(key: str) -> str:
+    return escape(key, {"\r": "&#13;"})
 
 
 def _tag(contents: bytes) -> str:

@@ -146,6 +146,20 @@ def test_a_listing_is_whole_or_refused(site: Importer, bucket: Careless) -> None
         bucket.cuts_listings = False
 
 
+@pytest.mark.parametrize("pattern", ["**/*.nc", "*/*.nc", "20?0/[ab]*"])
+@pytest.mark.parametrize("key", ["2000//b.nc", "/2000/b.nc", "2000/./b.nc", "2000/b\r&.nc"])
+def test_a_key_that_is_no_path_matters_only_if_a_pattern_matches_it(
+    site: Importer, bucket: Careless, pattern: str, key: str
+) -> None:
+    name, data = fresh(), sea(1, 3, 2)
+    data.to_netcdf(path := site.path(".nc"))
+    for other in ["2000/a.nc", "2000//notes.txt", "/old/plots/a.png", "Icon\r", "2000/Icon\r"]:
+        bucket.objects[f"{name}/{other}"] = path.read_bytes()
+    xr.testing.assert_equal(site.load(f"s3://{BUCKET}/{name}/{pattern}").to_xarray(), data)
+    bucket.objects[f"{name}/{key}"] = path.read_bytes()
+    assert repr(f"{name}/{key}")[1:-1] in site.refusal(f"s3://{BUCKET}/{name}/{pattern}")
+
+
 def test_a_request_is_tried_for_as_long_as_promised_however_many_tries_that_takes(
     site: Importer, bucket: Careless
 ) -> None:

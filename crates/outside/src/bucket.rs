@@ -12,12 +12,13 @@ use std::{
 use bytes::Bytes;
 use futures::TryStreamExt;
 use halocline_core::{Digest, Result, error};
-use halocline_formats::files::{Blob, Entry, Files, Stamp, changed, outage};
+use halocline_formats::files::{Blob, Entry, Files, Kind, Stamp, changed, outage};
 use object_store::{
     BackoffConfig, ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMode, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3, AmazonS3Builder, AwsCredential},
     client::HttpError,
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path as Key,
 };
 use parking_lot::Mutex;
@@ -163,7 +164,17 @@ fn stamp(object: &ObjectMeta) -> Stamp {
 /// The path of a key that lies below a folder's.
 fn below(folder: &Key, key: &Key) -> Option<PathBuf> {
     let path = Path::new(key.as_ref()).strip_prefix(folder.as_ref()).ok()?;
-    (!path.as_os_str().is_empty()).then(|| path.to_owned())
+    (!path.as_os_str().is_empty() && listings::odd_key(key).is_none()).then(|| path.to_owned())
+}
+
+/// What the keys in a folder start with.
+fn start_of(folder: &Key) -> String {
+    if folder.as_ref().is_empty() { String::new() } else { format!("{folder}/") }
+}
+
+/// The rest of a listed key that lies below a folder's, if it is no path.
+fn odd_below(folder: &Key, key: &Key) -> Option<String> {
+    Some(listings::odd_key(key)?.strip_prefix(&start_of(folder))?.to_owned())
 }
 
 impl Files for Bucket {
@@ -186,13 +197,29 @@ impl Files for Bucket {
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
         let folder = self.key(folder)?;
         let found = self.run(self.clients().reader.list_with_delimiter(Some(&folder)))?;
-        let files = found.objects.iter().map(|object| (&object.location, false));
-        let all = found.common_prefixes.iter().map(|key| (key, true)).chain(files);
-        Ok(all
-            .filter_map(|(key, is_folder)| {
-                Some(Entry { name: below(&folder, key)?, is_folder, is_lost: false })
-            })
-            .collect())
+        let files = found.objects.iter().map(|object| (&object.location, Kind::File));
+        let all = found.common_prefixes.iter().map(|key| (key, Kind::Folder)).chain(files);
+        let entry = |(key, kind)| match odd_below(&folder, key) {
+            Some(name) => Some(Entry { name: name.into(), kind: Kind::OddKey }),
+            None => Some(Entry { name: below(&folder, key)?, kind }),
+        };
+        Ok(all.filter_map(entry).collect())
+    }
+
+    fn odd_keys(&self, folder: &Path, start: &str) -> io::Result<Vec<String>> {
+        let (folder, mut keys, mut page_token) = (self.key(folder)?, Vec::new(), None);
+        let prefix = start_of(&folder) + start;
+        loop {
+            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+            let page = self.run(self.clients().reader.list_paginated(Some(&prefix), options))?;
+            keys.extend(
+                page.result.objects.iter().filter_map(|it| odd_below(&folder, &it.location)),
+            );
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            if page_token.is_none() {
+                return Ok(keys);
+            }
+        }
     }
 
     fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use cap_std::{ambient_authority, fs::Dir};
-use halocline_formats::files::{Blob, Entry, Files, LocalFile, if_there, outage};
+use halocline_formats::files::{Blob, Entry, Files, Kind, LocalFile, if_there, outage};
 
 use crate::places::{Place, denied};
 
@@ -84,11 +84,7 @@ impl Files for Folder {
             };
             let found =
                 if kind.is_dir() || kind.is_file() { Some(kind.is_dir()) } else { follow() };
-            Ok(Entry {
-                name: name.into(),
-                is_folder: found == Some(true),
-                is_lost: found.is_none(),
-            })
+            Ok(Entry { name: name.into(), kind: Kind::of(found) })
         };
         if_there(root.read_dir(&folder))?.into_iter().flatten().map(entry).collect()
     }

@@ -1,7 +1,8 @@
 //! Mends the two faults that `object_store` has with a bucket's listings, as they arrive.
 //!
 //! It takes a page with no continuation token for the last, even if the page says that it is cut
-//! short. And it fails a whole listing for one key such as `in//notes.txt`.
+//! short. And it fails a whole listing for one key that is no path, such as `in//notes.txt`. Such a
+//! key is handed to it in a disguise.
 
 use std::{io, sync::LazyLock};
 
@@ -12,11 +13,16 @@ use object_store::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
         HttpService, ReqwestConnector,
     },
+    path::Path as Key,
 };
-use regex::bytes::{Captures, Regex};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use regex::{Captures, Regex};
 
 /// What the error of a listing that cannot be finished starts with. It is no outage.
 pub const CUT_SHORT: &str = "the storage cut its listing short";
+
+/// What a disguised key starts with. Unicode keeps this character for a program's own use.
+const DISGUISE: char = '\u{fdd0}';
 
 /// Makes clients whose listings are mended.
 #[derive(Debug)]
@@ -41,33 +47,38 @@ impl HttpService for Mending {
             return Ok(response);
         }
         let (head, body) = response.into_parts();
-        let page = mend(&body.bytes().await?);
+        let page = mend(&String::from_utf8_lossy(&body.bytes().await?));
         let page = page.map_err(|cause| HttpError::new(HttpErrorKind::Decode, cause))?;
         Ok(HttpResponse::from_parts(head, page.into()))
     }
 }
 
-/// A page without the keys that no path leads to. In XML a key has no `<`.
-fn mend(page: &[u8]) -> io::Result<Vec<u8>> {
-    static PATTERNS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
-        [
-            r"<IsTruncated>\s*true",
-            r"<NextContinuationToken>[^<]",
-            r"(?s-u)<Contents>.*?</Contents>|<CommonPrefixes>.*?</CommonPrefixes>",
-            r"(?-u)<(Key|Prefix)>[^<]*(/(\.\.?)?/|/\.\.?<)",
-        ]
-        .map(|pattern| Regex::new(pattern).expect("the pattern is valid"))
+/// The true text of a listed key, if it is no path.
+pub fn odd_key(listed: &Key) -> Option<String> {
+    let escaped = listed.as_ref().strip_prefix(DISGUISE)?;
+    Some(percent_decode_str(escaped).decode_utf8_lossy().into())
+}
+
+/// A page with the keys that are no paths in disguise. In XML a key has no `<`.
+fn mend(page: &str) -> io::Result<String> {
+    static PATTERNS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
+        [r"<IsTruncated>\s*true", r"<NextContinuationToken>[^<]", r"(<Key>|<Prefix>)([^<]+)"]
+            .map(|pattern| Regex::new(pattern).expect("the pattern is valid"))
     });
-    let [cut_short, token, entry, nameless] = &*PATTERNS;
+    let [cut_short, token, key] = &*PATTERNS;
     if cut_short.is_match(page) && !token.is_match(page) {
         return Err(io::Error::other(format!(
             "{CUT_SHORT} and gave no way to the rest, as it lacks ListObjectsV2; name each NetCDF \
              file, or use another server"
         )));
     }
-    let kept = |found: &Captures| match nameless.is_match(&found[0]) {
-        true => Vec::new(),
-        false => found[0].to_vec(),
+    let disguised = |found: &Captures| {
+        let key = quick_xml::escape::unescape(&found[2]).unwrap_or(found[2].into());
+        // The library would drop a first slash, and so take the key for another.
+        if !key.starts_with(['/', DISGUISE]) && Key::parse(&key).is_ok() {
+            return found[0].to_owned();
+        }
+        format!("{}{DISGUISE}{}", &found[1], utf8_percent_encode(&key, NON_ALPHANUMERIC))
     };
-    Ok(entry.replace_all(page, kept).into_owned())
+    Ok(key.replace_all(page, disguised).into_owned())
 }

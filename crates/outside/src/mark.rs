@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use halocline_catalog::Version;
 use halocline_core::{Digest, Error, Result, ensure, error};
-use halocline_formats::files::Files;
+use halocline_formats::files::{Files, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -119,7 +119,7 @@ fn read(places: &Places, path: &Path) -> io::Result<Bytes> {
 fn is_empty(places: &Places, url: &Path, name: &str) -> io::Result<bool> {
     let (inner, outer) = (places.list(&url.join(name))?, places.list(url)?);
     Ok(places.open(url)?.is_none()
-        && outer.iter().all(|it| it.is_folder && it.name == Path::new(name))
+        && outer.iter().all(|it| it.kind == Kind::Folder && it.name == Path::new(name))
         && inner.iter().all(|it| {
             [".draft-", BID].iter().any(|own| it.name.to_string_lossy().starts_with(own))
         }))

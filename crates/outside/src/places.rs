@@ -121,6 +121,10 @@ impl Files for Places {
         Ok(place.walk(path)?.into_iter().map(|(path, stamp)| (url.join(path), stamp)).collect())
     }
 
+    fn odd_keys(&self, url: &Path, start: &str) -> io::Result<Vec<String>> {
+        self.find(url).and_then(|(allowed, path)| allowed.place.odd_keys(path, start))
+    }
+
     fn is_remote(&self, url: &Path) -> bool {
         self.find(url).is_ok_and(|(allowed, path)| allowed.place.is_remote(path))
     }

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::Digest;
 
-use super::{Blob, Entry, Files, Stamp, changed};
+use super::{Blob, Entry, Files, Kind, Stamp, changed};
 
 /// Linux's number for the file systems that programs provide.
 const FUSE: u64 = 0x6573_5546;
@@ -34,8 +34,9 @@ impl Files for LocalFiles {
             let entry = entry?;
             let (name, found) = (entry.file_name().into(), fs::metadata(entry.path()));
             // A plain file that has gone since the listing was no folder.
-            let is_lost = found.is_err() && !entry.file_type().is_ok_and(|it| it.is_file());
-            Ok(Entry { name, is_folder: found.is_ok_and(|it| it.is_dir()), is_lost })
+            let is_file = entry.file_type().is_ok_and(|it| it.is_file());
+            let is_folder = found.ok().map(|it| it.is_dir()).or(is_file.then_some(false));
+            Ok(Entry { name, kind: Kind::of(is_folder) })
         };
         if_there(fs::read_dir(folder))?.into_iter().flatten().map(entry).collect()
     }

@@ -44,6 +44,11 @@ pub trait Files: Send + Sync {
         walk(self, folder)
     }
 
+    /// The keys in a folder that start with one of its [odd names](Kind::OddKey), counted from it.
+    fn odd_keys(&self, _folder: &Path, _start: &str) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     /// Whether each read at this path is a request to a server.
     fn is_remote(&self, _: &Path) -> bool {
         false
@@ -55,10 +60,29 @@ pub trait Files: Send + Sync {
 pub struct Entry {
     /// The name.
     pub name: PathBuf,
-    /// Whether it leads to a folder.
-    pub is_folder: bool,
-    /// Whether it is a link that leads nowhere, or cannot be looked at, and so may be anything.
-    pub is_lost: bool,
+    /// What it leads to.
+    pub kind: Kind,
+}
+
+/// What a name in a folder leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Anything that is there and is no folder.
+    File,
+    /// A folder.
+    Folder,
+    /// A link that leads nowhere, or cannot be looked at, and so may be anything.
+    Lost,
+    /// A bucket's key that is no path and cannot be opened, or the start of such keys if it ends
+    /// with a slash. In the folder `a`, the key `a//b` gives the name `/`.
+    OddKey,
+}
+
+impl Kind {
+    /// The kind of what has been found to be a folder or not, or else could not be looked at.
+    pub fn of(is_folder: Option<bool>) -> Self {
+        is_folder.map_or(Self::Lost, |is_folder| if is_folder { Self::Folder } else { Self::File })
+    }
 }
 
 /// An open file.
@@ -85,7 +109,7 @@ pub fn changed() -> io::Error {
     )
 }
 
-/// The error for an entry that [is lost](Entry::is_lost).
+/// The error for an entry that [is lost](Kind::Lost).
 fn lost(path: &Path) -> io::Error {
     let path = path.display();
     io::Error::other(format!("{path} is a link that leads nowhere, or cannot be looked at"))
@@ -102,17 +126,16 @@ pub fn check_path(path: &Path) -> io::Result<()> {
 pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
     let (mut found, mut unseen, mut room) = (Vec::new(), vec![folder.to_owned()], WALK_FILES);
     while let Some(folder) = unseen.pop() {
-        for Entry { name, is_folder, is_lost } in files.list(&folder)? {
+        for Entry { name, kind } in files.list(&folder)? {
             let too_many = || io::Error::other(format!("it has over {WALK_FILES} files"));
             room = room.checked_sub(1).ok_or_else(too_many)?;
             let path = folder.join(&name);
             let is_chunk = || name.to_string_lossy().chars().all(|it| "c.0123456789".contains(it));
-            if is_folder {
-                unseen.push(path);
-            } else if is_lost && is_chunk() {
-                return Err(lost(&path));
-            } else if !is_lost && let Some(file) = files.open(&path)? {
-                found.push((path, file.stamp()));
+            match kind {
+                Kind::File => found.extend(files.open(&path)?.map(|file| (path, file.stamp()))),
+                Kind::Folder => unseen.push(path),
+                Kind::Lost if is_chunk() => return Err(lost(&path)),
+                Kind::Lost | Kind::OddKey => {}
             }
         }
     }

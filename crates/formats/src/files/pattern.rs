@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use glob::{MatchOptions, Pattern};
 use halocline_core::{Result, ensure, error, limits};
 
-use super::{Files, about_file, check_path, fault, lost};
+use super::{Entry, Files, Kind, about_file, check_path, fault, lost};
 
 /// As in a shell, `*` passes over hidden files, such as a download that has not finished.
 const OPTIONS: MatchOptions = MatchOptions {
@@ -40,30 +40,28 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
     let (mut found, mut unseen, mut listed) = (Vec::new(), vec![(base.to_owned(), &parts[..])], 0);
     while let Some((folder, parts)) = unseen.pop() {
         let Some((part, rest)) = parts.split_first() else { continue };
-        let entries = files.list(&folder).map_err(|it| about_file(&folder)(fault(&it)))?;
+        let unlisted = |cause| about_file(&folder)(fault(&cause));
         let is_deep = part.as_str() == "**";
         unseen.extend(is_deep.then(|| (folder.clone(), rest)));
-        for entry in &entries {
-            let name = entry.name.to_string_lossy();
-            let is_entered = || match is_deep {
-                true => !name.starts_with('.'),
-                false => !rest.is_empty() && part.matches_with(&name, OPTIONS),
-            };
-            if entry.is_lost && is_entered() {
-                let cause = lost(&folder.join(&entry.name));
-                return Err(error!(
-                    Invalid,
-                    "{cause}, so {shown} may miss files; mend it, or give patterns that leave it out"
-                ));
-            }
-            if is_deep {
-                let is_open = entry.is_folder && !name.starts_with('.');
-                unseen.extend(is_open.then(|| (folder.join(&entry.name), parts)));
-            } else if part.matches_with(&name, OPTIONS) {
-                match rest {
-                    [] => found.push(folder.join(&entry.name)),
-                    _ => unseen.extend(entry.is_folder.then(|| (folder.join(&entry.name), rest))),
+        let rest = if is_deep { parts } else { rest };
+        for Entry { name, kind } in files.list(&folder).map_err(unlisted)? {
+            let (path, name) = (folder.join(&name), name.to_string_lossy());
+            let is_match =
+                if is_deep { !name.starts_with('.') } else { part.matches_with(&name, OPTIONS) };
+            match kind {
+                Kind::OddKey => {
+                    let keys = files.odd_keys(&folder, &name).map_err(unlisted)?;
+                    check_unmatched(&folder, &keys, parts)?;
                 }
+                _ if !is_match => {}
+                _ if rest.is_empty() => found.push(path),
+                Kind::Lost => {
+                    let advice = "mend it, or give patterns that leave it out";
+                    let cause = lost(&path);
+                    return Err(error!(Invalid, "{cause}, so {shown} may miss files; {advice}"));
+                }
+                Kind::Folder => unseen.push((path, rest)),
+                Kind::File => {}
             }
         }
         let most = limits::IMPORT_FILES;
@@ -73,4 +71,20 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
     ensure!(!found.is_empty(), Invalid, "no file matches {shown}");
     found.sort();
     Ok(found)
+}
+
+/// Refuses the rest of a pattern if it matches one of a folder's odd keys, once that is made a path.
+fn check_unmatched(folder: &Path, keys: &[String], parts: &[Pattern]) -> Result<()> {
+    let pattern = Pattern::new(&Vec::from_iter(parts.iter().map(Pattern::as_str)).join("/"));
+    for key in keys {
+        let path = Vec::from_iter(key.split('/').filter(|it| !["", ".", ".."].contains(it)));
+        ensure!(
+            pattern.as_ref().is_ok_and(|it| !it.matches_with(&path.join("/"), OPTIONS)),
+            Invalid,
+            "the pattern matches {:?}, but a key with `//`, `./` or a control character cannot be \
+             read; rename that object, or give patterns that leave it out",
+            format!("{}/{key}", folder.display())
+        );
+    }
+    Ok(())
 }

@@ -21,7 +21,7 @@ use zip::{CompressionMethod, ZipArchive, result::ZipError};
 
 use super::{damaged, dataset::child, stored::CHUNK_BYTES};
 use crate::{
-    files::{Blob, Entry, Files, Stamp},
+    files::{Blob, Files, Kind, Stamp},
     integrity::Manifest,
 };
 
@@ -103,11 +103,11 @@ impl Store {
         match self {
             Self::Folder(files, root) => {
                 let entries = files.list(&root.join(path))?;
-                let names = |is_wanted: fn(&&Entry) -> bool| {
-                    let wanted = entries.iter().filter(is_wanted);
+                let names = |kind: Kind| {
+                    let wanted = entries.iter().filter(|it| it.kind == kind);
                     wanted.filter_map(|it| it.name.to_str().map(Into::into)).collect()
                 };
-                Ok([names(|it| it.is_folder), names(|it| it.is_lost)])
+                Ok([names(Kind::Folder), names(Kind::Lost)])
             }
             Self::Zip { folders, .. } => {
                 let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
