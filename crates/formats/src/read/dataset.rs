@@ -54,6 +54,11 @@ pub struct Variable {
     pub attr_types: BTreeMap<String, DType>,
     /// Whether its `_FillValue` is only a library's default, which real cells may equal.
     pub is_fill_presumed: bool,
+    /// Whether the floats among its attributes were [cut to six digits](super::nczarr).
+    pub has_rounded_attrs: bool,
+    /// Why it cannot be told which of its cells are missing, and what to do. It ends with the remedy
+    /// that `--no-valid-range` gives.
+    pub doubt: Option<&'static str>,
     /// The paths of HDF5's scales on its axes, which may lie in any group.
     pub scales: Vec<String>,
 }

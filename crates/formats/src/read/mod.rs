@@ -16,6 +16,7 @@ mod hdf5_gaps;
 mod heaps;
 mod left_out;
 mod misread;
+mod nczarr;
 mod netcdf;
 mod netcdf4;
 mod roles;
@@ -95,6 +96,8 @@ pub struct Address {
     variable: String,
     pins: Arc<Pins>,
     ranges: Ranges,
+    /// See [`Variable::has_rounded_attrs`]. A store may show it only in a file that is not pinned.
+    has_rounded_attrs: bool,
 }
 
 /// A variable's cells.
@@ -121,6 +124,10 @@ impl Description {
             file.iter().for_each(|file| file.flush());
             let dataset = dataset(&watched, &root, file.clone(), Scope::Around(&implied))?;
             let variable = roles::choose(&dataset, &implied, variable)?;
+            if let Some(doubt) = variable.doubt.filter(|_| ranges != Ranges::Ignore) {
+                let option = "--no-valid-range (valid_range=False in Python)";
+                return Err(about(variable)(error!(Invalid, "{doubt} with {option}")));
+            }
             let ranges = with_missing_times(&dataset, variable, ranges).map_err(about(variable))?;
             let decoder = dataset.decoder(variable, ranges).map_err(about(variable))?;
             let (schema, stored_chunks) =
@@ -135,7 +142,8 @@ impl Description {
                 None => Some(variable.name().to_owned()).filter(|name| !name.is_empty()),
             };
             let (root, pins) = (root.clone(), Arc::new(pins));
-            let address = Address { root, variable: variable.path.clone(), pins, ranges };
+            let &Variable { ref path, has_rounded_attrs, .. } = variable;
+            let address = Address { root, variable: path.clone(), pins, ranges, has_rounded_attrs };
             let state = watched.state();
             Ok(Self {
                 address,
@@ -250,7 +258,8 @@ impl Address {
         let files = Pinned::new(files.clone(), Some(self.pins.clone()));
         let open = || {
             let file = files.open(&self.root).map_err(|cause| fault(&cause))?;
-            let dataset = dataset(&files, &self.root, file, Scope::Only(&self.variable))?;
+            let scope = Scope::Only { path: &self.variable, is_rounded: self.has_rounded_attrs };
+            let dataset = dataset(&files, &self.root, file, scope)?;
             let variable = dataset.variables.iter().find(|it| it.path == self.variable);
             let variable = variable.ok_or_else(|| fault(&changed()))?;
             let decoder = dataset.decoder(variable, self.ranges)?;
@@ -262,7 +271,8 @@ impl Address {
 
     /// A hash that differs whenever the variable's cells might.
     pub fn fingerprint(&self) -> Digest {
-        Digest::by_names(&(DECODING_VERSION, &self.variable, &self.pins, self.ranges))
+        let Self { root: _, variable, pins, ranges, has_rounded_attrs } = self;
+        Digest::by_names(&(DECODING_VERSION, variable, pins, ranges, has_rounded_attrs))
     }
 }
 

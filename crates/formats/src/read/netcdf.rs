@@ -119,6 +119,8 @@ pub fn variable(
         shape: dims.iter().map(|dim| dim.size).collect(),
         content: content(dtype),
         is_fill_presumed: false,
+        has_rounded_attrs: false,
+        doubt: None,
         scales: Vec::new(),
         attr_types: attrs.iter().filter_map(|(name, (_, t))| Some((name.clone(), (*t)?))).collect(),
         attrs: attrs.into_iter().map(|(name, (value, _))| (name, value)).collect(),

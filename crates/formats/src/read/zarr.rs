@@ -15,6 +15,7 @@ use super::{
     filters,
     finished::{Gaps, Search},
     halves::widen,
+    nczarr::{self, RoundedMarkers},
     roles,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
@@ -40,8 +41,8 @@ struct Zarr {
 /// Where in a store to look.
 #[derive(Clone, Copy)]
 pub enum Scope<'a> {
-    /// At the array with this path.
-    Only(&'a str),
+    /// At the array with this path, whose attributes are known to be rounded or not.
+    Only { path: &'a str, is_rounded: bool },
     /// Below this folder, and in the groups above it, which may hold its coordinates.
     Around(&'a str),
 }
@@ -50,12 +51,12 @@ pub enum Scope<'a> {
 pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
     codecs::register_with_zarrs();
     integrity::codecs::register_with_zarrs();
-    let (Scope::Only(wanted) | Scope::Around(wanted)) = scope;
-    let start = if let Scope::Only(path) = scope { path } else { "" };
+    let (Scope::Only { path: wanted, .. } | Scope::Around(wanted)) = scope;
+    let start = if let Scope::Only { path, .. } = scope { path } else { "" };
     let (mut consolidated, mut exported) = (Consolidated::default(), Exported::default());
     let (mut variables, mut groups, mut metadata) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let (mut unseen, mut damaged) = (vec![start.to_owned()], BTreeMap::new());
-    let (mut folders, mut dead_links) = (Vec::new(), Vec::new());
+    let (mut folders, mut dead_links, mut signed) = (Vec::new(), Vec::new(), Vec::new());
     while let Some(path) = unseen.pop() {
         ensure!(
             groups.len() < FOLDERS,
@@ -64,7 +65,10 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
         );
         match node(&store, &path, &mut consolidated, &mut exported) {
             Err(cause) => drop(damaged.insert(path, cause)),
-            Ok(Node::Array(variable, document)) => {
+            Ok(Node::Array(mut variable, document)) => {
+                let is_signed = signed.iter().any(|group: &String| is_within(&path, group));
+                let is_known = matches!(scope, Scope::Only { is_rounded: true, .. });
+                nczarr::mend(&mut variable, is_signed || is_known);
                 variables.push(*variable);
                 metadata.insert(path, document);
             }
@@ -78,6 +82,7 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
                     paths.filter(|(name, it)| !name.starts_with('.') || is_within(wanted, it));
                 unseen.extend(shown.map(|(_, path)| path));
                 folders.push(path.clone());
+                signed.extend(attrs.contains_key(nczarr::SIGNATURE).then(|| path.clone()));
                 groups.insert(path, attrs);
             }
             Ok(Node::Group(_)) => folders.push(path),
@@ -129,14 +134,19 @@ fn lost_coordinates(
 impl Zarr {
     /// Opens cells of `size` bytes.
     fn stored(&self, variable: &Variable, metadata: Value, size: usize) -> Result<Stored> {
-        let is_half = is_half(&metadata);
+        let (is_half, markers) = (is_half(&metadata), RoundedMarkers::of(variable));
         let array = self.array(variable, metadata)?;
         let chunks = chunks(&array)?;
         let outer = outer_chunks(&array)?;
         let fetch: Fetch = Box::new(move |region| {
             let array = array.with_storage(Arc::new(array.storage().afresh()));
             let cells = retrieve(&array, region)?.into_fixed().map_err(damaged)?;
-            Ok(if is_half { bytes_of(widen(&cells)) } else { cells.into_owned().into() })
+            if is_half {
+                return Ok(bytes_of(widen(&cells)));
+            }
+            let mut cells = cells.into_owned();
+            markers.restore(&mut cells, size);
+            Ok(cells.into())
         });
         let stored = Stored::new(&variable.shape, size, Some(chunks), fetch)?;
         let is_export = self.manifests.contains_key(&variable.path);

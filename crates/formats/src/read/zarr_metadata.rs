@@ -16,6 +16,22 @@ use super::{
 };
 use crate::cf;
 
+/// The fields of Zarr v3's metadata, for an array or a group.
+const FIELDS: [&str; 12] = [
+    "zarr_format",
+    "node_type",
+    "attributes",
+    "consolidated_metadata",
+    "shape",
+    "data_type",
+    "chunk_grid",
+    "chunk_key_encoding",
+    "fill_value",
+    "codecs",
+    "storage_transformers",
+    "dimension_names",
+];
+
 /// What a folder is.
 pub enum Node {
     /// An array, with its metadata less the attributes.
@@ -42,6 +58,7 @@ pub fn node(
     let (metadata, attrs, copy) = match v3 {
         Some(bytes) => {
             let mut metadata = parse(&key, &bytes)?;
+            check_understood(&key, &metadata)?;
             let mut take = |name| metadata.remove(name).and_then(|it| it.as_object().cloned());
             let (attrs, copy) = (take("attributes"), take("consolidated_metadata"));
             let attrs = Some(attrs.unwrap_or_default());
@@ -62,7 +79,16 @@ pub fn node(
     {
         (metadata["shape"], metadata["chunks"]) = (json!([]), json!([]));
     }
-    let variable = variable(path, &metadata, attrs)?;
+    // In v2 xarray masks the fill value. It opens only arrays with this attribute, and in the others
+    // the fill is a plain value. A migration to v3 keeps the attribute.
+    let is_fill_a_mask = attrs.contains_key("_ARRAY_DIMENSIONS");
+    let mut variable = variable(path, &metadata, attrs)?;
+    let fill = &metadata["fill_value"];
+    if is_fill_a_mask && metadata["zarr_format"] != 2 && fill.as_f64() == Some(0.0) {
+        mask_migrated_zero(&mut variable, &metadata, document(".zarray")?);
+    } else if is_fill_a_mask {
+        mask(&mut variable, fill);
+    }
     consolidated.check_shape(path, &variable.shape)?;
     Ok(Node::Array(Box::new(variable), metadata))
 }
@@ -89,33 +115,59 @@ fn parse(key: &str, bytes: &[u8]) -> Result<Attrs> {
     serde_json::from_str(&text).map_err(|cause| error!(Corrupt, "{key} is damaged: {cause}"))
 }
 
+/// Refuses a field that may change what the cells mean, as the specification says to.
+fn check_understood(key: &str, metadata: &Attrs) -> Result<()> {
+    for (name, value) in metadata {
+        ensure!(
+            FIELDS.contains(&name.as_str()) || value["must_understand"] == false,
+            Invalid,
+            "{key} has the field {name:?}, which a reader must understand and Halocline does not; \
+             have the program that wrote it save a copy without that extension"
+        );
+    }
+    Ok(())
+}
+
+/// Makes a fill value mark missing cells, as xarray does in Zarr v2.
+fn mask(Variable { attrs, is_fill_presumed, .. }: &mut Variable, fill: &Value) {
+    // Zero is also what zarr-python writes when it is given no fill value.
+    let is_zero = fill.as_f64() == Some(0.0);
+    match attrs.get_mut("_FillValue") {
+        _ if fill.is_null() => {}
+        Some(_) if is_zero => {}
+        Some(named) => *named = Value::from([named.take(), fill.clone()]),
+        // The NetCDF library writes only six digits of its default.
+        None if *fill == 9.96921e36 => {
+            attrs.insert("_FillValue".into(), json!([fill, cf::FLOAT_FILL]));
+        }
+        None => {
+            attrs.insert("_FillValue".into(), fill.clone());
+            *is_fill_presumed = is_zero;
+        }
+    }
+}
+
+/// A migration to v3 writes a fill value of 0 also where there was none. Only the metadata of `v2`
+/// can tell which, if it has been kept.
+fn mask_migrated_zero(variable: &mut Variable, metadata: &Value, v2: Option<Attrs>) {
+    let is_migrated = metadata["chunk_key_encoding"]["name"] == "v2";
+    if let Some(v2) = v2 {
+        mask(variable, v2.get("fill_value").unwrap_or(&Value::Null));
+    } else if is_migrated && !variable.attrs.contains_key("_FillValue") {
+        variable.doubt = Some(
+            "its migration to Zarr v3 has lost whether zeros are missing; if they are, give it the \
+             attribute _FillValue = 0, and otherwise keep them",
+        );
+    }
+}
+
 fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> {
     let shape: Vec<u64> = serde_json::from_value(metadata["shape"].clone())
         .map_err(|_| error!(Corrupt, "array {path:?} has the shape {}", metadata["shape"]))?;
     let is_v2 = metadata["zarr_format"] == 2;
     let names = attrs.remove("_ARRAY_DIMENSIONS");
-    // In v2 xarray masks the fill value. It opens only arrays with named dimensions, and in the
-    // others the fill is a plain value.
     if let Some(fill) = attrs.get_mut("_FillValue") {
         *fill = base64_float(fill).unwrap_or(fill.take());
-    }
-    let fill = &metadata["fill_value"];
-    let mut is_fill_presumed = false;
-    if is_v2 && names.is_some() && !fill.is_null() {
-        // Zero is also what zarr-python writes when it is given no fill value.
-        let is_zero = fill.as_f64() == Some(0.0);
-        match attrs.get_mut("_FillValue") {
-            Some(_) if is_zero => {}
-            Some(named) => *named = Value::from([named.take(), fill.clone()]),
-            // The NetCDF library writes only six digits of its default.
-            None if *fill == 9.96921e36 => {
-                attrs.insert("_FillValue".into(), json!([fill, cf::FLOAT_FILL]));
-            }
-            None => {
-                attrs.insert("_FillValue".into(), fill.clone());
-                is_fill_presumed = is_zero;
-            }
-        }
     }
     let names = metadata.get("dimension_names").filter(|names| names.is_array()).or(names.as_ref());
     let dim = |axis: usize| {
@@ -131,7 +183,9 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
         content,
         attrs,
         attr_types: BTreeMap::new(),
-        is_fill_presumed,
+        is_fill_presumed: false,
+        has_rounded_attrs: false,
+        doubt: None,
         scales: Vec::new(),
     })
 }
