@@ -171,7 +171,7 @@ def imports(cluster: Cluster, folder: Path, paths: list[Path]) -> None:
     print(f"  floor, disk: {disk_floor(folder / 'floor', copies * stored):.2f} s")
     sample = paths[:: max(1, len(paths) // 64)]
     print(f"  floor, zlib: {inflate(sample) * len(paths) / len(sample):.1f} s of CPU")
-    cluster.measure("the same again", "import", f"file://{pattern}", "sst")
+    cluster.measure("the same again", "import", f"file://{pattern}", "sst", "--overwrite")
 
 
 def exports(cluster: Cluster, folder: Path) -> None:

@@ -60,7 +60,7 @@ def main() -> None:
         warm, cold = (client[f"{job} of {name}"].isel(time=days) for name in ("grown", "once"))
         assert warm.read().tobytes() == cold.read().tobytes(), f"{job} differs in {days}"
 
-    client.put("grown", cells[: options.days], list(shape), {"time": 1})
+    client.put("grown", cells[: options.days], list(shape), {"time": 1}, overwrite=True)
     for job in JOBS:
         run(job, once, reuse=False)
         run(job, client["grown"], reuse=False)

@@ -71,8 +71,8 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
         key = job["request"].get("source"), job["request"].get("version")
     if call.status == 410 and any(ledger.maybe_purged(k, call.end) for k in opened_by(request)):
         return None
-    if job and call.op == "resubmit" and call.status == 409 and "drop times" in str(call.reply):
-        return None if _may_drop_times(ledger, call, job) else "unexpected-error"
+    if job and call.op == "resubmit" and call.status == 409 and "--overwrite" in str(call.reply):
+        return None if _may_have_met_archive(ledger, call, job) else "unexpected-error"
     if key:
         if call.status == 410:
             return None if ledger.maybe_purged(key, call.end) else "lost"
@@ -97,15 +97,13 @@ def _wrongly_refused(ledger: Ledger, call: Call, key: Key | None) -> str | None:
     return "unexpected-error"
 
 
-def _may_drop_times(ledger: Ledger, resubmit: Call, parent: Json) -> bool:
+def _may_have_met_archive(ledger: Ledger, resubmit: Call, parent: Json) -> bool:
     """Whether a resubmit can have met cells under its output's name that no job can make again.
 
     They must have been written after its parent was submitted, and have been current during the
-    resubmit. A job that reads the name that it writes is never refused for this.
+    resubmit.
     """
     name, sent = parent["output"], ledger.first_sent(resubmit)
-    if replaced_by(parent) is not None:
-        return False
     starter = ledger.starters.get(parent["id"])
     submitted = ledger.first_sent(starter) if starter else 0.0
     commits = {key[1]: commit for key, commit in ledger.commits.items() if key[0] == name}

@@ -123,7 +123,7 @@ class Grower(Client):
     def _trim(self, array: Json) -> None:
         """Keeps the last days, so that later writes meet a job's output that has an origin."""
         ranges = {"t": {"start": -self.rng.randint(10, 50)}, "y": {"stop": 5}}
-        args = {"source": array["name"], "output": array["name"], "wait": 1}
+        args = {"source": array["name"], "output": array["name"], "overwrite": True, "wait": 1}
         self.follow(self.request("submit", {**args, "steps": [{"op": "isel", "ranges": ranges}]}))
 
     def _retire(self, array: Json) -> None:

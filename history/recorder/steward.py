@@ -117,6 +117,7 @@ class Steward:
                 self.put(user, name, {"append_dim": "t", **self._ttl()})
             case "negate":
                 args = {"source": name, "output": name, "steps": [{"op": "negative"}], "wait": 1}
+                args |= {"overwrite": True}
                 if job := self.request(user, "submit", args | self._ttl()).job:
                     self.session(user).await_end(job)
             case "delete":

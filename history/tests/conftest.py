@@ -46,7 +46,7 @@ def recorded(binary: str, tmp_path_factory: pytest.TempPathFactory) -> list[Call
         client.submit(source, [{"op": "cumsum", "dim": "t"}], SUM, reuse=True)
         client.submit(source, [SMOOTH], SOFT, reuse=True)
         client.submit(source, ANOMALY, LESS, reuse=True)
-        client.request("upload", {**SCHEMA, "output": SEA})
+        client.request("upload", {**SCHEMA, "output": SEA, "overwrite": True})
         client.read_zarr()
         client.call("parts", {**source, "box": "1:15,0:6,2:5"})
         with ThreadPoolExecutor() as pool:

@@ -33,7 +33,7 @@ def test_a_resubmit_is_refused_only_for_a_later_archive(
     submit.reply |= {"id": number, "output": name, "state": "cancelled", "result": None}
     submit.reply["request"] |= {"source": MAP, "version": 1}
     assert not broken([*calls, submit])
-    refusal = {"error": {"kind": "conflict", "message": "this would drop times that it has now"}}
+    refusal = {"error": {"kind": "conflict", "message": "replace it with --overwrite"}}
     args = {"id": number, "request_id": "planted again"}
     resubmit = Call("resubmit", args, ended + 2, ended + 2, status=409, reply=refusal)
     assert broken([*calls, submit, resubmit]) == rules

@@ -133,7 +133,7 @@ class Client(AccessCalls, Space):
                 `valid_max` become NaN. It must be given if there are any.
             assume_same: Writes to an array although its name, units or level differ from the
                 values'. Nothing is converted.
-            overwrite: Replaces an array even if it has times that the values lack.
+            overwrite: Needed to replace an array that was imported or uploaded.
         """
         if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
             raise Invalid("a set has no order; give dims and chunks in the order of the axes")
@@ -238,7 +238,7 @@ class Client(AccessCalls, Space):
         """Makes seeded, noisy float32 sea temperatures with land and gaps, on the nodes.
 
         `shape` is like `{"time": 640, "lat": 512, "lon": 1024}`. Without `overwrite`, it refuses
-        to replace an imported array that has times.
+        to replace an imported or uploaded array.
         """
         dims, lengths = list(shape), list(shape.values())
         request = {"request_id": request_id(), "output": name, "dims": dims, "shape": lengths}

@@ -109,7 +109,7 @@ def test_the_say_over_urls_passes_with_the_array(
 
 def test_urls_are_revoked_singly_or_by_version(cluster: Cluster, client: halocline.Client) -> None:
     name = fresh()
-    versions = [client.put(name, [number]) for number in (1, 2)]
+    versions = [client.put(name, [number], overwrite=True) for number in (1, 2)]
     urls = [version.zarr_url(https=True) for version in versions for _ in range(2)]
 
     def answers() -> list[set[int]]:

@@ -131,7 +131,7 @@ def test_xarray_reads_only_what_is_indexed(
 
 def test_an_array_is_pinned_to_its_version(client: halocline.Client) -> None:
     name = "sea ice #1? 100% é"
-    first, second = client.put(name, [1, 2]), client.put(name, [3.0])
+    first, second = client.put(name, [1, 2]), client.put(name, [3.0], overwrite=True)
     assert (first.read().tolist(), client[name].read().tolist()) == ([1, 2], [3.0])
     assert client[f"{name}@1"].shape == (2,)
     assert {array.version for array in client.versions(name)} == {1, 2}

@@ -173,14 +173,14 @@ def test_an_upload_that_a_job_reads_as_a_table_is_still_changed_in_place(
     ann = halocline.connect(own_cluster.dir, token=admin.create_token("ann"))
     model = ann.put("model", np.ones((4, 6)), dims=["y", "x"])
     seen = ann.put("seen", np.ones((6, 4)), dims=["x", "y"])
-    (model + seen).submit("seen").result()
+    (model + seen).submit("seen", overwrite=True).result()
     assert (
         nodes_of(own_cluster)[0].ok("GET", "/v1/arrays/seen/usage").get("expires_in_seconds")
         is None
     )
     point = ann.put("point", np.ones(6), dims=["x"])
     with pytest.raises(halocline.Denied, match="larger array"):
-        (model + point).submit("point")
+        (model + point).submit("point", overwrite=True)
 
 
 @pytest.mark.parametrize("death", [signal.SIGABRT, signal.SIGKILL])

@@ -124,7 +124,7 @@ def test_a_retry_returns_the_first_job(http: Http, other: Http, client: haloclin
     assert (first["state"], first["request"]["version"]) == ("committed", 1)
 
     for dim in ("t", "not_t"):
-        client.put(source, [7], [dim])
+        client.put(source, [7], [dim], overwrite=True)
         assert other.ok("POST", "/v1/jobs", request)["result"] == first["result"]
     assert client.resubmit(first["id"]).result().read().tolist() == [1, 3, 6]
     client.delete(source, purge=True)

@@ -97,7 +97,7 @@ def test_every_format_goes_in_and_out_from_python(
     data.to_zarr(tmp_path / "3.zarr", encoding={"sst": shards})
     shutil.make_archive(str(tmp_path / "3.zarr"), "zip", tmp_path / "3.zarr")
     array = site.client.import_files(name, f"{site.share(kind, tmp_path)}/{file}").result()
-    part = array.isel(time=slice(3, 29), lat=5).submit(name).result()
+    part = array.isel(time=slice(3, 29), lat=5).submit(name, overwrite=True).result()
     part.export(site.url(kind, f"out/{name}"))
     xr.testing.assert_equal(array.to_xarray(), data["sst"])
     xr.testing.assert_equal(site.exported(kind, f"out/{name}")[name], data["sst"][3:29, 5])
@@ -128,7 +128,7 @@ def test_a_repeat_reads_nothing_again(site: Site, tmp_path: Path) -> None:
     write_series(tmp_path, sea(times=20))
     name, pattern = fresh(), f"{site.share('s3', tmp_path)}/**/*.nc"
     first = site.client.import_files(name, pattern).result()
-    again = site.client.import_files(name, pattern)
+    again = site.client.import_files(name, pattern, overwrite=True)
     np.testing.assert_array_equal(again.result().read(), first.read())
     assert "bytes_decoded" not in again.stats
     assert again.stats["chunks_reused"] == 20
@@ -137,7 +137,9 @@ def test_a_repeat_reads_nothing_again(site: Site, tmp_path: Path) -> None:
 @both
 def test_an_export_may_be_repeated_and_replaces_nothing(site: Site, kind: str) -> None:
     name = fresh()
-    first, second = (site.client.put(name, sea(times=3) + step) for step in range(2))
+    first, second = (
+        site.client.put(name, sea(times=3) + step, overwrite=True) for step in range(2)
+    )
     url = site.url(kind, f"out/{name}")
     first.export(url)
     first.export(url)

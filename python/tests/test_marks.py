@@ -278,7 +278,7 @@ def test_each_masked_cell_is_counted_once_and_is_a_plain_nan(site: Site, way: st
 def test_an_import_that_reuses_masked_chunks_says_so(site: Site) -> None:
     url, name = f"file://{write(site.path(), 'NETCDF4', CASES['range'])}", fresh()
     site.cluster.run("import", url, name)
-    assert "valid range" in site.cluster.run("import", url, name).stderr
+    assert "valid range" in site.cluster.run("import", url, name, "--overwrite").stderr
 
 
 @pytest.mark.parametrize("way", WAYS)

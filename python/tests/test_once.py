@@ -135,7 +135,7 @@ def test_the_same_import_after_a_crash_appends_once(
         runs.append(subprocess.Popen([cluster.run("--version").args[0], *command], env=env))
         assert runs[0].wait() == -signal.SIGKILL
         if is_rebuilt:
-            client.put("log", np.zeros((3, 2)), dims=["time", "x"])
+            client.put("log", np.zeros((3, 2)), dims=["time", "x"], overwrite=True)
         else:
             again = cluster.run(*command, check=not by_nodes)
             assert "earlier run of this command" in again.stdout + again.stderr
@@ -214,7 +214,10 @@ client = halocline.connect(sys.argv[1], timeout=3600)
 lazy = client["sst"].to_xarray()
 print(flush=True)
 while True:
-    lazy.isel(time=[0, 30, 60]).values if sys.argv[2] == "read" else client.put("copy", lazy)
+    if sys.argv[2] == "read":
+        lazy.isel(time=[0, 30, 60]).values
+    else:
+        client.put("copy", lazy, overwrite=True)
 """
 
 

@@ -1,4 +1,4 @@
-"""An import or a put that would drop times which its name has is refused without `overwrite`."""
+"""An array that was imported or uploaded is replaced only with `overwrite`."""
 
 from base64 import b64encode
 from collections.abc import Callable, Iterator
@@ -59,87 +59,44 @@ def test_a_forgotten_append_is_refused_until_overwrite_is_given(
     client: halocline.Client, write: Write
 ) -> None:
     write(name := fresh(), ARCHIVE, False)
-    with pytest.raises(halocline.Conflict, match="lack 10 of the 10, starting with 2006-12-01"):
+    with pytest.raises(halocline.Conflict, match=r"--append-dim time.*--overwrite"):
         write(name, TONIGHT, False)
     xr.testing.assert_equal(client[name].to_xarray(), ARCHIVE)
     write(name, TONIGHT, True)
     xr.testing.assert_equal(client[name].to_xarray(), TONIGHT)
 
 
-@pytest.mark.parametrize(
-    "new",
-    [
-        sea(times=11)[1:],
-        sea(times=40).drop_isel(time=4),
-        TONIGHT[0],
-        TONIGHT.drop_vars("time"),
-        ARCHIVE.convert_calendar("noleap"),
-    ],
-    ids=["shifted", "longer with a gap", "a scalar time", "no times", "another calendar"],
-)
-def test_every_way_of_dropping_a_time_is_refused(
-    client: halocline.Client, write: Write, new: xr.DataArray
+def test_no_likeness_of_the_new_cells_stands_in_for_overwrite(
+    client: halocline.Client, write: Write
 ) -> None:
     client.put(name := fresh(), ARCHIVE)
-    with pytest.raises(halocline.Conflict, match=r"--append-dim time.*--overwrite"):
-        write(name, new, False)
+    for new in [ARCHIVE + 1, sea(times=12), ARCHIVE.isel(lat=[0]), ARCHIVE.drop_vars("time")]:
+        with pytest.raises(halocline.Conflict, match="--overwrite"):
+            write(name, new, False)
     assert client[name].version == 1
 
 
-def test_the_same_times_or_more_need_no_overwrite(client: halocline.Client, write: Write) -> None:
-    in_hours = sea(times=12).rename(time="valid_time")
-    in_hours.valid_time.encoding["units"] = "hours since 1900-01-01"
-    client.put(name := fresh(), ARCHIVE)
-    for new in [ARCHIVE + 1, ARCHIVE[::-1], in_hours]:
-        write(name, new, False)
-    assert client[name].version == 4
-
-
-def test_a_name_without_times_or_that_was_removed_may_be_replaced(client: halocline.Client) -> None:
-    client.put(name := fresh(), np.arange(9))
-    client.put(name, np.arange(2))
-    client.put(name, ARCHIVE)
-    client.delete(name)
-    assert client.put(name, TONIGHT).version == 4
-
-
-def test_bare_cells_replace_an_array_only_if_they_look_like_all_of_its_times(
+def test_cells_without_labels_are_kept_too_until_their_name_is_removed(
     client: halocline.Client,
 ) -> None:
-    client.put(name := fresh(), ARCHIVE)
-    for part in [TONIGHT.values, TONIGHT.values[0], ARCHIVE.values[1:], np.arange(2)]:
-        with pytest.raises(halocline.Conflict, match="--overwrite"):
-            client.put(name, part)
-    assert client.put(name, TONIGHT.values, overwrite=True).shape == TONIGHT.shape
-    for whole in [ARCHIVE.values, sea(times=11).values]:
-        client.put(name := fresh(), ARCHIVE)
-        assert client.put(name, whole).shape == whole.shape
+    client.put(name := fresh(), np.arange(9))
+    with pytest.raises(halocline.Conflict, match="--overwrite"):
+        client.put(name, np.arange(9))
+    client.delete(name)
+    assert client.put(name, TONIGHT).version == 2
 
 
-@pytest.mark.parametrize(
-    ("dim", "attrs"), [("year", {}), ("t", {"axis": "T"}), ("t", {"standard_name": "time"})]
-)
-def test_times_without_an_origin_are_kept_too(
-    client: halocline.Client, dim: str, attrs: dict[str, str]
+def test_new_cells_replace_a_jobs_output_unless_it_was_appended_to(
+    client: halocline.Client,
 ) -> None:
-    years = xr.DataArray(np.ones(3), {dim: (dim, [1990, 1991, 1992], attrs)})
-    client.put(name := fresh(), years[:2])
-    with pytest.raises(halocline.Conflict, match=f"lack 2 of the 2.*--append-dim {dim}"):
-        client.put(name, years[2:])
-    assert client.put(name, years).version == 2
-
-
-def test_other_dates_do_not_stand_in_for_the_times(client: halocline.Client) -> None:
-    days = ARCHIVE.time.values
-    runs = xr.DataArray(np.ones((3, 2)), {"run": days[:3], "cohort": days[:2]})
-    stations = xr.DataArray(
-        np.ones((2, 2)), {"time": days[:2], "opened": ("x", days[5:7])}, ("time", "x")
-    )
-    for first, short, whole in [(runs[:2], runs[2:], runs), (stations[0], stations[1], stations)]:
-        client.put(name := fresh(), first)
-        with pytest.raises(halocline.Conflict, match=r"--append-dim (run|time)"):
-            client.put(name, short)
-        assert client.put(name, whole).version == 2
+    plan, name = client.put(fresh(), ARCHIVE).ffill("time"), fresh()
+    assert client.put(plan.submit(fresh()).result().name, TONIGHT).version == 2
+    plan.submit(name).result()
+    client.put(name, TONIGHT, append_dim="time")
+    with pytest.raises(halocline.Conflict, match="--overwrite"):
+        client.put(name, TONIGHT)
+    with pytest.raises(halocline.Conflict, match="--overwrite"):
+        plan.submit(name)
 
 
 def test_overwrite_does_not_go_with_an_append(client: halocline.Client) -> None:
@@ -173,55 +130,13 @@ def test_the_rule_holds_over_http(site: Cluster) -> None:
     assert Upload(site, name, [3], overwrite=True).finish()["state"] == "committed"
 
 
-@pytest.mark.parametrize("exists", [False, True])
-def test_times_that_arrive_while_an_import_runs_are_not_dropped(
-    site: Cluster, client: halocline.Client, exists: bool
-) -> None:
-    name = fresh()
-    if exists:
-        Upload(site, name, [1, 2]).finish()
-    slow = Upload(site, name, [1, 2])
-    Upload(site, name, [3], append_dim="time" if exists else None).finish()
-    assert slow.finish()["error"]["kind"] == "conflict"
-    assert client[name].shape == ((3,) if exists else (1,))
-
-
-@pytest.mark.parametrize("exists", [False, True])
-def test_cells_without_times_drop_none_that_arrive_while_they_are_sent(
-    site: Cluster, client: halocline.Client, exists: bool
-) -> None:
-    name = fresh()
-    if exists:
-        Upload(site, name, [1, 2]).finish()
-    slow = Upload(site, name, [1, 2], labels={})
-    Upload(site, name, [3], append_dim="time" if exists else None).finish()
-    assert slow.finish()["error"]["kind"] == "conflict"
-    assert client[name].shape == ((3,) if exists else (1,))
-
-
-def test_of_two_imports_of_the_same_times_the_last_wins(site: Cluster) -> None:
+def test_of_two_uploads_to_a_new_name_only_the_first_to_finish_commits(site: Cluster) -> None:
     name = fresh()
     first, second = Upload(site, name, [1, 2]), Upload(site, name, [1, 2])
-    assert [second.finish()["state"], first.finish()["state"]] == ["committed"] * 2
-
-
-@pytest.mark.parametrize("part", [TONIGHT, TONIGHT[0]], ids=["a step", "a map"])
-def test_times_without_a_coordinate_are_kept_too(
-    client: halocline.Client, write: Write, part: xr.DataArray
-) -> None:
-    write(name := fresh(), ARCHIVE.drop_vars("time"), False)
-    with pytest.raises(halocline.Conflict, match=r"--append-dim time.*--overwrite"):
-        write(name, part.drop_vars("time"), False)
-    write(name, ARCHIVE.drop_vars("time") + 1, False)
-    write(name, part.drop_vars("time"), True)
-    assert client[name].shape == part.shape
-
-
-def test_an_array_that_has_been_appended_to_keeps_its_length(client: halocline.Client) -> None:
-    client.put(name := fresh(), np.ones((1, 3)), ["step", "x"])
-    client.put(name, np.ones((1, 3)), ["step", "x"], append_dim="step")
-    with pytest.raises(halocline.Conflict, match="--append-dim step"):
-        client.put(name, np.ones((1, 3)), ["step", "x"])
+    assert second.finish()["state"] == "committed"
+    error = first.finish()["error"]
+    assert error["kind"] == "conflict"
+    assert "--overwrite" in error["message"]
 
 
 def test_synthetic_cells_replace_only_what_can_be_made_again(
@@ -229,41 +144,32 @@ def test_synthetic_cells_replace_only_what_can_be_made_again(
 ) -> None:
     client.put(name := fresh(), ARCHIVE)
     shape = {"time": 9000, "lat": 2}
-    with pytest.raises(halocline.Conflict, match=r"synthetic.*--overwrite"):
+    with pytest.raises(halocline.Conflict, match="--overwrite"):
         client.generate(name, shape)
     assert client.generate(name, shape, overwrite=True).version == 2
     assert client.generate(name, {"time": 1}).version == 3
     client.put(name, ARCHIVE, overwrite=True)
-    assert "synthetic" in site.run("generate", name, "--shape=time=2", check=False).stderr
+    assert "--overwrite" in site.run("generate", name, "--shape=time=2", check=False).stderr
     site.run("generate", name, "--shape=time=2", "--overwrite")
 
 
-def test_a_job_drops_no_times_of_an_archive_that_it_does_not_read(
+def test_a_job_needs_overwrite_for_an_archive_even_if_it_reads_it(
     site: Cluster, client: halocline.Client
 ) -> None:
-    archive, tonight = client.put(fresh(), ARCHIVE), client.put(fresh(), TONIGHT)
-    name = archive.name
+    name = fresh()
+    heat = client.put(name, ARCHIVE).cumsum("time").submit(fresh()).result()
     # An archive that has been corrected in place is still the only copy.
     for _ in range(2):
-        for plan in [tonight + 1, tonight.mean("time")]:
-            with pytest.raises(halocline.Conflict, match=r"drop times.*--overwrite"):
+        for plan in [heat + 1, client[name] + 1, client[name].mean("time")]:
+            with pytest.raises(halocline.Conflict, match=r"another name.*--overwrite"):
                 plan.submit(name)
-        (client[name] + 1).submit(name).result()
-    command = ["cumsum", tonight.name, name, "--dim=time"]
-    assert "lack 10 of the 10" in site.run(*command, check=False).stderr
-    site.run(*command, "--overwrite")
-    client.put(name, ARCHIVE, overwrite=True)
-    assert (tonight + 1).submit(name, overwrite=True).result().shape == TONIGHT.shape
-
-
-def test_reruns_and_changes_in_place_need_no_overwrite(client: halocline.Client) -> None:
-    archive, name = client.put(fresh(), sea(times=11)), fresh()
-    # The output comes back from a backup, is brought up to date, and then follows a moving window.
-    client.put(name, ARCHIVE)
-    for times in [slice(0, 11), slice(1, 5), slice(2, 6)]:
-        archive.isel(time=times).cumsum("time").submit(name).result()
+        (client[name] + 1).submit(name, overwrite=True).result()
+    swapped = ["cumsum", heat.name, name, "--dim=time"]
+    for command in [swapped, ["mean", name, name, "--dims=time"]]:
+        assert "--overwrite" in site.run(*command, check=False).stderr
+    np.testing.assert_array_equal(client[name].read(), ARCHIVE + 1 + 1)
+    site.run(*swapped, "--overwrite")
     assert client[name].version == 4
-    assert archive.isel(time=slice(5, None)).submit(archive.name).result().shape[0] == 6
 
 
 def test_an_output_that_was_changed_in_place_is_no_archive(client: halocline.Client) -> None:
@@ -283,7 +189,7 @@ def test_a_resubmit_spares_only_an_archive_that_is_newer_than_its_job(
     client.restore(name, 1)
     site.run("resubmit", job.id)
     client.put(name, ARCHIVE, overwrite=True)
-    assert "drop times" in site.run("resubmit", job.id, check=False).stderr
+    assert "--overwrite" in site.run("resubmit", job.id, check=False).stderr
 
 
 def test_a_resubmit_spares_an_older_archive_if_its_job_had_no_overwrite(
@@ -294,7 +200,7 @@ def test_a_resubmit_spares_an_older_archive_if_its_job_had_no_overwrite(
     job = (client.put(fresh(), TONIGHT) + 1).submit(name)
     job.result()
     client.restore(name, 1)
-    assert "drop times" in site.run("resubmit", job.id, check=False).stderr
+    assert "--overwrite" in site.run("resubmit", job.id, check=False).stderr
 
 
 @pytest.mark.parametrize("kind", ["generate", "derive"])

@@ -72,7 +72,7 @@ def test_a_scalar_is_restored_alone_or_in_a_series(
     scalar = files.load(f"{reader}{folder}/1{ending}")
     xr.testing.assert_equal(scalar.to_xarray(), due[1])
     np.testing.assert_array_equal((line - scalar).compute(), due.values - due.values[1])
-    files.cluster.run("import", f"{reader}{folder}/1{ending}", scalar.name)
+    files.cluster.run("import", f"{reader}{folder}/1{ending}", scalar.name, "--overwrite")
 
     name = files.load(f"{reader}{folder}/[01]{ending}").name
     files.cluster.run("import", f"{reader}{folder}/2{ending}", name, "--append-dim", "time")

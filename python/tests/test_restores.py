@@ -215,7 +215,7 @@ def test_two_exports_that_both_find_a_place_empty_do_not_both_write(
     site: Importer, bucket: Careless
 ) -> None:
     name, place, both = site.client.put(fresh(), DATA).name, fresh(), threading.Barrier(2)
-    site.client.put(name, DATA + 1)
+    site.client.put(name, DATA + 1, overwrite=True)
     held: list[str] = []
 
     def hold_the_first_writes(key: str) -> None:

@@ -120,7 +120,7 @@ def test_nothing_is_replaced_in_a_bucket_that_ignores_conditions(
     bucket: tuple[halocline.Client, Careless],
 ) -> None:
     (client, server), name = bucket, fresh()
-    first, second = (client.put(name, sea(times=3) + step) for step in range(2))
+    first, second = (client.put(name, sea(times=3) + step, overwrite=True) for step in range(2))
     url = f"s3://{BUCKET}/{name}"
     first.export(url)
     kept, writes = dict(server.objects), len(server.writes)

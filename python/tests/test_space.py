@@ -55,7 +55,7 @@ def until(is_so: Callable[[], bool]) -> None:
 def test_anyone_reads_and_only_the_owner_changes(ann: Client, bob: Client, client: Client) -> None:
     name = fresh()
     ann.put(name, NOISE, DIMS)
-    job = ann[name].cummax("time").submit(name)
+    job = ann[name].cummax("time").submit(name, overwrite=True)
     peak = job.result().read()
     assert_same(bob[name].cummax("time").submit(fresh()).result().read(), peak)
     attempts: list[Callable[[], object]] = [
@@ -102,7 +102,7 @@ def test_an_upload_takes_parts_only_from_its_user(cluster: Cluster, client: Clie
 def test_a_quota_refuses_a_job_and_says_what_to_free(ann: Client, client: Client, who: str) -> None:
     name = fresh()
     ann.put(name, NOISE, DIMS)
-    source = ann.put(name, 1 - NOISE, DIMS)
+    source = ann.put(name, 1 - NOISE, DIMS, overwrite=True)
     used = usage_of(ann, who)
     assert 0 < used["retained_bytes"] < used["bytes"]
     client.set_quota(who, used["bytes"] * 5 // 4)

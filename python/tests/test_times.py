@@ -1,4 +1,4 @@
-"""Series, appends, regions and the guard against dropping times agree on an array's times."""
+"""Series, appends and regions agree on an array's times."""
 
 from collections.abc import Iterator
 from typing import Any
@@ -56,7 +56,6 @@ def test_times_as_text_are_not_appended_twice(site: Importer) -> None:
     site.client.put(name, day("2020-01-02"), append_dim="Time")
     with pytest.raises(halocline.Invalid, match="already has"):
         site.client.put(name, day("2020-01-02"), append_dim="Time")
-    site.client.put(name, day("2020-01-01", "2020-01-02", "2020-01-03"))
 
 
 def test_the_start_of_a_run_may_repeat_while_its_time_moves_on(site: Importer) -> None:
@@ -99,14 +98,6 @@ def test_steps_that_only_other_labels_tell_apart_are_each_appended_once(
             site.client.put(name, data[step : step + 1], append_dim=dim)
 
 
-def test_dates_that_only_describe_stations_may_change(site: Importer) -> None:
-    name = fresh()
-    for count in (2, 3):
-        coords = {"time": hours(0, count), "last_seen": ("x", hours(count, 1))}
-        site.client.put(name, xr.DataArray(np.ones((count, 1)), coords, ("time", "x")))
-    assert site.client[name].shape == (3, 1)
-
-
 def forecast(steps: list[int]) -> xr.DataArray:
     coords = {"time": hours(0, 1), "step": pd.to_timedelta(steps, "h")}
     run = xr.DataArray(np.ones((1, len(steps))), coords)
@@ -115,27 +106,11 @@ def forecast(steps: list[int]) -> xr.DataArray:
 
 @pytest.mark.parametrize("dropped", [[], ["step"], ["valid_time"]])
 @pytest.mark.parametrize("runs", [0, slice(None)], ids=["scalar", "dimension"])
-def test_a_forecast_is_not_replaced_by_its_last_step(
+def test_a_forecasts_step_is_appended_once(
     site: Importer, dropped: list[str], runs: int | slice
 ) -> None:
-    first, last, whole = (
-        forecast(steps).isel(time=runs).drop_vars(dropped) for steps in ([0, 6], [12], [0, 6, 12])
-    )
+    first, last = (forecast(steps).isel(time=runs).drop_vars(dropped) for steps in ([0, 6], [12]))
     site.client.put(name := fresh(), first)
-    with pytest.raises(halocline.Conflict, match="--append-dim step"):
-        site.client.put(name, last)
     site.client.put(name, last, append_dim="step")
     with pytest.raises(halocline.Invalid, match="already has"):
         site.client.put(name, last, append_dim="step")
-    assert site.client.put(name, whole).version == 3
-
-
-@pytest.mark.parametrize("shape", [(18, 36), (36, 18), (1, 18, 36), (30, 1, 9, 9), (648,)])
-def test_bare_cells_of_another_shape_do_not_replace_a_dated_archive(
-    site: Importer, shape: tuple[int, ...]
-) -> None:
-    archive = xr.DataArray(np.ones((30, 1, 18, 36)), {"time": hours(0, 30)}, ["time", *"zyx"])
-    site.client.put(name := fresh(), archive)
-    for day in [np.ones(shape), xr.DataArray(np.ones(shape))]:
-        with pytest.raises(halocline.Conflict, match="--overwrite"):
-            site.client.put(name, day)

@@ -87,7 +87,7 @@ def test_dask_tells_versions_of_one_name_apart(cluster: Cluster, client: halocli
     name, opened, converted = fresh(), [], []
     for value in (1, 5):
         data = xr.DataArray(np.full(9, value), {"mark": ("t", np.full(9, value))}, "t")
-        converted.append(client.put(name, data).to_xarray(chunks={}))
+        converted.append(client.put(name, data, overwrite=True).to_xarray(chunks={}))
         opened.append(xr.open_dataarray(name, engine=ENGINE, cluster=cluster.dir, chunks={}))
     for old, new in (opened, converted):
         assert (new.variable - old.variable).values.tolist() == [4] * 9
@@ -108,7 +108,7 @@ def test_dask_chunks_follow_the_grid(
 def test_distributed_workers_read_one_version_and_feed_a_put(client: halocline.Client) -> None:
     name, data = fresh(), sea()
     lazy = client.put(name, data).to_xarray(chunks={"time": 15})
-    client.put(name, data + 1)
+    client.put(name, data + 1, overwrite=True)
     options = {"n_workers": 2, "threads_per_worker": 1, "dashboard_address": None}
     with distributed.Client(host="127.0.0.1", **options):
         xr.testing.assert_equal(lazy.max("time").compute(), data.max("time"))

@@ -40,7 +40,8 @@ def test_a_url_and_an_export_hold_the_version(
 @pytest.mark.parametrize("dtype", ["bool", "int16", "uint64"])
 def test_names_and_integers(client: halocline.Client, name: str, dtype: str) -> None:
     values = np.array([0, 1, 0, 7], dtype)
-    assert_same(xr.open_zarr(client.put(name, values).zarr_url())[name].values, values)
+    url = client.put(name, values, overwrite=True).zarr_url()
+    assert_same(xr.open_zarr(url)[name].values, values)
 
 
 def test_a_name_that_urls_mangle_is_an_error_and_not_fill_values(client: halocline.Client) -> None:

@@ -18,8 +18,8 @@ mod series;
 mod write;
 
 pub use cf::{
-    DateParts, Frequency, Lacked, Meaning, Ticks, chain, dates, duration, is_time, is_time_name,
-    label, lacked, positions, same_but_for_nanoseconds, time_step, times,
+    DateParts, Frequency, Meaning, Ticks, chain, dates, duration, is_time, label, positions,
+    same_but_for_nanoseconds, time_step,
 };
 pub use grid::default_chunks;
 pub use integrity::ExportedGrid;

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use fastrand::Rng;
 use futures::future::try_join_all;
-use halocline_catalog::{Job, JobState, User, Version};
+use halocline_catalog::{Job, JobState, Overwrite, User, Version};
 use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Program, Region, Result, Step, ensure};
 use halocline_engine::{Edit, Engine, Part, Request, Work};
 use halocline_planner::{Source, needs_labels, plan};
@@ -103,6 +103,7 @@ impl<'a> Client<'a> {
             description: id,
             reuse,
             ttl: None,
+            overwrite: Overwrite::Always,
             work,
         };
         let send = async || {

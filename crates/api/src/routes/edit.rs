@@ -1,8 +1,5 @@
 //! Aiming new cells at an array that exists.
 
-mod archive;
-mod overwrite;
-
 use std::collections::BTreeMap;
 
 use halocline_catalog::Version;
@@ -13,7 +10,6 @@ use halocline_engine::{Edit, Work};
 use halocline_formats::{ExportedGrid, Labelled, LaterMeanings};
 use serde::{Deserialize, Serialize};
 
-pub use self::archive::spare_archive;
 use super::witness::{Pin, Task};
 use crate::{
     Api, blocking,
@@ -29,7 +25,7 @@ pub struct Aim {
     pub variable: Option<String>,
     /// Whether the user vouches that they measure what the array does.
     pub assume_same: bool,
-    /// Whether they may take the place of an array that has times which they lack.
+    /// Whether the user means to replace the whole array.
     pub overwrite: bool,
 }
 
@@ -62,7 +58,7 @@ fn record_variable(labels: &mut Labels, variable: Option<&str>) {
 }
 
 /// Turns the making of a new array into an append to `name` or a write to a region of it, if the
-/// request asks for either. Otherwise it may drop none of the name's times without `overwrite`.
+/// request asks for either.
 pub async fn aim(
     api: &Api,
     name: &str,
@@ -75,13 +71,7 @@ pub async fn aim(
         Work::Create { op, schema, mut labels } => {
             let schema = ExportedGrid::restore(ExportedGrid::take(&mut labels.attrs), schema)?;
             record_variable(&mut labels, variable.as_deref());
-            let work = if overwrite {
-                Work::Create { op, schema, labels }
-            } else {
-                let replacing = overwrite::check(api, name, &schema, &labels).await?;
-                Work::Replace { work: Box::new(Work::Create { op, schema, labels }), replacing }
-            };
-            return Ok((origin, work));
+            return Ok((origin, Work::Create { op, schema, labels }));
         }
         work => return Ok((origin, work)),
     };

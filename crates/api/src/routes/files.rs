@@ -1,7 +1,7 @@
 //! Imports and exports that run on the nodes.
 
 use axum::{Extension, Json, extract::State};
-use halocline_catalog::User;
+use halocline_catalog::{Overwrite, User};
 use halocline_core::{Result, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::{ExportedGrid, Question};
@@ -46,10 +46,10 @@ pub async fn import(
         "the name of a variable or a dimension in a file has at most {most} bytes"
     );
     let ttl = ttl_if_given(request.ttl.clone())?;
-    let body = hash_as_json(&request);
+    let (body, overwrite) = (hash_as_json(&request), Overwrite::asked(request.overwrite));
     let prepared = prepare(&api, &user, request).await;
-    let job =
-        Order { user, request_id, body, output, reuse: true, ttl }.place(&api, prepared).await?;
+    let order = Order { user, request_id, body, output, reuse: true, ttl, overwrite };
+    let job = order.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }
 

@@ -2,16 +2,15 @@
 
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
-use halocline_catalog::{self as catalog, Ttl, User};
+use halocline_catalog::{self as catalog, Overwrite, Ttl, User};
 use halocline_core::{
-    DType, Digest, ErrorKind, Field, JobId, Labels, Op, Program, Result, Schema, check_name,
-    ensure, error, is_unnamed, limits, unnamed,
+    DType, Digest, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error,
+    is_unnamed, limits, unnamed,
 };
 use halocline_engine::{Request, Reservation, Work};
 use halocline_planner::Calculation;
 
 use super::{
-    edit::spare_archive,
     jobs::Wait,
     plans::{PLAN_JSON, Prepared, check_sender, prepare},
     space::ttl_if_given,
@@ -35,6 +34,7 @@ pub struct Order {
     pub output: String,
     pub reuse: bool,
     pub ttl: Option<Ttl>,
+    pub overwrite: Overwrite,
 }
 
 impl Order {
@@ -52,27 +52,27 @@ impl Order {
     }
 
     async fn record(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { user, request_id, body, output, reuse, ttl } = self;
+        let Self { user, request_id, body, output, reuse, ttl, overwrite } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
-        let prepared = match prepared {
-            // Advice to overwrite is of no use to someone who may not change the name.
-            Err(refusal) if refusal.kind == ErrorKind::Conflict => {
-                match api.catalog().usage_of(&output).await {
-                    Ok(usage) => user.check_may_change(&output, &usage.owner).and(Err(refusal)),
-                    Err(_) => Err(refusal),
-                }
-            }
-            prepared => prepared,
-        };
         let (User { name: user, admin: is_admin }, body) = (user, Some(body));
         let (origin, work) = match prepared {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
         let description = history::description(origin, work.sources(), &output);
-        let request =
-            Request { request_id, body, user, is_admin, output, description, reuse, ttl, work };
+        let request = Request {
+            request_id,
+            body,
+            user,
+            is_admin,
+            output,
+            description,
+            reuse,
+            ttl,
+            overwrite,
+            work,
+        };
         api.engine.coordinator().submit(request).await
     }
 }
@@ -165,12 +165,12 @@ pub async fn submit(
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
-    let preparing =
-        derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room);
-    let spared = output.as_deref().filter(|_| !overwrite);
-    let prepared = spare_archive(&api, spared, None, preparing).await;
+    let prepared =
+        derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
-    let job = Order { user, request_id, body, output, reuse, ttl }.place(&api, prepared).await?;
+    let overwrite = Overwrite::asked(overwrite);
+    let order = Order { user, request_id, body, output, reuse, ttl, overwrite };
+    let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
 }
@@ -191,10 +191,10 @@ pub async fn generate(
     check_output(&output)?;
     let dtype = dtype.unwrap_or(DType::Float32);
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
-    let preparing = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed);
-    let prepared = spare_archive(&api, (!overwrite).then_some(&output), None, preparing).await;
-    let job =
-        Order { user, request_id, body, output, reuse: true, ttl }.place(&api, prepared).await?;
+    let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
+    let overwrite = Overwrite::asked(overwrite);
+    let order = Order { user, request_id, body, output, reuse: true, ttl, overwrite };
+    let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
 }
@@ -214,31 +214,28 @@ pub async fn resubmit(
     let first = earlier.submission.clone();
     let mut room = api.room.own.for_parsing(first.description.as_bytes()).await;
     let origin = present::origin(&first.description)?;
-    let preparing = async {
-        match origin {
-            Origin::Derive { steps_left_out: true, .. } => Err(error!(
-                Gone,
-                "the steps of job {id} were too large to keep; submit its plan again"
-            )),
-            Origin::Derive { source, version, steps, .. } => {
-                let plan = Plan { source, version: Some(version), steps };
-                derived(&api, plan, first.description.into(), true, &mut room).await
-            }
-            Origin::Generate { seed, field } => {
-                generated(&api, first.program.output, field, seed).await
-            }
-            Origin::Import { .. } => Err(error!(
-                Invalid,
-                "job {id} is an import; start it again, and it will reuse what it finished"
-            )),
-            Origin::Upload | Origin::Edit { .. } => {
-                Err(error!(Invalid, "job {id} is an upload; import or put it again"))
-            }
+    let prepared = match origin {
+        Origin::Derive { steps_left_out: true, .. } => {
+            Err(error!(Gone, "the steps of job {id} were too large to keep; submit its plan again"))
+        }
+        Origin::Derive { source, version, steps, .. } => {
+            let plan = Plan { source, version: Some(version), steps };
+            derived(&api, plan, first.description.into(), true, &mut room).await
+        }
+        Origin::Generate { seed, field } => {
+            generated(&api, first.program.output, field, seed).await
+        }
+        Origin::Import { .. } => Err(error!(
+            Invalid,
+            "job {id} is an import; start it again, and it will reuse what it finished"
+        )),
+        Origin::Upload | Origin::Edit { .. } => {
+            Err(error!(Invalid, "job {id} is an upload; import or put it again"))
         }
     };
-    let prepared = spare_archive(&api, Some(&first.output), Some(&earlier), preparing).await;
     let body = Digest::of_value(&(id, reuse));
-    let order = Order { user, request_id, body, output: first.output, reuse, ttl: first.ttl };
+    let (output, ttl, overwrite) = (first.output, first.ttl, Overwrite::repeating(&earlier));
+    let order = Order { user, request_id, body, output, reuse, ttl, overwrite };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await

@@ -1,7 +1,7 @@
 //! Arrays whose cells a client sends, part by part.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use halocline_catalog::{JobState, User};
+use halocline_catalog::{JobState, Overwrite, User};
 use halocline_core::{
     Attrs, BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits, panics,
 };
@@ -63,8 +63,9 @@ pub async fn create_upload(
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
     let aim = edit::Aim { append_dim, region, variable, assume_same, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
-    let job =
-        Order { user, request_id, body, output, reuse: false, ttl }.place(&api, prepared).await?;
+    let overwrite = Overwrite::asked(overwrite);
+    let order = Order { user, request_id, body, output, reuse: false, ttl, overwrite };
+    let job = order.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.ingest().upload_parts(job.id).await?,
         _ => Vec::new(),

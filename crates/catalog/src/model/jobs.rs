@@ -101,7 +101,10 @@ pub struct Submission {
     pub reuse: bool,
     /// How long its output is to stay, unless that is left to the policy.
     pub ttl: Option<Ttl>,
-    /// What it may replace, if it must not drop any of its name's times.
+    /// The archives that it may replace. Jobs of 0.3.0 and earlier releases do not say.
+    #[serde(default)]
+    pub overwrite: Option<Overwrite>,
+    /// What those releases recorded instead.
     #[serde(default)]
     pub replacing: Option<Replacing>,
     /// A hash of the request as its user sent it, which tells a repeat from another with its id.
@@ -109,8 +112,41 @@ pub struct Submission {
     pub body: Option<Digest>,
 }
 
-/// Records that a new array was found to contain every time that its name's current version has.
-/// The catalog cannot read dates, so it lets the job replace only the version that was compared.
+/// Which [archives](Version::is_archive) a job has its user's leave to replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Overwrite {
+    /// None.
+    Never,
+    /// Any.
+    Always,
+    /// Those that this job or an earlier one wrote.
+    UpTo(JobId),
+}
+
+impl Overwrite {
+    /// What a request's `overwrite` allows.
+    pub fn asked(overwrite: bool) -> Self {
+        if overwrite { Self::Always } else { Self::Never }
+    }
+
+    /// What a resubmit of a job may replace. Its user knew of no archive that came later.
+    pub fn repeating(job: &Job) -> Self {
+        match job.submission.overwrite {
+            Some(Self::Always) => Self::UpTo(job.id),
+            given => given.unwrap_or(Self::Never),
+        }
+    }
+
+    pub(crate) fn covers(self, archive: &Version) -> bool {
+        match self {
+            Self::Never => false,
+            Self::Always => true,
+            Self::UpTo(job) => archive.cells.job <= job,
+        }
+    }
+}
+
+/// An earlier release's record that a new array had every time of its name's current version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacing {
     /// The version that was compared, unless the name had none.

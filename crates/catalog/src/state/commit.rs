@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{JobId, NodeId, Op, Result, Stage, StageId, ensure};
+use halocline_core::{JobId, NodeId, Result, StageId, ensure};
 
 use super::{
     State,
@@ -59,6 +59,7 @@ impl State {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_unmoved(submission)?;
+        self.check_overwrite(submission)?;
         self.check_replacing(submission)?;
         let stored: u64 = shards.values().map(|shard| shard.stored_bytes).sum();
         let shared = self.overlap(&submission.output, shards).map_or(0, |(_, bytes)| bytes);
@@ -85,34 +86,6 @@ impl State {
                  run it on the current version, or write to another name"
             );
         }
-        Ok(())
-    }
-
-    /// Refuses to replace a version that was committed while the job ran, since it may have times
-    /// that the job's output lacks.
-    fn check_replacing(&self, submission: &Submission) -> Result<()> {
-        let name = &submission.output;
-        let (Some(own), Some((number, entry))) = (submission.replacing, self.current(name)) else {
-            return Ok(());
-        };
-        // Computed and generated cells replace anything but an archive.
-        let is_from_outside = |stage: &Stage| matches!(stage.op, Op::Upload | Op::Import { .. });
-        if !submission.program.stages.iter().any(is_from_outside) {
-            ensure!(
-                own.version == Some(number) || !self.versions[&entry.cells].version.is_archive(),
-                Conflict,
-                "version {number} of {name:?} was committed while the job ran, and no job can \
-                 compute it again; submit this one again to have their times compared"
-            );
-            return Ok(());
-        }
-        let maker = self.jobs.get(&entry.cells.job).and_then(|job| job.submission.replacing);
-        ensure!(
-            own.version == Some(number) || maker.is_some_and(|maker| maker.times == own.times),
-            Conflict,
-            "version {number} of {name:?} was committed while the job ran, and may have times that \
-             the new cells lack; send them again to have that checked"
-        );
         Ok(())
     }
 

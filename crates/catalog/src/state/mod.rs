@@ -9,6 +9,7 @@
 
 mod access;
 mod acts;
+mod archives;
 mod backlog;
 mod burden;
 mod census;

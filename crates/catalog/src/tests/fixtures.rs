@@ -5,8 +5,8 @@ use halocline_core::{
 };
 
 use crate::{
-    FinishedShard, Input, Job, JobState, LabelsRef, Outcome, Receipt, Submission, User, Verdict,
-    Version,
+    FinishedShard, Input, Job, JobState, LabelsRef, Outcome, Overwrite, Receipt, Submission, User,
+    Verdict, Version,
 };
 
 pub fn user(name: &str) -> User {
@@ -31,6 +31,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         labels: LabelsRef { pieces: Vec::new(), region },
         reuse: true,
         ttl: None,
+        overwrite: Some(Overwrite::Always),
         replacing: None,
         body: None,
     }

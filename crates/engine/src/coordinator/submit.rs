@@ -1,6 +1,6 @@
 //! Recording a job.
 
-use halocline_catalog::{Input, Job, LabelsRef, Replacing, Source, Submission, Ttl, Version};
+use halocline_catalog::{Input, Job, LabelsRef, Overwrite, Source, Submission, Ttl, Version};
 use halocline_core::{
     Digest, Error, ErrorKind, Labels, Op, Program, Result, Schema, Stage, check_name,
 };
@@ -27,6 +27,8 @@ pub struct Request {
     pub reuse: bool,
     /// How long the output is to stay, unless that is left to the policy.
     pub ttl: Option<Ttl>,
+    /// The archives that it may replace.
+    pub overwrite: Overwrite,
     /// What to make.
     pub work: Work,
 }
@@ -52,13 +54,6 @@ pub enum Work {
         /// Its coordinates and attributes.
         labels: Labels,
     },
-    /// An array that commits only if it drops none of its name's times.
-    Replace {
-        /// What makes it.
-        work: Box<Work>,
-        /// What it has been compared with.
-        replacing: Replacing,
-    },
     /// The next version of an array, which shares the cells that it does not change.
     Edit(Box<Edit>),
 }
@@ -69,7 +64,6 @@ impl Work {
         match self {
             Self::Derive { sources, .. } => sources,
             Self::Create { .. } => &[],
-            Self::Replace { work, .. } => work.sources(),
             Self::Edit(edit) => std::slice::from_ref(&edit.base),
         }
     }
@@ -95,13 +89,19 @@ impl Coordinator {
     }
 
     async fn record(&self, request: Request) -> Result<Job> {
-        let Request { request_id, body, user, is_admin, output, description, reuse, ttl, work } =
-            request;
+        let Request {
+            request_id,
+            body,
+            user,
+            is_admin,
+            output,
+            description,
+            reuse,
+            ttl,
+            overwrite,
+            work,
+        } = request;
         check_name(&output)?;
-        let (work, replacing) = match work {
-            Work::Replace { work, replacing } => (*work, Some(replacing)),
-            work => (work, None),
-        };
         let (input, program, layout, labels) = match work {
             Work::Derive { sources, program, labels } => {
                 let last = program.stages.last().and_then(Stage::formula);
@@ -123,7 +123,6 @@ impl Coordinator {
                 (Input::Fresh(placement), program, layout, labels)
             }
             Work::Edit(edit) => self.plan_edit(&user, *edit, reuse).await?,
-            Work::Replace { .. } => unreachable!("a job is compared with one version"),
         };
         let submission = Submission {
             request_id,
@@ -137,7 +136,8 @@ impl Coordinator {
             labels,
             reuse,
             ttl,
-            replacing,
+            overwrite: Some(overwrite),
+            replacing: None,
             body,
         };
         let (job, located) = match submission.input.sources().first() {

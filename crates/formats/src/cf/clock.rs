@@ -1,12 +1,10 @@
 //! Which coordinates say when an array's cells are.
 //!
-//! Series, appends, region writes and the guard against dropping times all ask here.
+//! Series, appends and region writes all ask here.
 
-use std::collections::HashSet;
+use halocline_core::{Coord, Result};
 
-use halocline_core::{Coord, CoordValues, Result};
-
-use super::{Purpose, counts, counts_time, is_time, label, positions, text};
+use super::{Purpose, counts, counts_time, is_time, text};
 use crate::series::gather;
 
 /// Names that mean time even where no attribute says so.
@@ -38,31 +36,6 @@ pub fn holds_times(coord: &Coord) -> bool {
     signs(coord).contains(&true) || is_index(coord) && counts_time(coord)
 }
 
-/// All the coordinates that say when the cells are: each dimension's own that holds times, and any
-/// other along a dimension without one. Scalars count only if no dimension has its own.
-pub fn times(coords: &[Coord]) -> Vec<&Coord> {
-    let (mut times, others): (Vec<_>, Vec<_>) =
-        coords.iter().filter(|it| holds_times(it)).partition(|it| is_index(it));
-    let has_dates = times.iter().any(|it| signs(it).contains(&true));
-    let (scalars, others): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| it.dims.is_empty());
-    let is_open = |dim: &String| times.iter().all(|index| index.name != *dim);
-    // Beside a dimension of dates, others such as those on which stations opened only describe.
-    let describes = |it: &Coord| {
-        let is_named = is_declared_time(it) || it.name.to_lowercase().contains("time");
-        has_dates && !is_named && it.dims.iter().all(is_open)
-    };
-    let others = others.into_iter().filter(|it| it.dims.iter().any(is_open) && !describes(it));
-    let others: Vec<_> = others.collect();
-    // Beside other times, a scalar may be only the start of the run that they come from.
-    let counts = |scalar: &&Coord| {
-        let [is_declared, _, is_named] = signs(scalar);
-        !has_dates && (others.is_empty() || is_declared || is_named)
-    };
-    times.extend(surest(scalars.into_iter().filter(counts)));
-    times.extend(others);
-    times
-}
-
 /// The coordinates that order the cells along a dimension: its own, or else the surest of the times
 /// along it. There are several only if they are equally sure.
 pub fn indexes<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
@@ -82,34 +55,6 @@ pub fn times_along<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
 fn surest<'a>(coords: impl Iterator<Item = &'a Coord> + Clone) -> Vec<&'a Coord> {
     let best = coords.clone().map(signs).max();
     coords.filter(|coord| Some(signs(coord)) == best).collect()
-}
-
-/// The times of one coordinate that another lacks.
-pub struct Lacked {
-    /// How many they are.
-    pub count: usize,
-    /// The number of all its times.
-    pub all: usize,
-    /// The first, as a user would write it.
-    pub first: String,
-}
-
-/// The times of `own` that `other` lacks, if there are any. A missing time is none.
-pub fn lacked(own: &Coord, other: &Coord) -> Result<Option<Lacked>> {
-    if let (CoordValues::Text(own), CoordValues::Text(other)) = (&own.values, &other.values) {
-        let other: HashSet<_> = other.iter().collect();
-        let lacked: Vec<_> = own.iter().filter(|name| !other.contains(name)).collect();
-        let (count, all) = (lacked.len(), own.len());
-        return Ok(lacked.first().map(|first| Lacked { count, all, first: format!("{first:?}") }));
-    }
-    let (own, other) = (without_gaps(own)?, without_gaps(other)?);
-    // Adding zero makes -0.0 and 0.0 the same key.
-    let key = |&(whole, part): &(i128, f64)| (whole, (part + 0.0).to_bits());
-    let (due, kept) = (positions(&own, &own)?, positions(&other, &own)?);
-    let kept: HashSet<_> = kept.iter().map(key).collect();
-    let mut lacked = (0..due.len()).filter(|&step| !kept.contains(&key(&due[step])));
-    let Some(first) = lacked.next() else { return Ok(None) };
-    Ok(Some(Lacked { count: 1 + lacked.count(), all: due.len(), first: label(&own, first)? }))
 }
 
 /// The values that are not missing.

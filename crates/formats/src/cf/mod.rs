@@ -18,10 +18,7 @@ mod units;
 mod written;
 
 pub use calendar::Calendar;
-pub use clock::{
-    Lacked, holds_times, indexes, is_declared_time, is_time_name, lacked, times, times_along,
-    without_gaps,
-};
+pub use clock::{holds_times, indexes, is_declared_time, is_time_name, times_along, without_gaps};
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
 pub use join::{Position, chain, counts_time, is_alike, label, positions};

@@ -55,7 +55,7 @@ pub struct Arguments {
     /// Restore an export that has no hashes, though it may be a mix of several
     #[arg(long)]
     unverified: bool,
-    /// Replace the array even if it has times that the files lack
+    /// Replace an imported or uploaded array
     #[arg(long, conflicts_with_all = ["append_dim", "region"])]
     overwrite: bool,
     #[command(flatten)]

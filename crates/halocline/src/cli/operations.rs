@@ -98,7 +98,7 @@ pub struct Generate {
     /// float32 or float64
     #[arg(long, default_value = "float32")]
     dtype: DType,
-    /// Replace an imported array although it has times
+    /// Replace an imported or uploaded array
     #[arg(long)]
     overwrite: bool,
     #[command(flatten)]

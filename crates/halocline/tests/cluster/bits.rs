@@ -56,8 +56,6 @@ async fn random_case(lab: &Lab, seed: u64, cells: u64) {
         }
     }
     let (array, steps) = cases.delicate_sum(cells);
-    // An upload may not drop times, so the name is freed for another shape.
-    lab.client.remove(&input, false).await.unwrap();
     lab.compute(&lab.put(&input, array).await, &steps, &output).await;
 }
 

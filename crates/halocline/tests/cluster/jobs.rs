@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use halocline::{
     client::{Client, Placing, committed},
-    model::{ArrayInfo, ArraySchema, Job, Part, Submit, Upload, Verification},
+    model::{ArrayInfo, ArraySchema, Job, NewUpload, Part, Submit, Upload, Verification},
 };
 use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result, Schema, copy_cells};
 use halocline_reference::Array;
@@ -37,7 +37,8 @@ impl Stored {
     }
 
     pub fn request(&self, steps: &Value, output: &str) -> Submit {
-        Client::request(&self.info, serde_json::from_value(steps.clone()).unwrap(), output)
+        let steps = serde_json::from_value(steps.clone()).unwrap();
+        Submit { overwrite: true, ..Client::request(&self.info, steps, output) }
     }
 
     /// Asserts that this client reads the right bits.
@@ -96,7 +97,8 @@ impl Lab {
 
     pub async fn start_upload(&self, name: &str, array: &Array) -> Result<Upload> {
         let schema = Schema::from(&schema(array));
-        self.client.start_upload(name, &Placing::default(), &schema, labels(array)).await
+        let request = Client::new_upload(name, &Placing::default(), &schema, labels(array));
+        self.client.open_upload(&NewUpload { overwrite: true, ..request }).await
     }
 
     /// Sends an upload's parts, tells `sent` of each, and finishes it.

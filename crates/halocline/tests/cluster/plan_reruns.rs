@@ -3,10 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use fastrand::Rng;
-use halocline::{
-    client::{Client, Placing},
-    model::Where,
-};
+use halocline::{client::Placing, model::Where};
 use halocline_core::{DType, Region, Schema, copy_cells};
 use halocline_reference::{Array, Calendar, Coordinate, Sources, draw};
 use serde_json::{Value, json};
@@ -19,15 +16,6 @@ use crate::{
 };
 
 impl Lab {
-    /// Replaces an array, even if that drops times which it has.
-    async fn overwrite(&self, name: &str, array: Array) -> Stored {
-        let shape = Schema::from(&schema(&array));
-        let mut request = Client::new_upload(name, &Placing::default(), &shape, labels(&array));
-        request.overwrite = true;
-        let upload = self.client.open_upload(&request).await.unwrap();
-        self.send(upload, array, |_| {}).await.unwrap()
-    }
-
     /// Makes an array equal `after` by writing one stretch of it, at its end or else inside it.
     async fn write(&self, name: &str, after: &Array, axis: usize, part: Range<u64>) -> Stored {
         let (dim, len) =
@@ -276,7 +264,7 @@ async fn reuse_never_confuses_plans_or_labels_that_differ_a_little() {
             }
         }
         // The same cells with other labels have the same bricks.
-        scene.source = lab.overwrite(&name, draw::labelled(rng, scene.source.cells.clone())).await;
+        scene.source = lab.put(&name, draw::labelled(rng, scene.source.cells.clone())).await;
         if scene.expected(&steps).is_ok() {
             scene.check(&steps).await?;
         }

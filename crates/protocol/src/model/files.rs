@@ -41,7 +41,7 @@ pub struct NewImport {
     /// Restores an export that has no hashes, though it may be a mix of several.
     #[serde(default)]
     pub unverified: bool,
-    /// Replaces the output although it has times that the new cells lack.
+    /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.

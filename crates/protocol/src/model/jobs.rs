@@ -45,7 +45,7 @@ pub struct Submit {
     pub reuse: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
-    /// Replaces an imported array although it has times that the result lacks.
+    /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,
 }
@@ -80,7 +80,7 @@ pub struct Generate {
     pub field: Field,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
-    /// Replaces an imported array although it has times.
+    /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,
 }
@@ -194,7 +194,7 @@ pub struct NewUpload {
     /// Writes to an array although its names, units or scalar positions differ. Nothing is converted.
     #[serde(default)]
     pub assume_same: bool,
-    /// Replaces the output although it has times that the new cells lack.
+    /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.

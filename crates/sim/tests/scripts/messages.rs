@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use fastrand::Rng;
 use futures::{FutureExt, future::BoxFuture};
+use halocline_catalog::Overwrite;
 use halocline_core::{ErrorKind, Op};
 use halocline_engine::{Edit, Engine, Request, Work};
 use halocline_platform::{Channel, Handler, sim::NetFaults};
@@ -160,6 +161,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
                 user: "analyst".into(),
                 is_admin: false,
                 ttl: None,
+                overwrite: Overwrite::Always,
                 output: "a".into(),
                 description: String::new(),
                 reuse: false,

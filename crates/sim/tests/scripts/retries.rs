@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use fastrand::Rng;
-use halocline_catalog::{DesiredState, Job, JobState};
+use halocline_catalog::{DesiredState, Job, JobState, Overwrite};
 use halocline_core::Labels;
 use halocline_engine::{Request, Work};
 use halocline_sim::{Client, Cluster, Setup, repaired};
@@ -25,6 +25,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
         user: job.submission.user.clone(),
         is_admin: false,
         ttl: None,
+        overwrite: Overwrite::Always,
         output: job.submission.output.clone(),
         description: String::new(),
         reuse: true,

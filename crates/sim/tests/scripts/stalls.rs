@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::{join, join_all};
-use halocline_catalog::{JobState, Version};
+use halocline_catalog::{JobState, Overwrite, Version};
 use halocline_core::{JobId, Program, Step};
 use halocline_engine::{Request, Work};
 use halocline_planner::{Source, plan};
@@ -29,6 +29,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
         description: id.into(),
         reuse: false,
         ttl: None,
+        overwrite: Overwrite::Always,
         work: Work::Derive { sources: vec![source.clone()], program, labels: None },
     };
     cluster.ask(node, async |engine| engine.coordinator().submit(request).await).await.unwrap().id

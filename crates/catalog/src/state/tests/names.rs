@@ -1,10 +1,10 @@
-use halocline_core::{Digest, ErrorKind::*, NodeId};
+use halocline_core::{Digest, ErrorKind::*, JobId, NodeId, Placement};
 
 use super::{State, failure, kind};
 use crate::{
-    Replacing, Submission,
+    Input, Overwrite, Replacing, Submission,
     state::change,
-    tests::fixtures::{committed, creation, derivation},
+    tests::fixtures::{committed, creation, derivation, upload},
 };
 
 #[test]
@@ -77,18 +77,65 @@ fn labels_last_as_long_as_some_job_or_version_has_them() {
     assert_eq!(kind(state.label_piece(hash)), Some(Gone));
 }
 
+/// How versions were made, and whether that makes them archives.
+const MAKINGS: [(&str, bool); 5] = [
+    (r#"{"kind":"upload"}"#, true),
+    (r#"{"kind":"edit"}"#, true),
+    (r#"{"kind":"derive","steps":[0.3],"changes_archive":true}"#, true),
+    (r#"{"kind":"derive","steps":[0.3]}"#, false),
+    (r#"{"kind":"generate","seed":1}"#, false),
+];
+
 #[test]
-fn a_job_that_was_compared_replaces_any_later_version_but_an_archive() {
-    for (description, is_archive) in [
-        (r#"{"kind":"upload"}"#, true),
-        (r#"{"kind":"derive","steps":[0.3],"changes_archive":true}"#, true),
-        (r#"{"kind":"derive","steps":[0.3]}"#, false),
-        (r#"{"kind":"generate","seed":1}"#, false),
-    ] {
+fn an_archive_is_replaced_only_with_leave_whether_it_comes_before_a_job_or_during_it() {
+    let leaves = [
+        (Overwrite::Never, false),
+        (Overwrite::UpTo(JobId(1)), false),
+        (Overwrite::UpTo(JobId(2)), true),
+        (Overwrite::Always, true),
+    ];
+    for (description, is_archive) in MAKINGS {
+        for ((overwrite, covers), make) in
+            leaves.into_iter().flat_map(|it| [creation, upload].map(|make| (it, make)))
+        {
+            let mut state = State::with_nodes(3);
+            let job = |id| Submission { overwrite: Some(overwrite), ..make(id, "a") };
+            let early = state.start(job("early")).unwrap();
+            let rival = Submission { description: description.into(), ..creation("rival", "a") };
+            let rival = state.start(rival).unwrap();
+            state.commit_on(&rival, &[[1, 2, 3]]);
+            let is_spared = is_archive && !covers;
+            assert_eq!(kind(state.start(job("late"))), is_spared.then_some(Conflict));
+            let verdict = state.commit_on(&early, &[[1, 2, 3]]);
+            if is_spared {
+                assert_eq!(failure(verdict).kind, Conflict);
+            } else {
+                committed(verdict);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_append_needs_no_leave_and_a_job_in_place_does() {
+    let mut state = State::with_nodes(3);
+    let (archive, overwrite) = (state.create("a", &[[1, 2, 3]]), Some(Overwrite::Never));
+    let in_place = Submission { overwrite, ..derivation("in place", &archive, "a") };
+    assert_eq!(kind(state.start(in_place)), Some(Conflict));
+    let input = Input::Edit { base: Box::new(archive), placement: Placement::default() };
+    let append = state.start(Submission { overwrite, input, ..upload("append", "a") }).unwrap();
+    assert_eq!(committed(state.commit_on(&append, &[[1, 2, 3]])).number, 2);
+}
+
+#[test]
+fn an_earlier_releases_job_replaces_any_later_version_but_an_archive() {
+    for (description, is_archive) in MAKINGS {
         let compared = |version| Some(Replacing { version, times: Digest::default() });
         for replacing in [None, compared(None), compared(Some(1))] {
             let mut state = State::with_nodes(3);
-            let job = state.start(Submission { replacing, ..creation("job", "a") }).unwrap();
+            let job = state
+                .start(Submission { overwrite: None, replacing, ..creation("job", "a") })
+                .unwrap();
             let rival = Submission { description: description.into(), ..creation("rival", "a") };
             let rival = state.start(rival).unwrap();
             state.commit_on(&rival, &[[1, 2, 3]]);

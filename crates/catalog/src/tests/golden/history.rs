@@ -7,8 +7,9 @@ use bytes::Bytes;
 use halocline_core::{Digest, JobId, NodeId, Peer, Placement, Result, error};
 
 use crate::{
-    Act, DesiredState, Disks, Dispute, Input, NodeInfo, NodeTime, Outcome, Pruning, Receipt,
-    Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl, Version,
+    Act, DesiredState, Disks, Dispute, Input, NodeInfo, NodeTime, Outcome, Overwrite, Pruning,
+    Receipt, Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl,
+    Version,
     state::{AccessChange, Applied, Change, Command, Retention, State, Step, change},
     tests::fixtures::{commit, creation, derivation, upload, user},
 };
@@ -228,7 +229,11 @@ impl History {
 
     fn dispute_and_restore(&mut self, version: &Version) {
         let replacing = Some(Replacing { version: Some(2), times: Digest::of(b"times") });
-        self.submit(Submission { replacing, ..upload("replacing", "sst") });
+        self.submit(Submission { overwrite: None, replacing, ..upload("replacing", "sst") });
+        for (id, overwrite) in [("sparing", Overwrite::Never), ("again", Overwrite::UpTo(JobId(1)))]
+        {
+            self.submit(Submission { overwrite: Some(overwrite), ..creation(id, "ice") });
+        }
         let job = self.submit(derivation("disputed", version, "other"));
         let (outvoted, what) = ([NodeId(2)].into(), "a halo differed".into());
         let dispute = Dispute { job, attempt: 0, outvoted, is_settled: false, what };
