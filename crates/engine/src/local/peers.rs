@@ -136,9 +136,10 @@ impl Peers {
         max_wait: Duration,
         account: &Account,
     ) -> Result<C::Reply> {
-        // A node whose disk has stalled still answers pings, but the catalog doubts it.
+        // A node whose disk has stalled answers pings, even once the catalog has retired it.
         peers.sort_by_cached_key(|peer| {
-            (self.is_silent(peer, timeouts::HEDGE_SILENCE), self.catalog.doubts(peer.id))
+            let is_doubted = self.catalog.doubts(peer.id) || !self.catalog.hears(peer.id);
+            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted)
         });
         let mut waiting = peers.iter();
         let mut asked = FuturesUnordered::new();
