@@ -61,13 +61,7 @@ impl Engine {
         let reader = Reader::new(local.clone());
         Ok(Self(Arc::new(Parts {
             worker: Worker::new(local.clone(), reader.clone(), replicator.clone(), outside.clone()),
-            ingest: Ingest::start(
-                local.clone(),
-                coordinator.clone(),
-                reader.clone(),
-                replicator.clone(),
-                outside,
-            ),
+            ingest: Ingest::start(local.clone(), coordinator.clone(), reader.clone(), outside),
             probe: Probe {
                 platform: local.platform.clone(),
                 catalog: local.catalog.clone(),

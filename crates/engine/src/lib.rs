@@ -8,7 +8,8 @@
 //! | `ingest` | Takes in uploads, records imports, and shares out exports |
 //! | `coordinator` | Records a job, assigns its shards, compares the receipts, and commits |
 //! | `worker` | Makes this node's copy of each brick, from its source and other nodes' carries and halos |
-//! | `replicator`, `reader` | Copies, repairs, scrubs and deletes bricks; reads them for clients and peers |
+//! | `replicator`, `reader` | Restores, scrubs and deletes bricks; reads them for clients |
+//! | `source` | Gets a stored brick's bytes from the disk or a peer, and serves this node's |
 //! | `crosscheck`, `outside` | Has a witness repeat what one node computes; reads the files of an import |
 //! | `local` | What all parts share: the catalog, the store, calls to peers, and memory |
 //! | `wire`, `timeouts` | Every message between nodes; every timeout |
@@ -27,6 +28,7 @@ mod probe;
 mod reader;
 mod replicator;
 mod serve;
+mod source;
 mod spill;
 mod timeouts;
 mod vitals;

@@ -8,6 +8,7 @@ use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 use crate::{
     Engine, Probe,
     crosscheck::forward_question,
+    source::serve,
     timeouts,
     wire::{BATCH_BYTES, Call, Message},
 };
@@ -62,18 +63,18 @@ impl Engine {
                 let room = self.local.memory.replies.reserve(BATCH_BYTES).await;
                 let tiles = reply(call, async |call| match self.ingest.arriving_tiles(&call) {
                     Some(tiles) => Ok(tiles),
-                    None => self.reader.serve_tiles(call).await,
+                    None => serve::tiles(&self.local, call).await,
                 });
                 Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
             Message::GetContents(call) => match self.ingest.arriving_contents(&call) {
                 Some(contents) => reply(call, |_| async { Ok(contents) }).await,
-                None => reply(call, |call| self.reader.serve_contents(call)).await,
+                None => reply(call, |call| serve::contents(&self.local, call)).await,
             },
-            Message::GetShard(call) => reply(call, |call| self.reader.serve_shard(call)).await,
+            Message::GetShard(call) => reply(call, |call| serve::shard(&self.local, call)).await,
             Message::GetManifest(call) => {
-                reply(call, |call| self.reader.serve_manifest(call)).await
+                reply(call, |call| serve::manifest(&self.local, call)).await
             }
             Message::Take(call) => reply(call, |call| self.ingest.take_upload(call)).await,
             Message::GetImported(call) => {

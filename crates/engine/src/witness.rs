@@ -15,7 +15,7 @@ use futures::{
     future::{BoxFuture, ready},
 };
 use halocline_catalog::{Catalog, Member};
-use halocline_core::{DType, Digest, NodeId, Peer, Result, Tiling, ensure, error};
+use halocline_core::{DType, Digest, NodeId, Peer, Result, ensure, error};
 use halocline_kernels::tile;
 use halocline_store::Buffer;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use crate::{
     crosscheck::{Canvass, Outcome, Panel},
     local::{Peers, errand},
     timeouts,
-    wire::{EncodedCells, GetDigest, Query, Suspects, Vote},
+    wire::{GetDigest, Query, StoredTile, Suspects, Vote},
 };
 
 /// The nodes that may be asked one question. Four settle any dispute, and the rest allow for nodes
@@ -86,28 +86,21 @@ impl Witnesses {
         self.vote(what, Query::Request(question), max_wait, own).await
     }
 
-    /// Puts the first of these tiles that fails its checksum here to a vote. Decoding packed cells is
+    /// Puts a tile that has failed its checksum here to a vote. Decoding packed cells is
     /// arithmetic, so a node that miscalculates takes sound copies for damaged, and would never get
     /// as far as a vote on a brick. Bytes that really are damaged give every node the same cells.
-    pub(crate) async fn check_decoding(
-        &self,
-        dtype: DType,
-        tiling: &Tiling,
-        tiles: &[(u64, EncodedCells)],
-    ) {
+    pub(crate) async fn check_decoding(&self, dtype: DType, tile: StoredTile) {
         // A node that is named already would lose the same vote at each try of its repair.
         let is_named = |it: &Member| it.peer == *self.catalog.me() && it.sanction.is_some();
         if self.catalog.members().iter().any(is_named) {
             return;
         }
-        for (number, EncodedCells { hash, encoded }) in tiles.iter().cloned() {
-            let shape = tiling.tile(&tiling.positions().point(number)).shape();
-            let own = decoded_hash(dtype, &shape, &encoded);
-            if own != hash {
-                let (tile, own) = (Query::Tile { dtype, shape, encoded }, ready(Ok(((), own))));
-                // The copy has failed either way, and the vote reports whoever loses it.
-                return drop(self.vote("a tile's cells", tile, timeouts::SLOW_READ, own).await);
-            }
+        let (shape, encoded) = (tile.region.shape(), tile.cells.encoded);
+        let own = decoded_hash(dtype, &shape, &encoded);
+        if own != tile.cells.hash {
+            let (tile, own) = (Query::Tile { dtype, shape, encoded }, ready(Ok(((), own))));
+            // The read has failed either way, and the vote reports whoever loses it.
+            drop(self.vote("a tile's cells", tile, timeouts::SLOW_READ, own).await);
         }
     }
 

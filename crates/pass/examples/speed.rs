@@ -3,7 +3,7 @@
 //! Each is timed twice: over plain cells, which shows the pass and its kernel alone, and over
 //! encoded tiles, which adds the decoding, hashing and encoding that a node does.
 
-use std::{hint::black_box, sync::Arc, time::Instant};
+use std::{hint::black_box, sync::Arc, task::Poll, time::Instant};
 
 use halocline_core::{
     Action, DType, Digest, Field, Formula, Layout, Missing, Operator, Reach, Region, Result, Scan,
@@ -52,7 +52,7 @@ impl Brick {
 }
 
 impl TileSource for Brick {
-    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Result<()> {
+    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
         let stored = &self.tiles[self.tiling.positions().place(position) as usize];
         let cells = cells.reset(part.cells() as usize * DTYPE.size());
         match self.form {
@@ -62,7 +62,7 @@ impl TileSource for Brick {
                 assert_eq!(tile::hash(cells), stored.hash);
             }
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -8,7 +8,8 @@
 //!    Before each, it says which cells of that operator the goal needs, so the caller fetches no more.
 //! 2. [`Builder::build`] chooses the order of tiles that holds the least memory.
 //! 3. [`Pass::advance`] does about one tile's work. It reads stored tiles through a [`TileSource`],
-//!    and gives finished ones to a closure. The caller can stop between any two calls.
+//!    and gives finished ones to a closure. The caller can stop between any two calls. A pass
+//!    does nothing while a stored tile is not at hand, and [`Pass::poll_ready`] waits for that.
 //! 4. [`Pass::take_finished_scans`] gives each scan's total and checkpoints as soon as they exist.
 //!
 //! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.

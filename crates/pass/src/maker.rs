@@ -1,5 +1,7 @@
 //! How each kind of operator makes one tile.
 
+use std::task::{Poll, ready};
+
 use bytes::Bytes;
 use halocline_core::{Function, Map, Operator, Region, Result, copy_cells, error};
 
@@ -18,24 +20,24 @@ pub enum TileMaker {
 
 impl TileMaker {
     /// Fills `output`, whose region is set. Only a scan may be given no output, and it returns its
-    /// total if this was its last tile.
+    /// total if this was its last tile. After `Pending` it must be given the same output again.
     pub fn make(
         &mut self,
         operator: &Operator,
         position: &[u64],
         inputs: &[&Tile],
         output: Option<&mut Tile>,
-    ) -> Result<Option<FinishedScan>> {
+    ) -> Poll<Result<Option<FinishedScan>>> {
         if let Self::Scan(lanes) = self {
-            return lanes.feed(operator, position, inputs, output);
+            return Poll::Ready(lanes.feed(operator, position, inputs, output));
         }
         let output = output.expect("only a scan makes tiles that nothing reads");
         match self {
             Self::Read(source) => {
-                source.read(position, &output.region, &mut output.cells)?;
+                ready!(source.read(position, &output.region, &mut output.cells))?;
                 output.packings = source.packings();
             }
-            Self::Gather(table) => table.fill(&output.region, &mut output.cells)?,
+            Self::Gather(table) => ready!(table.fill(&output.region, &mut output.cells))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Stencil(windows) => windows.make(operator, inputs, output)?,
             Self::Results(boxes) => {
@@ -46,7 +48,7 @@ impl TileMaker {
             }
             Self::Scan(_) => unreachable!("a scan was fed above"),
         }
-        Ok(None)
+        Poll::Ready(Ok(None))
     }
 }
 

@@ -1,6 +1,11 @@
 //! Running a pass: its schedule's steps in order, with each tile kept until its last reader has run.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use halocline_core::{Action, DType, Formula, Region, Result};
 
@@ -26,6 +31,8 @@ pub struct Pass {
     /// The tiles that later steps will read, by the step that made them.
     tiles: BTreeMap<usize, Tile>,
     spare: Vec<Tile>,
+    /// The tile of a step that has stopped, because a stored tile was not at hand.
+    unfinished: Option<Tile>,
     finished: Vec<FinishedScan>,
 }
 
@@ -36,6 +43,8 @@ pub struct Memory {
     pub tiles: u64,
     /// For the decoded tiles of its tables.
     pub tables: u64,
+    /// For stored tiles that are on their way to it.
+    pub arriving: u64,
 }
 
 impl Pass {
@@ -63,17 +72,34 @@ impl Pass {
             next_step: 0,
             tiles: BTreeMap::new(),
             spare: Vec::new(),
+            unfinished: None,
             finished: Vec::new(),
         }
     }
 
     /// The memory that it will need.
     pub fn memory(&self) -> Memory {
-        let tables = self.makers.values().filter_map(|maker| match maker {
-            TileMaker::Gather(table) => Some(table.memory_bytes()),
-            _ => None,
-        });
-        Memory { tiles: self.schedule.bytes, tables: tables.sum() }
+        let mut memory = Memory { tiles: self.schedule.bytes, tables: 0, arriving: 0 };
+        for maker in self.makers.values() {
+            match maker {
+                TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
+                TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
+                _ => {}
+            }
+        }
+        memory
+    }
+
+    /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
+    pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        for maker in self.makers.values_mut() {
+            match maker {
+                TileMaker::Read(source) => ready!(source.poll_ready(context))?,
+                TileMaker::Gather(table) => ready!(table.poll_ready(context))?,
+                _ => {}
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// The scans whose last lane has ended since this was last called, in the order that they ended.
@@ -92,7 +118,12 @@ impl Pass {
                 ..*step
             };
             match step.kind {
-                StepKind::Make => self.make(&step)?,
+                StepKind::Make => {
+                    if self.make(&step)?.is_pending() {
+                        self.schedule.steps[self.next_step] = step;
+                        break;
+                    }
+                }
                 StepKind::Deliver => self.deliver(&step, &mut deliver),
             }
             for input in step.inputs {
@@ -121,7 +152,7 @@ impl Pass {
         self.spare.extend(cropped);
     }
 
-    fn make(&mut self, step: &Step) -> Result<()> {
+    fn make(&mut self, step: &Step) -> Poll<Result<()>> {
         let Self { formula, makers, extents, schedule, tiles, spare, .. } = self;
         let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
@@ -137,12 +168,17 @@ impl Pass {
         let inputs: Vec<_> = inputs.map(|(it, copy)| copy.as_ref().unwrap_or(&tiles[it])).collect();
 
         // A scan also goes through tiles that nothing reads, for its state and its total.
-        let mut output = None;
-        if step.uses > 0 {
+        let mut output = self.unfinished.take();
+        if step.uses > 0 && output.is_none() {
             output.insert(spare.pop().unwrap_or_default()).reset(region, operator.dtype);
         }
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
-        self.finished.extend(maker.make(operator, &step.position, &inputs, output.as_mut())?);
+        let made = maker.make(operator, &step.position, &inputs, output.as_mut())?;
+        let Poll::Ready(finished) = made else {
+            self.unfinished = output;
+            return Poll::Pending;
+        };
+        self.finished.extend(finished);
 
         if let Some(mut output) = output {
             // Kernels write NaNs in one form. Cells that are stored without meeting one may have others.
@@ -153,6 +189,6 @@ impl Pass {
             tiles.insert(self.next_step, output);
         }
         spare.extend(cropped.into_iter().flatten());
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }

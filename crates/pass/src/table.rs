@@ -1,6 +1,9 @@
 //! Gathering cells from a *table*: an array on another grid, or constants from the plan.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    task::{Context, Poll, ready},
+};
 
 use halocline_core::{BrickId, DType, Gather, Layout, Region, Result, Tiling, copy_cells};
 
@@ -16,6 +19,8 @@ pub struct Table {
     gather: Gather,
     dtype: DType,
     cells: Cells,
+    /// The brick and the tile at which a fill has stopped, because that tile was not at hand.
+    stopped_at: Option<(BrickId, Vec<u64>)>,
 }
 
 enum Cells {
@@ -38,7 +43,7 @@ struct Cache(VecDeque<(Region, Buffer)>);
 impl Table {
     /// A table whose `cells`, which fill `region`, are all in memory.
     pub fn constant(gather: Gather, dtype: DType, region: Region, cells: Buffer) -> Self {
-        Self { gather, dtype, cells: Cells::Constant(region, cells) }
+        Self { gather, dtype, cells: Cells::Constant(region, cells), stopped_at: None }
     }
 
     /// A stored table, with a part for each of its bricks that the pass takes cells from.
@@ -48,7 +53,8 @@ impl Table {
         layout: Layout,
         parts: BTreeMap<BrickId, TablePart>,
     ) -> Self {
-        Self { gather, dtype, cells: Cells::Stored { layout, parts, cache: Cache::default() } }
+        let cells = Cells::Stored { layout, parts, cache: Cache::default() };
+        Self { gather, dtype, cells, stopped_at: None }
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -57,16 +63,25 @@ impl Table {
         CACHE_BYTES.min(cells * self.dtype.size() as u64)
     }
 
-    /// Writes the cells that one tile of the pass takes.
-    pub(crate) fn fill(&mut self, tile: &Region, into: &mut [u8]) -> Result<()> {
-        let Self { gather, dtype, cells } = self;
+    pub(crate) fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        match (&mut self.cells, &self.stopped_at) {
+            (Cells::Stored { parts, .. }, Some((brick, _))) => {
+                parts.get_mut(brick).expect("a fill stops at a part").tiles.poll_ready(context)
+            }
+            _ => Poll::Ready(Ok(())),
+        }
+    }
+
+    /// Writes the cells that one tile of the pass takes. After `Pending` it goes on where it stopped.
+    pub(crate) fn fill(&mut self, tile: &Region, into: &mut [u8]) -> Poll<Result<()>> {
+        let Self { gather, dtype, cells, stopped_at } = self;
         let mut spread = |region: &Region, cells: &[u8]| {
             halocline_kernels::gather(&gather.indices, dtype.size(), (region, cells), (tile, into));
         };
         let (layout, parts, cache) = match cells {
             Cells::Constant(region, cells) => {
                 spread(region, cells);
-                return Ok(());
+                return Poll::Ready(Ok(()));
             }
             Cells::Stored { layout, parts, cache } => (layout, parts, cache),
         };
@@ -79,12 +94,18 @@ impl Table {
                 let is_hit = |(axis, places): &(usize, Vec<u64>)| {
                     places.iter().any(|place| region.0[*axis].contains(place))
                 };
-                if lookups.iter().all(is_hit) {
-                    spread(&region, cache.get(&mut *part.tiles, &position, &region)?);
+                stopped_at.take_if(|it| (it.0, &it.1) == (brick, &position));
+                if stopped_at.is_none() && lookups.iter().all(is_hit) {
+                    let Poll::Ready(cells) = cache.get(&mut *part.tiles, &position, &region)?
+                    else {
+                        *stopped_at = Some((brick, position));
+                        return Poll::Pending;
+                    };
+                    spread(&region, cells);
                 }
             }
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -95,7 +116,7 @@ impl Cache {
         source: &mut dyn TileSource,
         position: &[u64],
         region: &Region,
-    ) -> Result<&[u8]> {
+    ) -> Poll<Result<&[u8]>> {
         let tiles = &mut self.0;
         let known = tiles.iter().position(|(cached, _)| cached == region);
         if let Some(tile) = known.and_then(|at| tiles.remove(at)) {
@@ -104,10 +125,10 @@ impl Cache {
             let held: usize = tiles.iter().map(|(_, it)| it.len().max(LEAST_TILE_BYTES)).sum();
             let oldest = if held as u64 >= CACHE_BYTES { tiles.pop_back() } else { None };
             let mut cells = oldest.map(|(_, cells)| cells).unwrap_or_default();
-            source.read(position, region, &mut cells)?;
+            ready!(source.read(position, region, &mut cells))?;
             tiles.push_front((region.clone(), cells));
         }
-        Ok(&tiles[0].1)
+        Poll::Ready(Ok(&tiles[0].1))
     }
 }
 

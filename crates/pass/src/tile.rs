@@ -1,5 +1,7 @@
 //! Tiles in memory, and where stored ones come from.
 
+use std::task::{Context, Poll};
+
 use halocline_core::{DType, Packing, Region, Result, copy_cells};
 
 /// Bytes that are aligned for vectors and for direct I/O.
@@ -19,9 +21,21 @@ pub struct Tile {
 /// The stored tiles of one brick.
 pub trait TileSource: Send {
     /// Reads `part`, which lies in the tile at `position`, and sets the length of `cells` to fit it.
-    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Result<()>;
+    ///
+    /// It is `Pending` if the tile is not at hand. The same tile is then asked for until it is.
+    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>>;
 
-    /// Announces the order in which tiles will be read, so that a disk can keep ahead of the pass.
+    /// Waits for the tile of a read that was `Pending`, if there was one.
+    fn poll_ready(&mut self, _context: &mut Context) -> Poll<Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// The most bytes that it holds of tiles that are on their way.
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Announces the order in which tiles will be read, so that a disk or a peer can keep ahead of the pass.
     fn read_ahead(&mut self, _positions: &mut dyn Iterator<Item = Vec<u64>>) {}
 
     /// The packings in which the tile that was last read is stored.

@@ -2,9 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use halocline_core::{
-    Counter, DType, Digest, Packing, Region, Result, ShardId, Tiling, copy_cells, ensure,
-};
+use halocline_core::{Counter, DType, Digest, Region, Result, ShardId, Tiling, copy_cells, ensure};
 use halocline_kernels::tile;
 use halocline_platform::{Account, Activity, File};
 use serde::{Deserialize, Serialize};
@@ -259,17 +257,19 @@ impl Brick {
     }
 
     /// Reads a tile's stored form without checking it. Whoever decodes it must check its hash.
-    pub fn read_stored(&mut self, position: &[u64], encoded: &mut [u8]) -> Result<()> {
+    pub fn read_stored(&mut self, position: &[u64]) -> Result<Vec<u8>> {
         self.prefetch();
         let Extent { file, bytes } = self.extent(position);
+        let mut encoded = vec![0; self.stored_len(position)];
         self.account.add(Counter::BytesRead, encoded.len() as u64);
-        let read = self.parts[*file].file.read_at(encoded, bytes.start);
-        Ok(read.inspect_err(|_| self.report_damage(*file))?)
+        let read = self.parts[*file].file.read_at(&mut encoded, bytes.start);
+        read.inspect_err(|_| self.report_damage(*file))?;
+        Ok(encoded)
     }
 
-    /// The packings in which the tile that was last read is stored.
-    pub fn packings(&self) -> Vec<Packing> {
-        tile::packings(&self.encoded)
+    /// The stored form of the tile that was last decoded.
+    pub fn last_read(&self) -> &[u8] {
+        &self.encoded
     }
 
     /// Reads `part`, which lies in the tile at this position.

@@ -4,10 +4,7 @@ use std::io::ErrorKind;
 
 use halocline_core::{Result, ShardId};
 
-use crate::{
-    Entry, Store,
-    shards::{folder, path},
-};
+use crate::{Store, shards::folder};
 
 impl Store {
     /// The path of every file that this node has of these shards. It may block.
@@ -21,15 +18,5 @@ impl Store {
             paths.extend(names.iter().map(|name| format!("{folder}/{name}")));
         }
         Ok(paths)
-    }
-
-    /// Forgets a brick that has no layers, at once, and then deletes it. Whoever has it open can read on.
-    pub fn discard(
-        &self,
-        shard: ShardId,
-        entry: Entry,
-    ) -> impl Future<Output = Result<()>> + use<> {
-        self.bricks.lock().remove(shard, entry);
-        self.blocking(move |store| Ok(store.platform.disk.remove_file(&path(shard, entry))?))
     }
 }

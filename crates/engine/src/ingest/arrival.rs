@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::{
     ingest::Ingest,
     local::Producer,
-    wire::{EncodedCells, GetContents, GetTiles, Named},
+    wire::{EncodedCells, GetContents, GetTiles, Named, StoredTile},
 };
 
 /// Tiles in one turn on a core.
@@ -49,12 +49,15 @@ impl Arrivals {
         Some(self.find(call.shard, call.entry)?.contents.clone())
     }
 
-    pub fn tiles(&self, call: &GetTiles) -> Option<Vec<EncodedCells>> {
+    pub fn tiles(&self, call: &GetTiles) -> Option<Vec<StoredTile>> {
         let Named::Entry(entry) = call.brick else { return None };
         let arrival = self.find(call.shard, entry)?;
-        let encoded_tiles =
-            arrival.encoded_tiles.get(call.tiles.start as usize..call.tiles.end as usize)?;
-        (call.cells == arrival.contents.tiling.region).then(|| encoded_tiles.to_vec())
+        let tiling = Some(&arrival.contents.tiling).filter(|it| it.region == call.cells)?;
+        let tile = |&number: &u64| {
+            let cells = arrival.encoded_tiles.get(number as usize)?.clone();
+            Some(StoredTile { region: tiling.tile(&tiling.positions().point(number)), cells })
+        };
+        call.tiles.iter().map(tile).collect()
     }
 }
 

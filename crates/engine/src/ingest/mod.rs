@@ -22,8 +22,7 @@ use crate::{
     coordinator::Coordinator,
     local::LocalNode,
     reader::Reader,
-    replicator::Replicator,
-    wire::{EncodedCells, GetContents, GetTiles},
+    wire::{GetContents, GetTiles, StoredTile},
 };
 
 /// An import's plan goes into the catalog in pieces of this size.
@@ -35,7 +34,6 @@ pub struct Ingest {
     local: LocalNode,
     coordinator: Coordinator,
     reader: Reader,
-    replicator: Replicator,
     outside: Arc<dyn Outside>,
     arrivals: Arc<Arrivals>,
     surplus: Arc<resent::Surplus>,
@@ -46,11 +44,10 @@ impl Ingest {
         local: LocalNode,
         coordinator: Coordinator,
         reader: Reader,
-        replicator: Replicator,
         outside: Arc<dyn Outside>,
     ) -> Self {
         let (arrivals, surplus) = Default::default();
-        let ingest = Self { local, coordinator, reader, replicator, outside, arrivals, surplus };
+        let ingest = Self { local, coordinator, reader, outside, arrivals, surplus };
         tokio::spawn(ingest.clone().leave_uploads_when_draining());
         ingest
     }
@@ -61,7 +58,7 @@ impl Ingest {
     }
 
     /// Some tiles of such a brick.
-    pub(crate) fn arriving_tiles(&self, call: &GetTiles) -> Option<Vec<EncodedCells>> {
+    pub(crate) fn arriving_tiles(&self, call: &GetTiles) -> Option<Vec<StoredTile>> {
         self.arrivals.tiles(call)
     }
 

@@ -23,6 +23,8 @@ use crate::{
         arrival::{Arrival, Arrived},
     },
     local::{Tiler, errand, is_sound, normalise, pack_tile, sent_tiles, user_number},
+    replicator::Restorer,
+    source::Source,
     timeouts,
     wire::{Take, Watch},
 };
@@ -165,17 +167,13 @@ impl Ingest {
 
     pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
         let account = errand(user);
-        let look = || self.local.store.blocking(move |store| store.look_for(shard, &[entry]));
-        // A part that is sent again may have gone from the disk since.
-        if self.local.store.has(shard, entry) {
-            drop(look().await);
-        }
         self.check_resent(user, shard, entry).await?;
-        self.replicator.fetch_brick(shard, entry, &[from], &account).await?;
+        let source = Source::new(&self.local, shard, &[from], &account);
+        Restorer::new(&self.local, &account, false).restore(&source, entry, shard).await?;
         self.note_resent(user, shard, entry.key).await?;
         // The client will not send it again, so it must outlast a power cut.
         self.local.store.sync_names(shard, &account).await?;
-        look().await
+        self.local.store.blocking(move |store| store.look_for(shard, &[entry])).await
     }
 
     /// Runs an upload to its end, given its parts' hashes in order.

@@ -1,5 +1,10 @@
 //! Streaming one brick through the cores and onto the disk, a few tiles at a time.
 
+use std::{
+    future::poll_fn,
+    task::{Context, Poll},
+};
+
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
 use halocline_platform::Account;
 use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, Size};
@@ -16,6 +21,11 @@ pub const PRODUCER_BYTES: u64 = 6 << 20;
 pub trait Producer: Send + 'static {
     /// Does about one tile's work, and adds at most one tile. False once nothing is left.
     fn advance(&mut self, packer: &mut Packer) -> Result<bool>;
+
+    /// Waits, off the cores, for any tile that [`advance`](Self::advance) has found not to be at hand.
+    fn poll_ready(&mut self, _context: &mut Context) -> Poll<Result<()>> {
+        Poll::Ready(Ok(()))
+    }
 
     /// The tiles that it will not make, since an earlier brick has them. Asked once, at the start.
     fn inheritance(&mut self) -> Option<Inheritance> {
@@ -37,6 +47,9 @@ pub trait Producer: Send + 'static {
         Vec::new()
     }
 }
+
+/// The same as [`Producer::poll_ready`], for work that writes nothing.
+pub type PollReady<S> = fn(&mut S, &mut Context) -> Poll<Result<()>>;
 
 /// Writes the cells of a tile.
 type Fill = Box<dyn FnMut(&Region, &mut [u8]) + Send>;
@@ -84,13 +97,26 @@ impl LocalNode {
         &self,
         shard: ShardId,
         key: Key,
-        (dtype, tiling): (DType, Tiling),
-        mut producer: Box<dyn Producer>,
+        form: (DType, Tiling),
+        producer: Box<dyn Producer>,
         account: &Account,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(Entry, Size, Vec<Digest>)> {
         let memory =
             self.memory.buffers(Draft::memory_bytes() + producer.memory_bytes(), account).await;
+        self.write_holding((memory, turn), shard, key, form, producer, account).await
+    }
+
+    /// The same for a caller that has reserved the memory. What is `held` is given up before the sync.
+    pub(crate) async fn write_holding(
+        &self,
+        held: impl Send,
+        shard: ShardId,
+        key: Key,
+        (dtype, tiling): (DType, Tiling),
+        mut producer: Box<dyn Producer>,
+        account: &Account,
+    ) -> Result<(Entry, Size, Vec<Digest>)> {
         let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
         draft.set_slabs(producer.slab_keys());
         if let Some(inheritance) = producer.inheritance() {
@@ -98,6 +124,7 @@ impl LocalNode {
         }
         let mut more = true;
         while more {
+            poll_fn(|context| producer.poll_ready(context)).await?;
             let step = draft.pack(move |packer| {
                 let mut tiles = 0..STEP_TILES;
                 while more && packer.has_room() && tiles.next().is_some() {
@@ -109,7 +136,7 @@ impl LocalNode {
         }
         let total_hashes = producer.total_hashes();
         drop(producer);
-        let (entry, size) = draft.finish(key, total_hashes.clone(), (memory, turn)).await?;
+        let (entry, size) = draft.finish(key, total_hashes.clone(), held).await?;
         Ok((entry, size, total_hashes))
     }
 
@@ -119,11 +146,13 @@ impl LocalNode {
         account: &Account,
         bytes: u64,
         mut state: S,
+        poll_ready: PollReady<S>,
         advance: fn(&mut S) -> Result<bool>,
     ) -> Result<S> {
         let _memory = self.memory.buffers(bytes, account).await;
         let mut more = true;
         while more {
+            poll_fn(|context| poll_ready(&mut state, context)).await?;
             let step = self.store.step(account, move || -> Result<_> {
                 let mut tiles = 0..2 * STEP_TILES;
                 while more && tiles.next().is_some() {
@@ -159,10 +188,12 @@ impl LocalNode {
     ) -> Result<Brick> {
         brick.read_ahead(tiles.iter().cloned());
         let state = (brick, tiles.into_iter(), Buffer::default());
-        let reading = self.in_steps(account, PRODUCER_BYTES, state, |(brick, tiles, cells)| {
-            let Some(position) = tiles.next() else { return Ok(false) };
-            brick.read_tile(&position, cells).map(|_| true)
-        });
+        let at_hand: PollReady<_> = |_, _| Poll::Ready(Ok(()));
+        let reading =
+            self.in_steps(account, PRODUCER_BYTES, state, at_hand, |(brick, tiles, cells)| {
+                let Some(position) = tiles.next() else { return Ok(false) };
+                brick.read_tile(&position, cells).map(|_| true)
+            });
         Ok(reading.await?.0)
     }
 }

@@ -119,8 +119,6 @@ pub struct Memory {
     pub summary_inputs: [SharedBudget; DEPTHS],
     /// The same for summaries that check another node's, which may be holding up those above.
     pub witness_inputs: [SharedBudget; DEPTHS],
-    /// Bricks being borrowed for a vote. Holders of any of the above may wait for it.
-    pub loans: Budget,
     /// Bricks being read and written.
     buffers: SharedBudget,
     /// Cells being packed for other nodes, or on their way.
@@ -137,7 +135,6 @@ impl Memory {
             inputs: SharedBudget::new(sixteenths(3)),
             summary_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(2))),
             witness_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(1))),
-            loans: Budget::new(sixteenths(1)),
             buffers: SharedBudget::new(sixteenths(5)),
             replies: Budget::new(sixteenths(1)),
             memo_bytes: bytes / 16 * 3,

@@ -3,18 +3,20 @@
 mod bricks;
 mod budget;
 mod health;
+mod locks;
 mod peers;
 mod settings;
 mod tiles;
 
 use std::{ops::Deref, sync::Arc};
 
-pub use bricks::{PRODUCER_BYTES, Producer, STEP_TILES, TileByTile};
+pub use bricks::{PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
+pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
 pub use settings::Settings;
 pub use tiles::*;

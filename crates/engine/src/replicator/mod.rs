@@ -7,7 +7,6 @@
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
 mod copy;
-mod copy_small;
 mod garbage;
 mod inventory;
 mod repair;
@@ -23,6 +22,7 @@ use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
 use halocline_core::{Counter, Result, ShardId};
 use parking_lot::Mutex;
 use repair::{Left, RepairState};
+pub use restore::Restorer;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -83,7 +83,7 @@ fn listed(holdings: &Holdings) -> impl Iterator<Item = ShardId> {
     holdings.sets.iter().flat_map(|set| &set.shards).map(|(shard, _)| *shard)
 }
 
-/// Copies bricks between nodes, repairs and scrubs this node's, and deletes its garbage.
+/// Repairs and scrubs this node's bricks, and deletes its garbage.
 #[derive(Clone)]
 pub struct Replicator {
     local: LocalNode,

@@ -1,73 +1,49 @@
 //! Copying the shards that this node lacks, for repair and for moves.
+//!
+//! They form one queue: the most endangered set first, and in each set the oldest version first.
+//! Bricks start in that order, as fast as a budget of bytes allows.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use futures::{StreamExt, future::ready, stream};
+use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
 use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
-use halocline_store::Manifest;
-use tokio::{sync::Semaphore, time::Instant};
-
-use super::{
-    REPAIR_USER,
-    restore::{Restorer, Sound},
-    setbacks::Setbacks,
+use halocline_store::{Entry, Manifest};
+use tokio::{
+    sync::{Mutex, MutexGuard},
+    time::Instant,
 };
-use crate::{local::errand, replicator::Replicator};
+
+use super::{REPAIR_USER, Restorer, setbacks::Setbacks};
+use crate::{
+    local::{Budget, KeyLocks, errand},
+    replicator::Replicator,
+    source::Source,
+};
 
 /// Filling stops for a new snapshot after this long, so that it hears of sets in more danger.
 const REPAIR_SLICE: Duration = Duration::from_secs(3);
-/// The bricks of one shard that are copied at once.
-const COPIERS: usize = 3;
-/// Repair leaves most of the memory and the network to jobs.
-const LARGE: Width = Width { shards: 8, bricks: COPIERS };
-/// A small shard's time goes in waiting for syncs. Clients wait for many at once, so repair must
+/// Repair leaves most of the memory and the network to jobs, and copies three large bricks at once.
+const BUDGET_BYTES: u64 = 3 * LARGE_BRICK_BYTES;
+/// A brick streams, so a larger one takes no more of the budget.
+const LARGE_BRICK_BYTES: u64 = 4 << 20;
+/// A small brick's time goes in waiting for syncs. Clients wait for many at once, so repair must
 /// too, or it would take longer than they took to write what it copies.
-const SMALL: Width = Width { shards: 24, bricks: 16 };
-const SMALL_SHARD_BYTES: u64 = 1 << 20;
-/// The most manifests that are held at a time.
-const BATCH_SHARDS: usize = 256;
-
-/// How many shards are checked, and bricks copied, at once.
-#[derive(Clone, Copy)]
-struct Width {
-    shards: usize,
-    bricks: usize,
-}
+const SMALL_BRICK_BYTES: u64 = BUDGET_BYTES / 16;
+/// The manifests that are fetched ahead, and the shards that may be under way.
+const SHARDS_AT_ONCE: usize = 24;
 
 /// A shard that this node is to keep, and has not seen whole.
-#[derive(Clone, Copy)]
-struct Lacking<'a> {
-    set: &'a HeldSet,
+struct Lacking {
+    set: ReplicaSetId,
     shard: ShardId,
-    /// Its manifest's.
-    hash: Digest,
+    source: Source,
     bytes: u64,
-}
-
-/// Puts the shards that may share bricks or tiles in one lane, to be filled in turn.
-fn lanes<T>(oldest_first: Vec<(T, Manifest)>) -> Vec<Vec<(T, Manifest)>> {
-    let (mut lanes, mut lane_of) = (Vec::<Vec<_>>::new(), BTreeMap::<u64, usize>::new());
-    let kin = |manifest: &Manifest| {
-        let keys = manifest.0.values().flat_map(|it| [it.key.lineage_key, it.hash.number() as u64]);
-        Vec::from_iter(keys)
-    };
-    for (shard, manifest) in oldest_first {
-        let keys = kin(&manifest);
-        let mut met = BTreeSet::from_iter(keys.iter().filter_map(|key| lane_of.get(key).copied()));
-        let lane = met.pop_first().unwrap_or(lanes.len());
-        lanes.resize_with(lanes.len().max(lane + 1), Vec::new);
-        let joined = Vec::from_iter(met.into_iter().flat_map(|it| std::mem::take(&mut lanes[it])));
-        for (shard, manifest) in joined.into_iter().chain([(shard, manifest)]) {
-            lane_of.extend(kin(&manifest).into_iter().map(|key| (key, lane)));
-            lanes[lane].push((shard, manifest));
-        }
-    }
-    lanes.retain(|lane| !lane.is_empty());
-    lanes
+    /// See [`RepairState::suspect`].
+    is_suspect: bool,
 }
 
 /// What this process knows of its shards.
@@ -81,7 +57,8 @@ pub struct RepairState {
     pub uncommitted: BTreeSet<ShardId>,
     /// For each set that is being filled, its epoch and the shards that it was first seen with.
     owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
-    sound: Sound,
+    /// It lasts until every set is filled.
+    restorer: Option<Restorer>,
     setbacks: Setbacks,
 }
 
@@ -134,42 +111,34 @@ impl Replicator {
                 matches!(set.replica_state, ReplicaState::Filling | ReplicaState::Arriving)
             })
             .collect();
-        filling.sort_by_key(|set| set.safe_copies);
         state.setbacks.keep(&filling);
-        let (mut deadline, mut filled) = (Instant::now() + REPAIR_SLICE, Vec::new());
-        let (mut left, mut should_pass_on) = (Left::Nothing, false);
-        for alike in filling.chunk_by(|a, b| a.safe_copies == b.safe_copies) {
-            let due =
-                Vec::from_iter(alike.iter().copied().filter(|set| state.setbacks.is_due(set)));
-            let began = Instant::now();
-            let failures = self.repair_alike(&due, state, deadline).await;
-            for set in &due {
-                if let Some(error) = failures.get(&set.id) {
+        // Sets whose holders are gone must not use up the time of the others.
+        filling.sort_by_key(|set| (state.setbacks.may_be_lost(set), set.safe_copies));
+        let due = Vec::from_iter(filling.iter().copied().filter(|set| state.setbacks.is_due(set)));
+        let (began, mut filled, mut should_pass_on) = (Instant::now(), Vec::new(), false);
+        let outcomes = self.fill(&due, state).await;
+        let mut left = if due.len() < filling.len() { Left::Setbacks } else { Left::Nothing };
+        for set in due {
+            match outcomes.get(&set.id) {
+                Some(Some(error)) => {
                     tracing::warn!("repair will try again: {error}");
                     let is_lasting = state.setbacks.note(set, began);
                     should_pass_on |= is_lasting || error.kind == ErrorKind::Full;
+                    left = left.max(Left::Setbacks);
                     continue;
                 }
-                match set.shards.iter().all(|(shard, _)| state.whole.contains(shard)) {
-                    true => filled.push((set.id, set.epoch)),
-                    false if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
-                    false => left = left.max(Left::Moves),
-                }
-                if Instant::now() < deadline {
-                    state.setbacks.clear(set);
-                }
+                Some(None) => state.setbacks.clear(set),
+                None => {}
             }
-            if due.len() < alike.len() || !failures.is_empty() {
-                left = left.max(Left::Setbacks);
-            }
-            // A set whose holders are gone must not use up the time of the others.
-            if !failures.is_empty() {
-                deadline += began.elapsed();
+            match set.shards.iter().all(|(shard, _)| state.whole.contains(shard)) {
+                true => filled.push((set.id, set.epoch)),
+                false if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
+                false => left = left.max(Left::Moves),
             }
         }
         let (has_filled, is_all_filled) = (!filled.is_empty(), filled.len() == filling.len());
         if is_all_filled {
-            state.sound = Sound::default();
+            state.restorer = None;
         }
         if has_filled {
             self.local.platform.host.reached("repair.before_filled");
@@ -182,116 +151,110 @@ impl Replicator {
         Ok(left)
     }
 
-    /// Copies whatever this node lacks of some sets that are in equal danger, until time runs out.
-    /// It gives the worst failure of each set that had any.
-    async fn repair_alike(
+    /// Works through the queue for one slice of time. It gives the sets that it reached, each with
+    /// its worst failure.
+    async fn fill(
         &self,
         sets: &[&HeldSet],
         state: &mut RepairState,
-        deadline: Instant,
-    ) -> BTreeMap<ReplicaSetId, Error> {
-        let lacking = sets.iter().flat_map(|&set| {
-            let shards = set.shards.iter().zip(&set.sizes);
-            shards.map(move |(&(shard, hash), &bytes)| Lacking { set, shard, hash, bytes })
+    ) -> BTreeMap<ReplicaSetId, Option<Error>> {
+        let (RepairState { whole, suspect, restorer, .. }, account) = (state, errand(REPAIR_USER));
+        let queue = Queue {
+            replicator: self,
+            restorer: restorer.get_or_insert_with(|| Restorer::new(&self.local, &account, true)),
+            head: Mutex::default(),
+            budget: Budget::new(BUDGET_BYTES),
+            locks: KeyLocks::default(),
+        };
+        let mut places = Vec::new();
+        for (rank, set) in sets.iter().enumerate() {
+            let is_lacking = |&place: &usize| !whole.contains(&set.shards[place].0);
+            places.extend((0..set.shards.len()).filter(is_lacking).map(|place| (rank, place)));
+        }
+        let look_up = |(rank, place): (usize, usize)| {
+            let HeldSet { id, others, shards, sizes, .. } = sets[rank];
+            let ((shard, hash), bytes) = (shards[place], sizes[place]);
+            let source = Source::new(&self.local, shard, others, &account);
+            let it =
+                Lacking { set: *id, shard, source, bytes, is_suspect: suspect.contains(&shard) };
+            async move { (it.source.manifest(hash).await, it) }
+        };
+        let (began, queue) = (Instant::now(), &queue);
+        let places = stream::iter(places).take_while(|_| ready(began.elapsed() < REPAIR_SLICE));
+        let repair = |(manifest, it): (Result<Manifest>, Lacking)| async move {
+            let result = match manifest {
+                Ok(manifest) => queue.repair(queue.reach_head().await?, &it, &manifest).await,
+                Err(error) => Err(error),
+            };
+            Some((it.set, it.shard, result))
+        };
+        let repairs = places.map(look_up).buffered(SHARDS_AT_ONCE).map(repair);
+        let results: Vec<_> = repairs.buffer_unordered(SHARDS_AT_ONCE).collect().boxed().await;
+
+        let mut outcomes = BTreeMap::<_, Option<Error>>::new();
+        for (set, shard, result) in results.into_iter().flatten() {
+            let failure = outcomes.entry(set).or_default();
+            match result {
+                Ok(()) => {
+                    suspect.remove(&shard);
+                    whole.insert(shard);
+                }
+                Err(error) => *failure = worse(failure.take(), error),
+            }
+        }
+        outcomes
+    }
+}
+
+/// What the shards of one slice share.
+struct Queue<'a> {
+    replicator: &'a Replicator,
+    restorer: &'a Restorer,
+    /// Held by the shard whose bricks are being started. It has the time at which the first one began.
+    head: Mutex<Option<Instant>>,
+    budget: Budget,
+    /// Bricks that may share files are restored in turn, so that the later finds the earlier.
+    locks: KeyLocks,
+}
+
+type Head<'a> = MutexGuard<'a, Option<Instant>>;
+
+impl Queue<'_> {
+    /// Waits until every brick of the earlier shards has started. None if the slice is over by then.
+    async fn reach_head(&self) -> Option<Head<'_>> {
+        let mut head = self.head.lock().await;
+        (head.get_or_insert_with(Instant::now).elapsed() < REPAIR_SLICE).then_some(head)
+    }
+
+    async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
+        let (Replicator { local, alarms }, shard) = (self.replicator, lacking.shard);
+        let entries = Vec::from_iter(manifest.0.values().copied());
+        let bytes = lacking.bytes / entries.len().max(1) as u64;
+        let started = stream::unfold((entries.into_iter(), head), |(mut rest, head)| async move {
+            let entry = rest.next()?;
+            let room = self.budget.reserve(bytes.clamp(SMALL_BRICK_BYTES, LARGE_BRICK_BYTES)).await;
+            Some((self.restore(lacking, entry).inspect(|_| drop(room)), (rest, head)))
         });
-        let (mut small, large): (Vec<_>, Vec<_>) = lacking
-            .filter(|it| !state.whole.contains(&it.shard))
-            .partition(|it| it.bytes <= SMALL_SHARD_BYTES);
-        small.sort_by_key(|it| it.shard);
-        let small = small.chunks(BATCH_SHARDS).map(|batch| (batch, SMALL));
-        let large = large.chunk_by(|a, b| a.set.id == b.set.id);
-        let large = large.flat_map(|set| set.chunks(BATCH_SHARDS)).map(|batch| (batch, LARGE));
-        let mut failures = BTreeMap::new();
-        for (batch, width) in Vec::from_iter(small.chain(large)) {
-            for (Lacking { set, shard, .. }, result) in
-                self.repair_batch(batch, width, state, deadline).await
-            {
-                match result {
-                    Ok(()) => {
-                        state.suspect.remove(&shard);
-                        state.whole.insert(shard);
-                    }
-                    Err(error) => {
-                        let worst = worse(failures.remove(&set.id), error);
-                        failures.extend(worst.map(|error| (set.id, error)));
-                    }
-                }
-            }
-        }
-        failures
-    }
-
-    /// Says what came of each shard that there was time for.
-    async fn repair_batch<'a>(
-        &self,
-        batch: &[Lacking<'a>],
-        width: Width,
-        known: &RepairState,
-        deadline: Instant,
-    ) -> Vec<(Lacking<'a>, Result<()>)> {
-        let (turns, account) = (&Semaphore::new(width.bricks), &errand(REPAIR_USER));
-        let began = Instant::now();
-        let fetch = |place: usize| async move {
-            let Lacking { set, shard, hash, .. } = batch[place];
-            self.fetch_manifest(shard, hash, &set.others, account).await
-        };
-        let places = stream::iter(0..batch.len()).take_while(|_| ready(Instant::now() < deadline));
-        let manifests: Vec<_> = places.map(fetch).buffered(width.shards).collect().await;
-        let (mut results, mut found) = (Vec::new(), Vec::new());
-        for (&lacking, manifest) in batch.iter().zip(manifests) {
-            match manifest {
-                Ok(manifest) => found.push((lacking, manifest)),
-                Err(error) => results.push((lacking, Err(error))),
-            }
-        }
-        // The manifests that go unused are fetched again, which must not take most of the time.
-        let (lanes, deadline) = (&lanes(found), deadline.max(began + 5 * began.elapsed()));
-        let repair_lane = |lane: usize| async move {
-            let mut results = Vec::new();
-            for (lacking, manifest) in &lanes[lane] {
-                if Instant::now() >= deadline {
-                    break;
-                }
-                let restorer = Restorer {
-                    replicator: self,
-                    shard: lacking.shard,
-                    is_suspect: known.suspect.contains(&lacking.shard),
-                    from: &lacking.set.others,
-                    sound: &known.sound,
-                    account,
-                };
-                results.push((*lacking, self.repair_shard(restorer, manifest, turns).await));
-            }
-            results
-        };
-        let repairs = stream::iter(0..lanes.len()).map(repair_lane).buffer_unordered(width.shards);
-        results.extend(repairs.concat().await);
-        results
-    }
-
-    async fn repair_shard(
-        &self,
-        restorer: Restorer<'_>,
-        manifest: &Manifest,
-        turns: &Semaphore,
-    ) -> Result<()> {
-        let (&Restorer { shard, account, .. }, restorer) = (&restorer, &restorer);
-        let mend = |entry| async move {
-            let _turn = turns.acquire().await;
-            restorer.restore(entry).await
-        };
         // One brick that nobody has must not keep the rest from being copied.
-        let bricks = stream::iter(manifest.0.values().copied()).map(mend).buffer_unordered(COPIERS);
-        let failures = bricks.collect::<Vec<_>>().await.into_iter().filter_map(Result::err);
-        if let Some(error) = failures.fold(None, worse) {
+        let results: Vec<_> = started.buffer_unordered(usize::MAX).collect().boxed().await;
+        if let Some(error) = results.into_iter().filter_map(Result::err).fold(None, worse) {
             return Err(error);
         }
-        self.local.store.seal(shard, manifest, account).await?;
+        local.store.seal(shard, manifest, &errand(REPAIR_USER)).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered.
-        let mut damaged = self.alarms.damaged.lock();
-        if manifest.0.values().all(|&entry| self.local.store.has(shard, entry)) {
+        let mut damaged = alarms.damaged.lock();
+        if local.store.check_has(shard, manifest.0.values()).is_ok() {
             damaged.remove(&shard);
         }
         Ok(())
+    }
+
+    async fn restore(&self, lacking: &Lacking, entry: Entry) -> Result<u64> {
+        let _line = self.locks.lock(Digest::of_value(&entry.key.lineage_key)).await;
+        let _twins = self.locks.lock(entry.hash).await;
+        match lacking.is_suspect {
+            true => self.restorer.mend(&lacking.source, entry, lacking.shard).await,
+            false => self.restorer.restore(&lacking.source, entry, lacking.shard).await,
+        }
     }
 }

@@ -1,97 +1,97 @@
-//! Restoring a brick from what this node has already, so that versions go on sharing their files.
+//! Giving a shard a brick that exists already. Repair, substitutes, appends and uploads all do it so.
+//!
+//! What this node has is used first, so that versions go on sharing their files.
 
 use std::collections::BTreeSet;
 
-use halocline_core::{ErrorKind, Peer, Result, ShardId};
+use halocline_core::{ErrorKind, Result, ShardId};
 use halocline_platform::Account;
-use halocline_store::{Brick, Buffer, Contents, Entry, Inheritance};
+use halocline_store::{Brick, Contents, Entry, Inheritance};
 use parking_lot::Mutex;
 
-use crate::{local::PRODUCER_BYTES, replicator::Replicator};
+use super::copy::write_copy;
+use crate::{
+    local::LocalNode,
+    source::{OpenBrick, Source},
+};
 
-/// The bricks that have been written or read through in this spell of filling. Hundreds of versions
-/// may share one, and it is checked once.
-#[derive(Default)]
-pub struct Sound(Mutex<BTreeSet<(ShardId, Entry)>>);
-
-/// One shard that is being filled.
-pub struct Restorer<'a> {
-    pub replicator: &'a Replicator,
-    pub shard: ShardId,
-    /// Whether damage has been found in it, so that no file in its folder can be trusted.
-    pub is_suspect: bool,
-    pub from: &'a [Peer],
-    pub sound: &'a Sound,
-    pub account: &'a Account,
+/// Restores bricks for one job, or for one spell of repair. Its methods give the brick's size.
+pub struct Restorer {
+    local: LocalNode,
+    account: Account,
+    /// Whether a brick may share the files of other shards.
+    may_share: bool,
+    /// The bricks that it has written or read through. Hundreds of versions may share one, and it
+    /// is checked once.
+    sound: Mutex<BTreeSet<(ShardId, Entry)>>,
 }
 
-impl Restorer<'_> {
-    /// Makes sure that the shard has a brick: by a link if possible, else by copying what is new.
-    pub async fn restore(&self, entry: Entry) -> Result<()> {
-        let &Self { replicator, shard, .. } = self;
+impl Restorer {
+    pub fn new(local: &LocalNode, account: &Account, may_share: bool) -> Self {
+        Self { local: local.clone(), account: account.clone(), may_share, sound: Mutex::default() }
+    }
+
+    /// Makes sure that a shard has a brick of a source.
+    pub async fn restore(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
         // A job that woke up late may have written it while the folder was being deleted.
-        if replicator.local.store.has(shard, entry)
-            && self.open_undamaged(shard, entry).await.is_some()
-            && (!self.is_suspect || self.open_sound(shard, entry).await.is_some())
+        if self.local.store.has(into, entry)
+            && let Some(brick) = self.open_undamaged(into, entry).await
         {
-            return Ok(());
+            return Ok(brick.stored_bytes());
         }
-        if self.link(entry).await.is_none()
-            && let Err(error) = self.copy(entry).await
-        {
-            if error.kind == ErrorKind::Full {
-                return Err(error);
-            }
-            self.salvage(entry).await.ok_or(error)?;
-        }
-        self.sound.0.lock().insert((shard, entry));
-        Ok(())
+        self.replace(source, entry, into).await
     }
 
-    async fn link(&self, entry: Entry) -> Option<()> {
-        let &Self { replicator, shard, .. } = self;
-        let (held, holder) = replicator.local.store.holder(entry)?;
-        let brick = self.open_sound(holder, held).await?;
-        replicator
-            .local
-            .store
-            .blocking(move |store| store.link(&brick, shard, entry))
-            .await
-            .ok()
-            .map(drop)
+    /// The same for a shard in which damage has been found, so that none of its files is trusted unread.
+    pub async fn mend(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
+        if self.local.store.has(into, entry)
+            && let Some(brick) = self.open_sound(into, entry).await
+        {
+            return Ok(brick.stored_bytes());
+        }
+        self.replace(source, entry, into).await
     }
 
-    async fn copy(&self, entry: Entry) -> Result<()> {
-        let &Self { replicator, shard, from, account, .. } = self;
-        let contents = replicator.fetch_contents(shard, entry, from, account).await?;
+    /// Copies an open brick, but for the tiles that it can share with the last of its line.
+    pub async fn copy(&self, brick: OpenBrick, into: ShardId) -> Result<u64> {
+        let (entry, contents) = (brick.entry(), brick.contents().clone());
         let inheritance = self.inheritance(entry, &contents).await;
-        replicator.copy_brick(shard, entry, contents, inheritance, from, account).await
+        write_copy(&self.local, brick, into, inheritance, &self.account).await
     }
 
-    /// Rewrites a brick from the good tiles of this node's damaged copy, and fetches only the others.
-    /// The damage may lie in a tile that this brick does not use, or have been a read that failed once.
-    async fn salvage(&self, entry: Entry) -> Option<()> {
-        let &Self { replicator, shard, from, account, .. } = self;
-        let brick = self.open(shard, entry).await?;
-        let (contents, unread) = (brick.contents().clone(), brick.tiles().into_iter());
-        let state = (Inheritance { brick, tiles: Vec::new() }, unread, Buffer::default());
-        let sorting =
-            replicator.local.in_steps(account, PRODUCER_BYTES, state, |(good, unread, cells)| {
-                let Some(position) = unread.next() else { return Ok(false) };
-                if good.brick.read_tile(&position, cells).is_ok() {
-                    good.tiles.push(position);
-                }
-                Ok(true)
-            });
-        let tiles = sorting.await.ok()?.0.tiles;
-        // Opened afresh, it knows of the files that this reading has found damaged, and shares none.
-        let good = Inheritance { brick: self.open(shard, entry).await?, tiles };
-        replicator.copy_brick(shard, entry, contents, Some(good), from, account).await.ok()
+    async fn replace(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
+        let bytes = match self.link(entry, into).await {
+            Some(bytes) => bytes,
+            // Each brick starts at another peer, to spread the sending.
+            None => self.fetch(&source.starting_at(entry.hash.0[0].into()), entry, into).await?,
+        };
+        self.sound.lock().insert((into, entry));
+        Ok(bytes)
+    }
+
+    async fn link(&self, entry: Entry, into: ShardId) -> Option<u64> {
+        let (held, holder) = self.local.store.holder(entry).filter(|_| self.may_share)?;
+        let brick = self.open_sound(holder, held).await?;
+        let linking = self.local.store.blocking(move |store| store.link(&brick, into, entry));
+        Some(linking.await.ok()?.stored_bytes())
+    }
+
+    /// If the peers cannot give all of a brick, this node's damaged copy gives what it can. The
+    /// damage may lie in a tile that the brick does not use, or have been a read that failed once.
+    async fn fetch(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
+        let copy = async |brick: Result<OpenBrick>| Box::pin(self.copy(brick?, into)).await;
+        match copy(source.open(entry).await).await {
+            Err(error) if error.kind != ErrorKind::Full => {
+                copy(source.open_here(entry).await).await.or(Err(error))
+            }
+            copied => copied,
+        }
     }
 
     /// The tiles that the brick shares with the last of its line.
     async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
-        let (earlier, holder) = self.replicator.local.store.latest_in(entry.key.lineage_key)?;
+        let latest = self.local.store.latest_in(entry.key.lineage_key);
+        let (earlier, holder) = latest.filter(|_| self.may_share)?;
         let brick = self.open(holder, earlier).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {
@@ -110,9 +110,9 @@ impl Restorer<'_> {
     }
 
     async fn open_sound(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
-        if !self.sound.0.lock().contains(&(holder, entry)) {
-            self.replicator.local.check_brick(holder, entry, self.account).await.ok()?;
-            self.sound.0.lock().insert((holder, entry));
+        if !self.sound.lock().contains(&(holder, entry)) {
+            self.local.check_brick(holder, entry, &self.account).await.ok()?;
+            self.sound.lock().insert((holder, entry));
         }
         self.open_undamaged(holder, entry).await
     }
@@ -123,11 +123,6 @@ impl Restorer<'_> {
 
     async fn open(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
         let account = self.account.clone();
-        self.replicator
-            .local
-            .store
-            .blocking(move |store| store.brick(holder, entry, &account))
-            .await
-            .ok()
+        self.local.store.blocking(move |store| store.brick(holder, entry, &account)).await.ok()
     }
 }

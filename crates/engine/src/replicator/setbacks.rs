@@ -36,6 +36,11 @@ impl Setbacks {
         self.0.get(&set.id).is_none_or(|setback| Instant::now() >= setback.retry_at)
     }
 
+    /// Whether a set has no safe copy, and has failed already.
+    pub fn may_be_lost(&self, set: &HeldSet) -> bool {
+        set.safe_copies == 0 && self.0.contains_key(&set.id)
+    }
+
     pub fn clear(&mut self, set: &HeldSet) {
         self.0.remove(&set.id);
     }

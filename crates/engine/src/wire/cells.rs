@@ -1,28 +1,18 @@
 //! Stored cells on their way between nodes.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use halocline_catalog::Version;
-use halocline_core::{BrickId, DType, Digest, Region, Result, TILE_CELLS, Tiling, ensure};
+use halocline_core::{BrickId, DType, Digest, Region, Result, TILE_CELLS, ensure};
 use halocline_kernels::tile;
 use halocline_store::{Buffer, Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize};
 
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
-const BATCH_TILES: u64 = 16;
+pub const BATCH_TILES: u64 = 16;
 pub const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
 
-/// The tiles of a stored brick that `cells` touches, in runs that one request can carry.
-pub fn batches(stored: &Tiling, cells: &Region) -> impl Iterator<Item = Range<u64>> + use<> {
-    // A thin array has tiles of a few cells, and must not cost a round trip for every sixteen.
-    let run = (BATCH_TILES * TILE_CELLS / stored.largest_tile()).min(64 * BATCH_TILES);
-    let count = stored.touching(cells).cells();
-    (0..count).step_by(run as usize).map(move |first| first..count.min(first + run))
-}
-
-/// A manifest, and each of its bricks with all its tiles.
-pub type WholeShard = (Manifest, Vec<(Contents, Vec<EncodedCells>)>);
+/// A manifest, and each of its bricks with the stored form of all its tiles.
+pub type WholeShard = (Manifest, Vec<(Contents, Vec<Bytes>)>);
 
 /// A piece of work that any node can do, any number of times.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +28,23 @@ pub struct Chore {
 pub enum Named {
     Entry(Entry),
     InManifest { manifest: Digest, brick: BrickId },
+}
+
+impl Named {
+    /// Its entry. `read` gives the manifest that has some hash.
+    pub fn entry(self, read: impl FnOnce(Digest) -> Result<Manifest>) -> Result<Entry> {
+        match self {
+            Self::Entry(entry) => Ok(entry),
+            Self::InManifest { manifest, brick } => read(manifest)?.entry(brick),
+        }
+    }
+}
+
+/// A tile as it is stored, or the part of one that was asked for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoredTile {
+    pub region: Region,
+    pub cells: EncodedCells,
 }
 
 /// A box of cells, compressed for the network.

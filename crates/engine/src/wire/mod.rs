@@ -8,7 +8,7 @@ mod job;
 mod policy;
 mod probe;
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{BrickId, Counter, Counters, Digest, JobId, NodeId, Peer, Region, ShardId};
@@ -125,8 +125,17 @@ calls! {
     /// Has a witness work out what the caller has outside any job, and give the hash.
     Control GetDigest { question: Query } -> Digest;
 
-    /// Asks for a run of the tiles that `cells` touches in a brick, each cut to `cells`.
-    Bulk GetTiles { user: u64, shard: ShardId, brick: Named, cells: Region, tiles: Range<u64> } -> Vec<EncodedCells>, CopyBytesSent;
+    /// Asks for a run of a brick's tiles.
+    Bulk GetTiles {
+        user: u64,
+        shard: ShardId,
+        brick: Named,
+        cells: Region,
+        /// Their numbers among the tiles that `cells` touches.
+        tiles: Vec<u64>,
+        /// Whether the sender must decode and check them first.
+        must_check: bool,
+    } -> Vec<StoredTile>, CopyBytesSent;
 
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;

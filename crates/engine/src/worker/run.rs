@@ -46,11 +46,11 @@ impl Run {
     pub fn new(services: &Services, id: RunId, sent_spec: Bytes) -> Result<Self> {
         let mut spec: Spec = postcard::from_bytes(&sent_spec)?;
         let placement = std::mem::take(&mut spec.placement);
-        let (local, replicator) = (services.local.clone(), services.replicator.clone());
-        let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement, replicator));
+        let local = services.local.clone();
+        let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement));
         Ok(Self {
             maker: Maker::new(services, context.clone(), spec)?,
-            copier: Copier::new(context.clone(), services.replicator.clone()),
+            copier: Copier::new(context.clone()),
             receipts: Receipts::new(),
             context,
             own_bricks: OnceCell::new(),
@@ -142,9 +142,7 @@ impl Run {
         let at_once = self.context.local.workers().cores() + 3;
         self.maker.order(&mut bricks, at_once);
         let make = |brick| self.maker.make(shard, brick).boxed();
-        let sealed = seal(&self.context, shard, bricks, at_once, make).await;
-        self.context.sources.borrower.give_back(0).await;
-        let sealed = sealed?;
+        let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
         Ok(Sealed { rests_on_kept_work: self.maker.rests_on_kept_work(&sealed), ..sealed })
     }
 
@@ -175,9 +173,9 @@ impl Run {
         self.context.resources.exchange_account().take()
     }
 
-    /// Whether it is still writing, or may have borrowed bricks.
+    /// Whether it is still writing.
     pub fn may_leave_files(&self) -> bool {
-        self.context.progress.is_busy() || self.context.sources.has_lenders()
+        self.context.progress.is_busy()
     }
 
     /// Returns once no coordinator has asked about this run for as long as its lease.

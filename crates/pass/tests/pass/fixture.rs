@@ -4,6 +4,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+use std::task::Poll;
 
 use halocline_core::{
     Action, DType, Formula, Layout, Missing, Operator, Reach, Region, Result, Scan, ScanKind,
@@ -18,13 +19,15 @@ const DIMS: [&str; 3] = ["time", "y", "x"];
 const SHAPE: [u64; 3] = [256, 21, 40];
 const CHUNKS: [u64; 3] = [8, 21, 40];
 
-/// Sea temperatures with missing cells, which count how many of their tiles are read.
+/// Sea temperatures with missing cells, which count how many of their tiles are read. No tile is at
+/// hand when it is first asked for, so a pass stops at every one.
 #[derive(Clone)]
 pub struct Source {
     pub region: Region,
     pub layout: Arc<Layout>,
     cells: Arc<Buffer>,
     reads: Arc<AtomicU64>,
+    awaited: Option<Region>,
 }
 
 /// All that a pass gave.
@@ -42,7 +45,13 @@ impl Source {
         let mut cells = Buffer::new(schema.bytes() as usize);
         Generator::new(7, &SHAPE, 0).fill(&schema.region, &mut cells);
         let layout = Arc::new(Layout::choose(&schema, brick_bytes, 1));
-        Self { region: schema.region, layout, cells: Arc::new(cells), reads: Arc::default() }
+        Self {
+            region: schema.region,
+            layout,
+            cells: Arc::new(cells),
+            reads: Arc::default(),
+            awaited: None,
+        }
     }
 
     pub fn bricks(&self) -> Vec<Region> {
@@ -104,10 +113,15 @@ impl Source {
 }
 
 impl TileSource for Source {
-    fn read(&mut self, _: &[u64], part: &Region, cells: &mut Buffer) -> Result<()> {
+    fn read(&mut self, _: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
+        let Some(awaited) = self.awaited.take() else {
+            self.awaited = Some(part.clone());
+            return Poll::Pending;
+        };
+        assert_eq!(awaited, *part);
         self.reads.fetch_add(1, Relaxed);
         *cells = self.part(part);
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }
 

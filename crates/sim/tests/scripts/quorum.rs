@@ -1,11 +1,11 @@
 //! Two faults at once, of which one or both are nodes that miscalculate.
 
 use std::{
+    collections::BTreeSet,
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use halocline_catalog::{JobState, Version};
@@ -200,37 +200,61 @@ fn stalled_disks_cost_a_job_only_seconds() {
     }
 }
 
-/// Runs a job on shards of many bricks, beside a disk that has just stalled. It gives the time that
-/// the job takes, and the most borrowed bricks that any node had at once.
-fn borrow_many_bricks() -> (Duration, usize) {
-    let (cluster, most) = (five_nodes(0, 64), Arc::new(AtomicUsize::new(0)));
-    let mut took = Duration::ZERO;
+/// A job runs on shards of many bricks, beside a disk that has just stalled.
+#[test]
+fn a_borrower_stores_no_source_and_does_not_wait_for_a_stalled_lender() {
+    let cluster = five_nodes(0, 64);
     play(&cluster, async |client, _| {
         let (source, _) = committed(client, client.upload("c", long()).await).await;
-        let (most, victim) = (most.clone(), cluster.machines[voters(&cluster).await[4]].clone());
-        let has_stalled = Arc::new(AtomicBool::new(false));
+        let victim = cluster.machines[voters(&cluster).await[4]].clone();
+        let (has_stalled, written) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::default()));
+        let (before, seen) =
+            (BTreeSet::from_iter(cluster.machines.iter().flat_map(folders)), written.clone());
         on_reached(&cluster, move |machine, step| {
             if step == "brick.after_sync" {
                 if !has_stalled.swap(true, Relaxed) {
                     victim.set_stalled(true);
                 }
-                let files = machine.drive().files().into_iter();
-                let borrowed = files.filter(|(path, _)| path.contains(&format!(".{}.", u32::MAX)));
-                most.fetch_max(borrowed.count(), Relaxed);
+                BTreeSet::extend(&mut seen.lock().unwrap(), folders(machine));
             }
         });
         let start = cluster.now();
         let job = client.derive(&source, &json!([{"op": "abs"}]), "b").await.unwrap();
         let job = client.wait(&job).await;
-        took = cluster.now() - start;
+        let took = cluster.now() - start;
+        assert!(took < 15 * SECOND && job.stats.counts["stand_ins"] > 0, "{took:?}: {job:?}");
+        let output = format!("shards/{}.0.", job.id);
+        let new = Vec::from_iter(written.lock().unwrap().difference(&before).cloned());
+        assert!(!new.is_empty() && new.iter().all(|it| it.1.starts_with(&output)), "{new:?}");
         cluster.machines.iter().for_each(|machine| machine.set_stalled(false));
         committed(client, job).await;
     });
-    (took, most.load(Relaxed))
+}
+
+/// A machine's address, with each folder in which it has files of a shard.
+fn folders(machine: &Machine) -> BTreeSet<(String, String)> {
+    let files = machine.drive().files().into_iter().filter(|(path, _)| path.starts_with("shards/"));
+    files
+        .map(|(path, _)| (machine.addr().into(), path.rsplit_once('/').unwrap().0.into()))
+        .collect()
 }
 
 #[test]
-fn a_borrower_keeps_few_bricks_and_does_not_wait_for_a_stalled_lender() {
-    let (took, most) = borrow_many_bricks();
-    assert!(took < 15 * SECOND && (1..=12).contains(&most), "{took:?}, and {most} bricks");
+fn a_borrower_appends_to_a_base_that_it_lacks() {
+    for brick_bytes in [4096, 1 << 20] {
+        let cluster = five_nodes(0, brick_bytes);
+        play(&cluster, async |client, mut version| {
+            let holds = |it: &&Machine| !bricks(it, version.cells).is_empty();
+            let drive = cluster.machines.iter().find(holds).unwrap().drive();
+            let capacity = Some(drive.files().iter().map(|(_, size)| size).sum());
+            drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+            for days in [5..7, 64..67, 67..70] {
+                let edit = client.edit(&version, version.schema.region.with(0, days)).await;
+                let (edited, job) = committed(client, edit.unwrap()).await;
+                assert!(job.stats.counts["stand_ins"] > 0 || version.number > 1, "{job:?}");
+                version = edited;
+            }
+            drive.set_faults(DiskFaults::default());
+        });
+    }
 }

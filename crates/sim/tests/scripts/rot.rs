@@ -235,3 +235,45 @@ fn a_power_cut_forgets_no_damage() {
         repaired(client).await;
     });
 }
+
+#[test]
+fn copies_that_are_each_damaged_in_another_tile_mend_each_other() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(4096);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        // The one brick has eight tiles of a little over 512 bytes. Each keeps one sound copy.
+        let copies =
+            cluster.machines.iter().filter_map(|it| Some((it, bricks(it, source.cells).pop()?)));
+        for (copy, (machine, path)) in (0..).zip(copies) {
+            for tile in (0..6).filter(|tile| tile % 3 != copy) {
+                machine.drive().flip_bit(&path, 512 * tile + 300).unwrap();
+            }
+        }
+        assert_eq!(verify(&cluster, &source).await.copies_good, 0);
+        cluster.sleep(20 * SECOND).await;
+        assert_sound(&cluster, &source).await;
+        client.read(&source, &source.schema.region).await;
+    });
+}
+
+#[test]
+fn a_replica_that_has_sent_rotten_tiles_learns_of_it() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |_, source| {
+        let read = async |node| {
+            let version = source.clone();
+            let reading = cluster.ask(node, async move |engine| {
+                engine.reader().read("other", &version, &version.schema.region).await
+            });
+            reading.await.unwrap()
+        };
+        let cells = read(0).await;
+        rot(&cluster.machines[6..], source.cells);
+        for node in (0..6).cycle().take(60) {
+            assert_eq!(read(node).await, cells);
+        }
+        cluster.sleep(20 * SECOND).await;
+        assert_sound(&cluster, &source).await;
+    });
+}

@@ -1,6 +1,5 @@
 //! What all parts of one run share. Each part of it owns its state, and none knows of formulas.
 
-mod borrower;
 mod progress;
 mod resources;
 mod routes;
@@ -16,9 +15,7 @@ use halocline_core::{Choice, Counter, Digest, Placement, Result, ensure};
 use halocline_platform::Stopwatch;
 use tokio_util::sync::CancellationToken;
 
-use self::borrower::Borrower;
 pub use self::{
-    borrower::Hold,
     progress::{Made, Origin, RunProgress},
     resources::Resources,
     routes::Routes,
@@ -28,7 +25,7 @@ use super::plan::StagePlan;
 use crate::{
     crosscheck::Author,
     local::LocalNode,
-    replicator::Replicator,
+    replicator::Restorer,
     wire::{RunId, Setup, Spec, Subject, Vote},
 };
 
@@ -38,6 +35,7 @@ pub struct Context {
     pub plan: Arc<StagePlan>,
     pub routes: Routes,
     pub sources: Sources,
+    pub restorer: Restorer,
     pub resources: Resources,
     pub progress: RunProgress,
     /// Cancelled when the run is stopped.
@@ -54,17 +52,16 @@ impl Context {
         id: RunId,
         (spec, sent_spec): (&Spec, Bytes),
         placement: Placement,
-        replicator: Replicator,
     ) -> Self {
         let plan =
             StagePlan::new(spec.stage.clone(), spec.layout.clone(), spec.lineage, spec.epoch);
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
         let resources = Resources::new(local.clone(), id, spec, nodes, &stopwatch);
-        let account = resources.output_account().clone();
-        let borrower = Borrower::new(id.stage, local.store.clone(), replicator, account);
+        let account = resources.output_account();
         Self {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
-            sources: Sources::new(&local, &plan, nodes, &spec.reads, borrower),
+            sources: Sources::new(&local, &plan, nodes, &spec.reads, account),
+            restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),
             sent_spec,
             resources,

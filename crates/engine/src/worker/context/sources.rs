@@ -1,4 +1,5 @@
-//! The bricks on this node's disk that a stage reads on its own grid.
+//! The shards that a stage reads on its own grid: those that this node holds, and those that it
+//! *borrows*, so as to vote on them. A borrowed brick streams from its lenders, and is never stored.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -8,16 +9,16 @@ use halocline_core::{
 use halocline_platform::Account;
 use halocline_store::{Brick, Entry, Manifest, Store};
 use parking_lot::Mutex;
-use tokio::sync::{self, OnceCell};
+use tokio::sync::OnceCell;
 
-use super::borrower::Borrower;
 use crate::{
     local::LocalNode,
+    source::{OpenBrick, Source},
     wire::{Loan, SourceShard},
     worker::plan::StagePlan,
 };
 
-/// A brick on this node's disk.
+/// A brick in a shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct StoredBrick {
     pub shard: ShardId,
@@ -31,15 +32,12 @@ pub struct LazyManifest {
     /// See [`SourceShard::lenders`].
     lenders: Mutex<Vec<Peer>>,
     manifest: OnceCell<Manifest>,
-    /// Held while a brick is borrowed, so that two passes do not both copy it.
-    borrowing: sync::Mutex<()>,
 }
 
 impl LazyManifest {
     /// The manifest of a shard that this node holds.
     pub fn new(shard: ShardId, hash: Digest) -> Self {
-        let (lenders, manifest, borrowing) = Default::default();
-        Self { shard, hash, lenders, manifest, borrowing }
+        Self { shard, hash, lenders: Mutex::default(), manifest: OnceCell::new() }
     }
 
     /// Lets this node borrow from these nodes whatever it lacks of the shard.
@@ -55,11 +53,12 @@ impl LazyManifest {
 }
 
 pub struct Sources {
-    store: Store,
+    local: LocalNode,
     layout: Arc<Layout>,
     /// The stage that made each array.
     arrays: BTreeMap<Stored, StageId>,
-    pub borrower: Borrower,
+    /// What fetching manifests is charged to.
+    account: Account,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
@@ -73,14 +72,14 @@ impl Sources {
         plan: &StagePlan,
         nodes: usize,
         stages: &BTreeMap<Stored, StageId>,
-        borrower: Borrower,
+        account: &Account,
     ) -> Self {
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
         Self {
-            store: local.store.clone(),
+            local: local.clone(),
             layout: plan.layout().clone(),
             arrays: stages.clone(),
-            borrower,
+            account: account.clone(),
             manifests: Mutex::default(),
             bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.max(1) as u64,
         }
@@ -99,15 +98,6 @@ impl Sources {
         }
     }
 
-    /// Whether this node may have to borrow some source of a shard.
-    pub fn is_lent(&self, index: u32) -> bool {
-        self.at(index).iter().any(|(_, manifest)| manifest.lenders().is_some())
-    }
-
-    pub fn has_lenders(&self) -> bool {
-        self.manifests.lock().values().any(|manifest| manifest.lenders().is_some())
-    }
-
     /// Where another node can borrow the sources of a shard that has these replicas.
     pub fn loan(&self, index: u32, replicas: &[Peer]) -> Loan {
         let lend = |(array, it): (Stored, Arc<LazyManifest>)| {
@@ -117,56 +107,39 @@ impl Sources {
         self.at(index).into_iter().map(lend).collect()
     }
 
-    /// Finds a brick of a source. It must be [fetched](Self::fetch) before it is opened.
-    pub async fn find(&self, array: Stored, brick: BrickId) -> Result<StoredBrick> {
-        self.find_in(&*self.manifest(array, brick)?, brick).await
-    }
-
-    /// Finds a brick of a source, and borrows it if need be.
-    pub async fn fetch(&self, array: Stored, brick: BrickId) -> Result<StoredBrick> {
-        self.fetch_in(&*self.manifest(array, brick)?, brick).await
-    }
-
-    /// The same for a brick of any shard.
-    pub async fn fetch_in(&self, source: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
-        let found @ StoredBrick { shard: home, entry } = self.find_in(source, brick).await?;
-        let is_lacking = || home != source.shard && !self.store.has(home, entry);
-        if let Some(lenders) = source.lenders().filter(|_| is_lacking()) {
-            let Borrower { replicator, account, .. } = &self.borrower;
-            let _turn = source.borrowing.lock().await;
-            if is_lacking() {
-                Box::pin(replicator.borrow_brick((source.shard, home), entry, &lenders, account))
-                    .await?;
-            }
-        }
-        Ok(found)
-    }
-
-    fn manifest(&self, array: Stored, brick: BrickId) -> Result<Arc<LazyManifest>> {
+    /// The manifest of the shard that has a brick of an array.
+    pub fn manifest(&self, array: Stored, brick: BrickId) -> Result<Arc<LazyManifest>> {
         let manifest = self.manifests.lock().get(&(array, self.layout.shard_of(brick))).cloned();
         manifest.ok_or_else(|| error!(Unavailable, "this node does not keep brick {brick}"))
     }
 
-    async fn find_in(&self, source: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
-        let (shard, entry) = (source.shard, self.read(source).await?.entry(brick)?);
-        if source.lenders().is_none() || self.store.has(shard, entry) {
-            return Ok(StoredBrick { shard, entry });
-        }
-        Ok(StoredBrick { shard: self.borrower.home(shard.index), entry })
+    /// Finds a brick in a shard.
+    pub async fn find(&self, manifest: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
+        Ok(StoredBrick { shard: manifest.shard, entry: self.read(manifest).await?.entry(brick)? })
     }
 
-    async fn read<'a>(&self, source: &'a LazyManifest) -> Result<&'a Manifest> {
-        let LazyManifest { shard, hash, .. } = *source;
-        let Borrower { replicator, account, .. } = &self.borrower;
-        let read = || async {
-            match source.lenders() {
-                Some(from) => {
-                    Box::pin(replicator.fetch_manifest(shard, hash, &from, account)).await
-                }
-                None => self.store.blocking(move |store| store.manifest(shard, hash)).await,
-            }
-        };
-        source.manifest.get_or_try_init(read).await
+    /// Opens a brick of an array.
+    pub async fn open(
+        &self,
+        array: Stored,
+        brick: BrickId,
+        account: &Account,
+    ) -> Result<OpenBrick> {
+        let manifest = self.manifest(array, brick)?;
+        let entry = self.find(&manifest, brick).await?.entry;
+        self.source(&manifest, account).open(entry).await
+    }
+
+    /// Where a shard's bytes are to be had.
+    pub fn source(&self, manifest: &LazyManifest, account: &Account) -> Source {
+        let lenders = manifest.lenders.lock();
+        let source = Source::new(&self.local, manifest.shard, &lenders, account);
+        source.held(lenders.is_empty()).among(self.bricks_a_node)
+    }
+
+    async fn read<'a>(&self, lazy: &'a LazyManifest) -> Result<&'a Manifest> {
+        let read = || async { self.source(lazy, &self.account).manifest(lazy.hash).await };
+        lazy.manifest.get_or_try_init(read).await
     }
 
     /// Every array's shard with this number.
@@ -177,8 +150,10 @@ impl Sources {
     }
 
     /// Whether this node should hold a shard, and knows some of it to be damaged or missing.
+    /// That excuses its vote, which a failure to borrow never does.
     pub async fn is_lost(&self, source: &LazyManifest) -> bool {
-        let is_whole = |it: &Manifest| it.0.values().all(|&it| self.store.has(source.shard, it));
+        let is_whole =
+            |it: &Manifest| it.0.values().all(|&it| self.local.store.has(source.shard, it));
         source.lenders().is_none() && !self.read(source).await.is_ok_and(is_whole)
     }
 
@@ -192,11 +167,6 @@ impl Sources {
         false
     }
 
-    /// Opens a brick. It blocks.
-    pub fn open(&self, brick: StoredBrick, account: &Account) -> Result<Brick> {
-        self.store.brick_of_many(brick.shard, brick.entry, self.bricks_a_node, account)
-    }
-
     /// Gives a shard a brick that this node has, under a name with the same hash.
     pub async fn link(
         &self,
@@ -205,12 +175,12 @@ impl Sources {
         account: &Account,
     ) -> Result<Brick> {
         assert_eq!(from.entry.hash, to.entry.hash, "a link does not change a brick's contents");
-        let is_sound = self.store.has(from.shard, from.entry);
+        let is_sound = self.local.store.has(from.shard, from.entry);
         ensure!(is_sound, Unavailable, "a replica's copy is missing or damaged");
         let account = account.clone();
         let link = move |store: &Store| {
             store.link(&store.brick(from.shard, from.entry, &account)?, to.shard, to.entry)
         };
-        self.store.blocking(link).await
+        self.local.store.blocking(link).await
     }
 }

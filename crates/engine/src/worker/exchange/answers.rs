@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     crosscheck::Role,
-    wire::{EncodedCells, HaloTimes, Partial, RunId, Term, Tree},
+    wire::{HaloTimes, Partial, RunId, StoredTile, Term, Tree},
     worker::context::Context,
 };
 
@@ -50,7 +50,7 @@ pub enum BoundaryPart {
 pub enum Answer {
     Partial(Partial),
     Boundary(Arc<Boundary>),
-    TableTiles(Arc<[EncodedCells]>),
+    TableTiles(Arc<[StoredTile]>),
 }
 
 impl Question {
@@ -72,9 +72,10 @@ impl Weigh for Answer {
         let cells: usize = match self {
             Self::Partial(partial) => partial.lanes.iter().map(|lane| lane.len()).sum(),
             Self::Boundary(boundary) => boundary.bytes(),
-            Self::TableTiles(tiles) => {
-                tiles.iter().map(|it| size_of_val(it) + it.encoded.len()).sum()
-            }
+            Self::TableTiles(tiles) => tiles
+                .iter()
+                .map(|it| size_of_val(it) + size_of_val(&it.region.0[..]) + it.cells.encoded.len())
+                .sum(),
         };
         cells as u64 + OVERHEAD_BYTES
     }
@@ -126,8 +127,8 @@ impl Answers {
     pub async fn table_tiles(
         &self,
         name: Digest,
-        make: BoxFuture<'static, Result<Vec<EncodedCells>>>,
-    ) -> Result<Arc<[EncodedCells]>> {
+        make: BoxFuture<'static, Result<Vec<StoredTile>>>,
+    ) -> Result<Arc<[StoredTile]>> {
         let make = make.map_ok(|tiles| Answer::TableTiles(tiles.into())).boxed();
         match self.get(Question::TableTiles(name), make).await? {
             Answer::TableTiles(tiles) => Ok(tiles),

@@ -11,7 +11,6 @@ use super::{
     checkpoints::{self, Outlook},
     reductions::ReduceOperator,
     stencils::StencilOperator,
-    tables::DiskTiles,
 };
 use crate::{
     wire::HaloTimes,
@@ -78,9 +77,9 @@ impl Exchange {
         for (operator, Part { cells, supplied, .. }) in parts.into_iter().rev() {
             let demand = builder.demand(operator, &cells);
             let input = match (&plan.operator(operator).action, supplied) {
-                (Action::Read(_), _) => Input::Stored(Box::new(DiskTiles(
-                    bricks.remove(&operator).expect("it is open"),
-                ))),
+                (Action::Read(_), _) => {
+                    Input::Stored(Box::new(bricks.remove(&operator).expect("it is open")))
+                }
                 (Action::Gather(gather), _) => {
                     Input::Table(self.tables.fetch(operator, gather, &demand.cells, account).await?)
                 }

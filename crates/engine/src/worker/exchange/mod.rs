@@ -130,7 +130,8 @@ impl Exchange {
     ) -> Result<Supplied> {
         Ok(match &self.plan.operator(operator).action {
             Action::Read(array) => {
-                Supplied::Stored(self.context.sources.find(*array, brick).await?)
+                let sources = &self.context.sources;
+                Supplied::Stored(sources.find(&*sources.manifest(*array, brick)?, brick).await?)
             }
             Action::Gather(gather) => {
                 Supplied::Deferred(self.plan.table_hash(operator, gather, cells)?)

@@ -3,7 +3,11 @@
 //! With many groups, a brick's total is as large as the brick. So a column is reduced a few lanes and
 //! groups at a time. Each such portion has a tree of its own, with owners of its own.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    task::{Context, Poll},
+};
 
 use halocline_core::{Layout, Region, Result, error};
 use halocline_kernels::{Reducer, Tally};
@@ -106,6 +110,11 @@ impl Adding {
 
     pub fn passes(&self) -> impl Iterator<Item = &Pass> {
         self.passes.iter()
+    }
+
+    /// See [`Pass::poll_ready`].
+    pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.passes.front_mut().map_or(Poll::Ready(Ok(())), |pass| pass.poll_ready(context))
     }
 
     /// Does about one tile's work, and says whether any is left.

@@ -202,7 +202,8 @@ impl<'a> ReduceOperator<'a> {
         }
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0);
-        let added = summarise(context, first, role, bytes, || adding, Adding::advance).await?;
+        let (ready, advance) = (Adding::poll_ready, Adding::advance);
+        let added = summarise(context, first, role, bytes, || adding, ready, advance).await?;
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
         Ok(Partial::of(lanes.collect()))
     }

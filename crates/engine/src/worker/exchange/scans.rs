@@ -124,6 +124,7 @@ impl<'a> ScanOperator<'a> {
             role,
             pass_bytes(&pass),
             || pass,
+            |pass, context| pass.poll_ready(context),
             |pass| pass.advance(|_, _| unreachable!("a pass for a total delivers no tiles")),
         );
         let mut scans = running.await?.take_finished_scans().into_iter();

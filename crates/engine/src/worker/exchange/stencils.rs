@@ -242,13 +242,21 @@ impl<'a> StencilOperator<'a> {
             let bands: Vec<_> = boxes.into_iter().map(|it| (blank(&it, dtype), it)).collect();
             (pass, bands, dtype.size())
         };
-        let running = summarise(context, brick, role, bytes, start, |(pass, bands, size)| {
-            pass.advance(|_, tile| {
-                for (cells, region) in bands.iter_mut() {
-                    copy_cells((&tile.region, &tile.cells), (region, cells), *size);
-                }
-            })
-        });
+        let running = summarise(
+            context,
+            brick,
+            role,
+            bytes,
+            start,
+            |(pass, ..), context| pass.poll_ready(context),
+            |(pass, bands, size)| {
+                pass.advance(|_, tile| {
+                    for (cells, region) in bands.iter_mut() {
+                        copy_cells((&tile.region, &tile.cells), (region, cells), *size);
+                    }
+                })
+            },
+        );
         let (_, bands, _) = running.await?;
         let bands = bands.into_iter().map(|(mut cells, region)| {
             context.local.platform.host.computed("halo", &mut cells);

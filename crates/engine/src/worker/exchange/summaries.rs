@@ -4,12 +4,17 @@ use halocline_core::{BrickId, Counter, Result};
 use halocline_pass::Pass;
 use tokio::time::Instant;
 
-use crate::{Phase, crosscheck::Role, local::PRODUCER_BYTES, worker::context::Context};
+use crate::{
+    Phase,
+    crosscheck::Role,
+    local::{PRODUCER_BYTES, PollReady},
+    worker::context::Context,
+};
 
 /// The memory to reserve for a pass, including the stored bytes that are read ahead of it.
 pub fn pass_bytes(pass: &Pass) -> u64 {
     let memory = pass.memory();
-    PRODUCER_BYTES.max(memory.tiles + PRODUCER_BYTES / 2) + memory.tables
+    PRODUCER_BYTES.max(memory.tiles + PRODUCER_BYTES / 2) + memory.tables + memory.arriving
 }
 
 /// Waits for a turn at summarising, and then takes some work to its end, a few tiles at a time.
@@ -22,12 +27,13 @@ pub async fn summarise<S: Send + 'static>(
     role: Role,
     bytes: u64,
     start: impl FnOnce() -> S,
+    poll_ready: PollReady<S>,
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
     let _turn = context.resources.summary_turn(role).await;
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
-    let state = context.local.in_steps(account, bytes, start(), advance).await?;
+    let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     Ok(state)
 }

@@ -3,54 +3,41 @@
 //! A table's tiles are read from this node's disk if they are there. Others are fetched before the
 //! pass, once for all of this node's bricks that take them, and stay compressed until they are needed.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, task::Poll};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
-    BrickId, Choice, DType, Digest, Gather, Index, Packing, Region, Result, ShardId, Table, Tiling,
-    ensure, error,
+    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, ShardId, Table, Tiling, error,
 };
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
-use halocline_store::{Brick, Buffer};
+use halocline_store::Buffer;
 
 use super::answers::Answers;
 use crate::{
-    timeouts,
-    wire::{EncodedCells, GetTiles, Kept, Named, batches},
+    source::{Run, Source, run_length},
+    wire::{Kept, Named, StoredTile},
     worker::{context::Context, plan::FormulaPlan},
 };
 
 /// Requests that one brick keeps in flight, for each of a table's bricks and over all of them.
 const AT_ONCE: usize = 4;
 
-/// The tiles of a brick on this node's disk.
-pub struct DiskTiles(pub Brick);
-
-impl TileSource for DiskTiles {
-    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Result<()> {
-        self.0.read_part(position, part, cells)
-    }
-
-    fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
-        self.0.read_ahead(positions);
-    }
-
-    fn packings(&self) -> Vec<Packing> {
-        self.0.packings()
-    }
-}
-
 /// Tiles that another node has sent, in C order of their `positions`.
 struct FetchedTiles {
     dtype: DType,
     positions: Region,
-    tiles: Arc<[EncodedCells]>,
+    tiles: Arc<[StoredTile]>,
 }
 
 impl TileSource for FetchedTiles {
-    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Result<()> {
-        self.tiles[self.positions.place(position) as usize].unpack(self.dtype, part, cells)
+    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
+        let tile = &self.tiles[self.positions.place(position) as usize];
+        tile.cells.unpack(self.dtype, &tile.region, cells)?;
+        if tile.region != *part {
+            *cells = halocline_pass::cut(&tile.region, cells, part, self.dtype);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -121,32 +108,22 @@ impl Tables {
         account: &Account,
     ) -> Result<TablePart> {
         let Wanted { shard, manifest, brick, stored, part } = wanted;
-        let (local, tiling) = (self.context.local.clone(), table.layout.tiling(&part));
+        let (local, tiling) = (&self.context.local, table.layout.tiling(&part));
         let replicas = local.replicas(&table.located.placement, shard.index);
-        if replicas.all().contains(local.me()) {
-            let account = account.clone();
-            let opening = local.store.blocking(move |store| {
-                let entry = store.find_manifest(shard, manifest)?.entry(brick)?;
-                ensure!(store.has(shard, entry), Unavailable, "this copy is missing or damaged");
-                store.brick(shard, entry, &account)
-            });
-            if let Ok(brick) = opening.await {
-                return Ok(TablePart { tiling, tiles: Box::new(DiskTiles(brick)) });
-            }
-        }
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
-        let (name, account) = (Digest::of_value(&(shard, brick, &part)), account.clone());
+        let source = Source::new(local, shard, &replicas, account);
+        let name = Digest::of_value(&(shard, brick, &part));
+        let brick = Named::InManifest { manifest, brick };
+        if replicas.contains(local.me())
+            && let Some(brick) = source.open_if_sound_here(brick).await
+        {
+            return Ok(TablePart { tiling, tiles: Box::new(brick) });
+        }
+        let runs = stream::iter(Run::all(brick, dtype, tiling.clone()).split(run_length(&stored)));
         let fetching = async move {
-            let fetch = |tiles: Range<u64>| async {
-                let count = tiles.end - tiles.start;
-                let (user, brick) = (account.share.user, Named::InManifest { manifest, brick });
-                let call = GetTiles { user, shard, brick, cells: part.clone(), tiles };
-                let sent =
-                    local.peers.any(replicas.clone(), &call, timeouts::SLOW_READ, &account).await?;
-                ensure!(sent.len() as u64 == count, Corrupt, "a replica sent too few tiles");
-                Result::<_>::Ok(sent)
-            };
-            stream::iter(batches(&stored, &part)).map(fetch).buffered(AT_ONCE).try_concat().await
+            let source = &source;
+            let fetch = |run: Run| async move { source.read_checked(&run, |_, _| true).await };
+            runs.map(fetch).buffered(AT_ONCE).try_concat().await
         };
         let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
         let tiles = FetchedTiles { dtype, positions: tiling.positions(), tiles };

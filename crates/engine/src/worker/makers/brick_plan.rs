@@ -4,7 +4,7 @@
 //! If any brick on this node has the same cache key, it is linked. Otherwise the slabs' keys are
 //! compared with those stored in the *previous output*: the latest brick with the same lineage key.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use halocline_core::{Digest, Region, Result, ShardId, Tiling};
 use halocline_store::{Inheritance, Key};
@@ -34,22 +34,21 @@ pub struct Work {
 
 impl BrickPlan {
     pub async fn decide(
-        context: &Arc<Context>,
+        context: &Context,
         reuse: &Reuse,
         shard: ShardId,
         key: Key,
-        mut inputs: BrickInputs,
+        inputs: BrickInputs,
         previous: Option<StoredBrick>,
     ) -> Result<Self> {
         if let Some(placed) = reuse.link(shard, key).await {
             return Ok(Self::Link(placed));
         }
-        let (_holds, shared) = (inputs.fetch(&context.sources).await?, context.clone());
+        let account = context.resources.output_account().clone();
+        let opened = Opened::new(inputs, context, &account).await?;
         let opening = context.local.store.blocking(move |store| {
-            let account = shared.resources.output_account();
-            let opened = Opened::new(inputs, &shared.sources, account)?;
             let slab_keys = opened.fingerprints.output_slab_keys(&opened.inputs);
-            let brick = previous.and_then(|it| store.brick(it.shard, it.entry, account).ok());
+            let brick = previous.and_then(|it| store.brick(it.shard, it.entry, &account).ok());
             Ok((Work { opened, slab_keys }, brick.filter(|brick| !brick.is_damaged())))
         });
         let (work, brick) = opening.await?;

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use halocline_core::{BrickId, Peer, Result, ShardId};
+use futures::{FutureExt, future::try_join_all};
+use halocline_core::{BrickId, Digest, Peer, Result, ShardId};
 use halocline_store::{Manifest, Size};
 
 use crate::{
     Phase,
-    replicator::Replicator,
+    source::Source,
     wire::Sealed,
     worker::{
         context::{Context, Made, Origin},
@@ -18,15 +18,16 @@ use crate::{
 
 /// The bricks of one shard that are copied at a time.
 const AT_ONCE: usize = 2;
+/// The most that a small job's shard may take on disk to travel in one reply.
+const SMALL_SHARD_BYTES: u64 = 2 << 20;
 
 pub struct Copier {
     context: Arc<Context>,
-    replicator: Replicator,
 }
 
 impl Copier {
-    pub fn new(context: Arc<Context>, replicator: Replicator) -> Self {
-        Self { context, replicator }
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context }
     }
 
     /// Seals a shard of an upload. Any brick that this node lacks comes from the other replicas.
@@ -35,7 +36,8 @@ impl Copier {
         shard: ShardId,
         manifest: &Manifest,
     ) -> Result<Sealed, Shortfall> {
-        self.collect(shard, manifest, self.context.routes.replica_set(shard.index).all()).await
+        let source = self.source(shard, self.context.routes.replica_set(shard.index).all());
+        self.collect(shard, manifest, &source).await
     }
 
     /// Copies a shard from nodes that have sealed it. The receipt repeats theirs, since this node
@@ -46,36 +48,45 @@ impl Copier {
         sealed: Sealed,
         from: &[Peer],
     ) -> Result<Sealed, Shortfall> {
-        let account = self.context.resources.output_account();
-        let manifest = self.replicator.fetch_shard(shard, &sealed, from, account).await?;
-        self.collect(shard, &manifest, from).await?;
+        let source = self.source(shard, from);
+        let is_small = self.context.resources.output_account().priority().is_small();
+        let manifest = if is_small
+            && sealed.stored_bytes <= SMALL_SHARD_BYTES
+            && let Ok(manifest) = self.copy_at_once(shard, sealed.manifest, &source).await
+        {
+            manifest
+        } else {
+            source.manifest(sealed.manifest).await?
+        };
+        self.collect(shard, &manifest, &source).await?;
         Ok(sealed)
+    }
+
+    fn source(&self, shard: ShardId, from: &[Peer]) -> Source {
+        Source::new(&self.context.local, shard, from, self.context.resources.output_account())
+    }
+
+    async fn copy_at_once(&self, shard: ShardId, hash: Digest, from: &Source) -> Result<Manifest> {
+        let Context { local, restorer, .. } = &*self.context;
+        let (manifest, mut bricks) = from.open_all(hash).await?;
+        bricks.retain(|brick| !local.store.has(shard, brick.entry()));
+        try_join_all(bricks.into_iter().map(|brick| restorer.copy(brick, shard))).await?;
+        Ok(manifest)
     }
 
     async fn collect(
         &self,
         shard: ShardId,
         manifest: &Manifest,
-        from: &[Peer],
+        from: &Source,
     ) -> Result<Sealed, Shortfall> {
-        let copy = |brick| self.copy_brick(shard, manifest, brick, from).boxed();
-        seal(&self.context, shard, manifest.0.keys().copied().collect(), AT_ONCE, copy).await
-    }
-
-    async fn copy_brick(
-        &self,
-        shard: ShardId,
-        manifest: &Manifest,
-        brick: BrickId,
-        from: &[Peer],
-    ) -> Result<Made> {
-        let Context { local, resources, progress, .. } = &*self.context;
-        let (entry, account) = (manifest.entry(brick)?, resources.output_account().clone());
-        let _phase = progress.enter(brick, Phase::Copying);
-        self.replicator.fetch_brick(shard, entry, from, &account).await?;
-        let measuring = local
-            .store
-            .blocking(move |store| Ok(store.brick(shard, entry, &account)?.stored_bytes()));
-        Ok(Made::new(entry, Size { stored: measuring.await?, shared: 0 }, Origin::New))
+        let Context { restorer, progress, .. } = &*self.context;
+        let copy = |brick: BrickId| async move {
+            let (entry, _phase) = (manifest.entry(brick)?, progress.enter(brick, Phase::Copying));
+            let stored = restorer.restore(from, entry, shard).await?;
+            Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
+        };
+        let bricks = manifest.0.keys().copied().collect();
+        seal(&self.context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
     }
 }

@@ -46,7 +46,7 @@ impl FormulaMaker {
     }
 
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
-        let Context { plan, resources, sources, .. } = &*self.context;
+        let Context { plan, resources, .. } = &*self.context;
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let previous = self.reuse.previous_output(brick);
@@ -63,8 +63,6 @@ impl FormulaMaker {
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
-        let _turn =
-            if sources.is_lent(shard.index) { Some(sources.borrower.turn().await) } else { None };
         let deciding = BrickPlan::decide(&self.context, &self.reuse, shard, key, inputs, previous);
         let (placed, origin) = match deciding.await? {
             BrickPlan::Link(placed) => (placed, Origin::Linked),

@@ -21,12 +21,12 @@ use super::{
     context::{Context, Made},
     exchange::{AnswerMemo, Exchange},
     plan::FormulaPlan,
-    reuse::{KeyLocks, Reuse},
+    reuse::Reuse,
 };
 use crate::{
     Outside,
     crosscheck::{Author, CrossCheck},
-    local::LocalNode,
+    local::{KeyLocks, LocalNode},
     reader::Reader,
     replicator::Replicator,
     wire::{Loan, Sealed, Spec, Subject, Vote},
@@ -92,7 +92,6 @@ impl Maker {
                 Kind::Patch(Box::new(PatchMaker::new(
                     shared,
                     services.reader.clone(),
-                    services.replicator.clone(),
                     base,
                     written,
                 )))

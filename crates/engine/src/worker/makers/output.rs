@@ -1,6 +1,11 @@
 //! The producer that turns a pass into a brick on the disk.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -98,6 +103,10 @@ impl Producer for Output {
             self.totals.note(scan);
         }
         Ok(has_more)
+    }
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.launched.pass.poll_ready(context)
     }
 
     fn inheritance(&mut self) -> Option<Inheritance> {

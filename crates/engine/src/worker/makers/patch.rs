@@ -3,19 +3,21 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    task::{self, Poll, ready},
 };
 
 use halocline_catalog::Version;
 use halocline_core::{
-    BrickId, Digest, Program, Region, Result, ShardId, Tiling, copy_cells, error,
+    BrickId, Digest, Packing, Program, Region, Result, ShardId, Tiling, copy_cells, error,
 };
-use halocline_store::{Brick, Buffer, Inheritance, Packer, Size};
+use halocline_pass::TileSource;
+use halocline_store::{Buffer, Entry, Inheritance, Packer, Size};
 
 use super::write::write;
 use crate::{
-    local::Producer,
+    local::{PRODUCER_BYTES, Producer},
     reader::Reader,
-    replicator::Replicator,
+    source::{OpenBrick, Source},
     wire::Base,
     worker::context::{Context, LazyManifest, Made, Origin, StoredBrick},
 };
@@ -53,10 +55,17 @@ impl PatchPlan {
     }
 }
 
+/// A brick that goes into one of the output's.
+struct Ingredient {
+    source: Source,
+    entry: Entry,
+    /// The shard in which this node has a sound copy, whose files can be shared.
+    sound_in: Option<ShardId>,
+}
+
 pub struct PatchMaker {
     context: Arc<Context>,
     reader: Reader,
-    replicator: Replicator,
     base: Version,
     /// The base's manifests, by shard.
     manifests: BTreeMap<u32, LazyManifest>,
@@ -65,19 +74,12 @@ pub struct PatchMaker {
 }
 
 impl PatchMaker {
-    pub fn new(
-        context: Arc<Context>,
-        reader: Reader,
-        replicator: Replicator,
-        base: Base,
-        written: Region,
-    ) -> Self {
+    pub fn new(context: Arc<Context>, reader: Reader, base: Base, written: Region) -> Self {
         let Base { version: base, manifests: hashes } = base;
         let manifest = |(index, hash)| (index, LazyManifest::new(base.cells.shard(index), hash));
         Self {
             context,
             reader,
-            replicator,
             manifests: hashes.into_iter().map(manifest).collect(),
             base,
             written,
@@ -85,26 +87,32 @@ impl PatchMaker {
     }
 
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
-        let Context { local, plan, sources, .. } = &*self.context;
+        let Context { local, plan, resources, .. } = &*self.context;
         let (cells, size) = (plan.cells_of(brick), plan.stage().dtype.size());
         let is_same = self.base.layout == **plan.layout();
         let layout = if is_same { BaseLayout::Same } else { BaseLayout::Outgrown };
         let blank = || Splice::new(plan.layout().tiling(&cells), plan.layout().time_axis, size);
         match PatchPlan::of(&cells, &self.written, &self.base.schema.region, layout) {
             PatchPlan::LinkNew => {
-                let new = sources.fetch(Program::NEW_CELLS, brick).await?;
                 // This same job wrote the brick, so it does not count as earlier work.
-                let stored = self.link(new, shard).await?;
-                Ok(Made::new(new.entry, Size { stored, shared: 0 }, Origin::New))
+                let (entry, stored) = self.adopt(self.new_brick(brick).await?, shard).await?;
+                Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
             }
             PatchPlan::LinkBase => {
-                let old = self.base_brick(brick).await?;
-                Ok(Made::new(old.entry, Size::linked(self.link(old, shard).await?), Origin::Linked))
+                let (entry, stored) = self.adopt(self.base_brick(brick).await?, shard).await?;
+                Ok(Made::new(entry, Size::linked(stored), Origin::Linked))
             }
             PatchPlan::Splice { new } => {
-                let (old, mut splice) = (self.base_brick(brick).await?, blank());
-                splice.keep(self.open(old).await?, &self.written);
-                splice.stored.push(self.open(old).await?);
+                let Ingredient { source, entry, sound_in } = self.base_brick(brick).await?;
+                let mut splice = Splice { stored: vec![source.open(entry).await?], ..blank() };
+                let kept = splice.leave_untouched(&self.written);
+                if let Some(shard) = sound_in {
+                    let account = resources.output_account().clone();
+                    let opening = local.store.blocking(move |it| it.brick(shard, entry, &account));
+                    splice.shared = Some(Inheritance { brick: opening.await?, tiles: kept });
+                } else {
+                    splice.copied = kept.into();
+                }
                 self.finish(splice, shard, brick, Origin::Redone(new)).await
             }
             PatchPlan::Recut { old } => {
@@ -124,43 +132,49 @@ impl PatchMaker {
         brick: BrickId,
         origin: Origin,
     ) -> Result<Made> {
-        let Context { plan, sources, resources, .. } = &*self.context;
+        let Context { plan, resources, .. } = &*self.context;
         if splice.tiling.region.meets(&self.written) {
-            splice.stored.push(self.open(sources.fetch(Program::NEW_CELLS, brick).await?).await?);
+            let Ingredient { source, entry, .. } = self.new_brick(brick).await?;
+            splice.stored.push(source.open(entry).await?);
         }
+        splice.read_ahead();
         // A patched brick has no cache key, so no job looks it up by what it was made from.
         let key = plan.brick_key(brick, Digest::default());
         let turn = resources.output_turn().await;
         Ok(write(&self.context, shard, key, splice, turn).await?.into_made(origin))
     }
 
-    /// Links a brick into a shard under the same name, and gives its size.
-    async fn link(&self, brick: StoredBrick, shard: ShardId) -> Result<u64> {
-        let Context { sources, resources, .. } = &*self.context;
-        let linking =
-            sources.link(brick, StoredBrick { shard, ..brick }, resources.output_account());
-        Ok(linking.await?.stored_bytes())
+    /// Gives a shard a brick under the same name, and gives its size.
+    async fn adopt(&self, brick: Ingredient, into: ShardId) -> Result<(Entry, u64)> {
+        let Context { sources, restorer, resources, .. } = &*self.context;
+        let Ingredient { source, entry, sound_in } = brick;
+        let Some(from) = sound_in else {
+            return Ok((entry, restorer.restore(&source, entry, into).await?));
+        };
+        let [from, to] = [from, into].map(|shard| StoredBrick { shard, entry });
+        Ok((entry, sources.link(from, to, resources.output_account()).await?.stored_bytes()))
     }
 
-    async fn open(&self, brick: StoredBrick) -> Result<Brick> {
-        let context = self.context.clone();
-        let open = move || context.sources.open(brick, context.resources.output_account());
-        self.context.local.store.blocking(move |_| open()).await
+    async fn new_brick(&self, brick: BrickId) -> Result<Ingredient> {
+        let Context { local, sources, resources, .. } = &*self.context;
+        let manifest = sources.manifest(Program::NEW_CELLS, brick)?;
+        let StoredBrick { shard, entry } = sources.find(&manifest, brick).await?;
+        let source = sources.source(&manifest, resources.output_account());
+        Ok(Ingredient { source, entry, sound_in: local.store.has(shard, entry).then_some(shard) })
     }
 
-    /// One of the base's bricks, once it has been read and found sound, or else copied afresh from
-    /// the other replicas. The new version must not begin with fewer good copies than it cites.
-    async fn base_brick(&self, brick: BrickId) -> Result<StoredBrick> {
-        let Context { routes, sources, resources, .. } = &*self.context;
+    /// One of the base's bricks. This node's copy is read first, and unless it is sound the other
+    /// replicas' are used. The new version must not begin with fewer good copies than it cites.
+    async fn base_brick(&self, brick: BrickId) -> Result<Ingredient> {
+        let Context { local, routes, sources, resources, .. } = &*self.context;
         let index = self.base.layout.shard_of(brick);
         let lacking = || error!(Corrupt, "the version lacks shard {index}");
-        let old = sources.fetch_in(self.manifests.get(&index).ok_or_else(lacking)?, brick).await?;
-        if self.context.check(old).await.is_err() {
-            let (replicas, account) = (routes.replica_set(index), resources.output_account());
-            self.replicator.fetch_brick(old.shard, old.entry, replicas.all(), account).await?;
-            self.context.check(old).await?;
-        }
-        Ok(old)
+        let manifest = self.manifests.get(&index).ok_or_else(lacking)?;
+        let old @ StoredBrick { shard, entry } = sources.find(manifest, brick).await?;
+        let is_sound = local.store.has(shard, entry) && self.context.check(old).await.is_ok();
+        let (replicas, account) = (routes.replica_set(index), resources.output_account());
+        let source = Source::new(local, shard, replicas.all(), account);
+        Ok(Ingredient { source, entry, sound_in: is_sound.then_some(shard) })
     }
 
     /// Lets this node borrow what it lacks of the base's shard.
@@ -187,58 +201,90 @@ struct Splice {
     size: usize,
     /// The tiles still to make.
     tiles: VecDeque<Vec<u64>>,
-    kept: Option<Inheritance>,
+    /// The tiles that are kept are shared with this node's copy of the base, or else copied from
+    /// the first of the stored bricks.
+    shared: Option<Inheritance>,
+    copied: VecDeque<Vec<u64>>,
     /// The sources: first any cells in memory, and then the stored bricks.
     read: Option<(Region, Vec<u8>)>,
-    stored: Vec<Brick>,
+    stored: Vec<OpenBrick>,
+    /// How many of those bricks are in the tile that is being made, and their tiles' packings.
+    laid: usize,
+    packings: Vec<Packing>,
     buffers: [Buffer; 2],
 }
 
 impl Splice {
     fn new(tiling: Tiling, time_axis: usize, size: usize) -> Self {
         let tiles = tiling.positions().points_along(time_axis).collect();
-        Self {
-            tiling,
-            size,
-            tiles,
-            kept: None,
-            read: None,
-            stored: Vec::new(),
-            buffers: Default::default(),
+        let (shared, copied, read, stored, laid, packings, buffers) = Default::default();
+        Self { tiling, size, tiles, shared, copied, read, stored, laid, packings, buffers }
+    }
+
+    /// Gives the tiles that `written` does not touch, and will not make them.
+    fn leave_untouched(&mut self, written: &Region) -> Vec<Vec<u64>> {
+        let is_touched = |position: &Vec<u64>| self.tiling.tile(position).meets(written);
+        let (touched, kept): (Vec<_>, _) = self.tiles.drain(..).partition(is_touched);
+        self.tiles = touched.into();
+        kept
+    }
+
+    fn read_ahead(&mut self) {
+        for brick in &mut self.stored {
+            let cells = brick.contents().tiling.region.clone();
+            let tiles = self.copied.iter().chain(&self.tiles);
+            brick.read_ahead(&mut tiles.filter(|it| self.tiling.tile(it).meets(&cells)).cloned());
         }
     }
 
-    /// Leaves the tiles that `written` does not touch to an earlier brick.
-    fn keep(&mut self, brick: Brick, written: &Region) {
-        let is_touched = |position: &Vec<u64>| self.tiling.tile(position).meets(written);
-        let (touched, tiles): (Vec<_>, _) = self.tiles.drain(..).partition(is_touched);
-        self.tiles = touched.into();
-        self.kept = Some(Inheritance { brick, tiles });
+    fn add_tile(&mut self, packer: &mut Packer) -> Poll<Result<()>> {
+        let [into, part] = &mut self.buffers;
+        if let Some(position) = self.copied.front() {
+            ready!(self.stored[0].copy_tile(position, packer, part))?;
+            self.copied.pop_front();
+        } else if let Some(position) = self.tiles.front() {
+            let tile = self.tiling.tile(position);
+            if self.laid == 0 {
+                into.reset(tile.cells() as usize * self.size);
+                if let Some((region, cells)) = &self.read {
+                    copy_cells((region, cells), (&tile, into), self.size);
+                }
+            }
+            for brick in &mut self.stored[self.laid..] {
+                if brick.contents().tiling.region.meets(&tile) {
+                    let region = ready!(brick.read_tile(position, part))?;
+                    copy_cells((&region, part), (&tile, into), self.size);
+                    self.packings.extend(brick.packings());
+                }
+                self.laid += 1;
+            }
+            packer.add_with(position, into, &std::mem::take(&mut self.packings));
+            self.laid = 0;
+            self.tiles.pop_front();
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl Producer for Splice {
-    fn inheritance(&mut self) -> Option<Inheritance> {
-        self.kept.take()
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        let _ = self.add_tile(packer)?;
+        Ok(self.copied.len() + self.tiles.len() > 0)
     }
 
-    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
-        let Some(position) = self.tiles.pop_front() else { return Ok(false) };
-        let (tile, [into, part]) = (self.tiling.tile(&position), &mut self.buffers);
-        let into = into.reset(tile.cells() as usize * self.size);
-        if let Some((region, cells)) = &self.read {
-            copy_cells((region, cells), (&tile, into), self.size);
-        }
-        let mut packings = Vec::new();
+    fn poll_ready(&mut self, context: &mut task::Context) -> Poll<Result<()>> {
         for brick in &mut self.stored {
-            if brick.contents().tiling.region.meets(&tile) {
-                let (region, _) = brick.read_tile(&position, part)?;
-                copy_cells((&region, part), (&tile, into), self.size);
-                packings.extend(brick.packings());
-            }
+            ready!(brick.poll_ready(context))?;
         }
-        packer.add_with(&position, into, &packings);
-        Ok(true)
+        Poll::Ready(Ok(()))
+    }
+
+    fn inheritance(&mut self) -> Option<Inheritance> {
+        self.shared.take()
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        PRODUCER_BYTES + self.stored.iter().map(OpenBrick::memory_bytes).sum::<u64>()
     }
 }
 

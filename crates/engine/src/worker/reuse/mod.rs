@@ -1,6 +1,5 @@
 //! Finding earlier work on this node's disk. If a run may not reuse any, nothing here finds any.
 
-mod locks;
 mod totals;
 
 use std::sync::Arc;
@@ -8,11 +7,9 @@ use std::sync::Arc;
 use halocline_core::{BrickId, Digest, JobId, ShardId};
 use halocline_store::{Entry, Key, Size};
 
-pub use self::{
-    locks::{KeyLock, KeyLocks},
-    totals::StoredTotals,
-};
+pub use self::totals::StoredTotals;
 use super::context::{Context, Made, Origin, StoredBrick};
+use crate::local::{KeyLock, KeyLocks};
 
 /// A brick that has its name in a shard of the output.
 pub struct Placed {

@@ -7,8 +7,8 @@ use halocline_core::{Counter, Digest, Result};
 use halocline_store::{decode_total, encode_total};
 use tokio::time::timeout;
 
-use super::{KeyLock, Reuse};
-use crate::{timeouts, wire::Partial, worker::context::Context};
+use super::Reuse;
+use crate::{local::KeyLock, timeouts, wire::Partial, worker::context::Context};
 
 /// A larger total costs more to store than to make again.
 const MOST_STORED_BYTES: usize = 4 << 20;

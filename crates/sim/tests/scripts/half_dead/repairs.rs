@@ -11,7 +11,7 @@ use halocline_sim::{Cluster, Setup, settled};
 
 use super::{assert_three_copies, plain_node, status, status_within, tolerates_two, verify};
 use crate::{
-    SECOND, committed, cumsum, play,
+    SECOND, committed, cumsum, noise, play,
     rot::{bricks, rot},
     voters,
 };
@@ -156,5 +156,23 @@ fn a_brick_that_nobody_can_supply_is_tried_less_and_less_often() {
         let (first, second) = (messages_in_a_minute().await, messages_in_a_minute().await);
         assert!(4 * second < 3 * first, "{first} messages, and then {second}");
         client.remove("b", true).await;
+    });
+}
+
+#[test]
+fn repair_does_not_wait_for_the_stalled_disk_of_a_retired_node() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        for seed in 0..60 {
+            committed(client, client.upload(&format!("c{seed}"), noise(seed)).await).await;
+        }
+        let (victim, via) = (plain_node(client).await, voters(&cluster).await[0]);
+        cluster.machines[victim].set_stalled(true);
+        status_within(&cluster, via, 90 * SECOND, |status| status.nodes.len() == 6).await;
+        status_within(&cluster, via, 6 * SECOND, tolerates_two).await;
+        cluster.machines[victim].set_stalled(false);
+        for seed in 0..60 {
+            client.remove(&format!("c{seed}"), true).await;
+        }
     });
 }

@@ -1,4 +1,4 @@
-//! One maker at a time for each cache key, so that identical jobs in flight share their work.
+//! One maker at a time for each key, so that identical work in flight is done once.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +12,6 @@ use tokio::sync::{self, OwnedMutexGuard};
 /// The right to make what a key names. Whoever gets it next finds the result on the disk.
 pub type KeyLock = OwnedMutexGuard<()>;
 
-/// The locks of all runs on this node.
 #[derive(Default)]
 pub struct KeyLocks(Mutex<BTreeMap<Digest, Weak<sync::Mutex<()>>>>);
 

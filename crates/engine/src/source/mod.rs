@@ -1,0 +1,154 @@
+//! The one way to a stored brick's bytes: from this node's disk if it has them, or else from a peer.
+//!
+//! Bytes move in [runs](run) of tiles, as they are stored, and whoever decodes a tile checks its
+//! hash. A pass or a copy streams the runs of an [`OpenBrick`]. A client's read asks for runs itself.
+//!
+//! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
+//! waits for no other node. So a taker may hold any turn and any other memory while it waits.
+
+mod open;
+mod run;
+pub mod serve;
+
+use std::pin::pin;
+
+use halocline_core::{Digest, Peer, Result, ShardId, ensure};
+use halocline_platform::Account;
+use halocline_store::{Contents, Entry, Manifest, Store};
+use tokio::time::timeout;
+
+pub use self::{
+    open::OpenBrick,
+    run::{Run, run_length},
+};
+use crate::{
+    local::LocalNode,
+    timeouts,
+    wire::{Call, GetContents, GetManifest, GetShard, Named},
+};
+
+/// Where one shard's bytes are to be had.
+#[derive(Clone)]
+pub struct Source {
+    local: LocalNode,
+    shard: ShardId,
+    /// The other nodes that may have it, in the order in which to ask them.
+    peers: Vec<Peer>,
+    /// Whether this node should have it, so that anything missing here raises the alarm.
+    is_held: bool,
+    /// See [`Store::brick_of_many`].
+    bricks_in_turn: u64,
+    account: Account,
+}
+
+impl Source {
+    /// A shard that this node may well lack. `nodes` may have it, and are asked in this order.
+    pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
+        let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
+        let (local, account) = (local.clone(), account.clone());
+        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, account }
+    }
+
+    /// Says whether this node should have the shard.
+    pub fn held(self, is_held: bool) -> Self {
+        Self { is_held, ..self }
+    }
+
+    /// Says that its bricks are among this many that the node will read in turn.
+    pub fn among(self, bricks_in_turn: u64) -> Self {
+        Self { bricks_in_turn, ..self }
+    }
+
+    /// The same source, starting at the peer that this number picks.
+    pub fn starting_at(&self, turn: usize) -> Self {
+        let mut source = self.clone();
+        source.peers.rotate_left(turn % self.peers.len().max(1));
+        source
+    }
+
+    /// The shard's manifest, which has this hash.
+    pub async fn manifest(&self, hash: Digest) -> Result<Manifest> {
+        let shard = self.shard;
+        let read = if self.is_held { Store::manifest } else { Store::find_manifest };
+        let own = self.local.store.blocking(move |store| read(store, shard, hash));
+        let sent = async { checked_manifest(self.ask(&GetManifest { shard, hash }).await?, hash) };
+        self.own_or_sent(own, sent).await
+    }
+
+    /// Opens a brick, which reads or fetches its index and none of its tiles.
+    pub async fn open(&self, entry: Entry) -> Result<OpenBrick> {
+        if self.is_held && self.peers.is_empty() {
+            return self.open_here(entry).await;
+        }
+        if self.local.store.has(self.shard, entry)
+            && let Some(brick) = self.open_if_sound_here(Named::Entry(entry)).await
+        {
+            return Ok(brick);
+        }
+        self.open_sent(entry, self.ask(&GetContents { shard: self.shard, entry }).await?)
+    }
+
+    /// Opens this node's copy of a brick, even if it is known to be damaged.
+    pub async fn open_here(&self, entry: Entry) -> Result<OpenBrick> {
+        let source = self.clone();
+        self.local.store.blocking(move |_| OpenBrick::on_disk(source, entry)).await
+    }
+
+    /// Opens this node's copy of a brick, unless it is missing, damaged or slow to open.
+    pub async fn open_if_sound_here(&self, brick: Named) -> Option<OpenBrick> {
+        let source @ Self { shard, .. } = self.clone();
+        let opening = self.local.store.blocking(move |store| {
+            let entry = brick.entry(|hash| store.find_manifest(shard, hash))?;
+            store.check_has(shard, [&entry])?;
+            OpenBrick::on_disk(source, entry)
+        });
+        timeout(timeouts::SLOW_READ, opening).await.ok()?.ok()
+    }
+
+    /// Fetches all of a small shard in one round trip, where its manifest, indexes and tiles would
+    /// take three.
+    pub async fn open_all(&self, hash: Digest) -> Result<(Manifest, Vec<OpenBrick>)> {
+        let call = GetShard { user: self.account.share.user, shard: self.shard, manifest: hash };
+        let (manifest, bricks) = self.ask(&call).await?;
+        let manifest = checked_manifest(manifest, hash)?;
+        let open = |(&entry, (contents, tiles))| Ok(self.open_sent(entry, contents)?.with(tiles));
+        let bricks = manifest.0.values().zip(bricks).map(open).collect::<Result<_>>()?;
+        Ok((manifest, bricks))
+    }
+
+    fn open_sent(&self, entry: Entry, contents: Contents) -> Result<OpenBrick> {
+        let is_sound = contents.hash() == entry.hash;
+        ensure!(is_sound, Corrupt, "a brick from another node failed its checksum");
+        Ok(OpenBrick::elsewhere(self.clone(), entry, contents))
+    }
+
+    async fn ask<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let peers = self.peers.clone();
+        Box::pin(self.local.peers.any(peers, call, timeouts::SLOW_READ, &self.account)).await
+    }
+
+    /// What this node's disk gives, or what its peers send if the disk fails or is slow.
+    async fn own_or_sent<T>(
+        &self,
+        own: impl Future<Output = Result<T>>,
+        sent: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if self.peers.is_empty() {
+            return own.await;
+        }
+        let mut own = pin!(self.local.catalog.unless_stalled(own));
+        match timeout(timeouts::SLOW_READ, &mut own).await {
+            Ok(Ok(Ok(value))) => Ok(value),
+            Ok(_) => sent.await,
+            Err(_) => match sent.await {
+                Err(_) => own.await?,
+                sent => sent,
+            },
+        }
+    }
+}
+
+fn checked_manifest(manifest: Manifest, hash: Digest) -> Result<Manifest> {
+    ensure!(manifest.hash() == hash, Corrupt, "a manifest from another node failed its checksum");
+    Ok(manifest)
+}

@@ -1,0 +1,210 @@
+//! Reading a brick tile by tile on a computing thread, wherever it is.
+//!
+//! Such a thread never waits for the network. If a tile is not at hand, the read is `Pending`. The
+//! caller then gives up its core, waits for [`TileSource::poll_ready`], and reads that tile again.
+
+use std::{
+    collections::BTreeMap,
+    iter::repeat,
+    mem,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use halocline_core::{Packing, Region, Result, copy_cells};
+use halocline_kernels::tile;
+use halocline_pass::TileSource;
+use halocline_store::{Brick, Buffer, Contents, Entry, Packer};
+
+use super::{Run, Source, run_length};
+use crate::wire::{Named, StoredTile};
+
+/// Large work asks for runs this many times shorter, so that it can be [throttled](halocline_platform::Throttle).
+const PARTS: usize = 4;
+/// The runs of full length that are on their way at once.
+const RUNS_AHEAD: usize = 2;
+
+/// A brick whose index is known. Every tile that it gives has been checked against that index, and
+/// one that is damaged is fetched from another copy.
+pub struct OpenBrick {
+    source: Source,
+    entry: Entry,
+    contents: Contents,
+    /// This node's copy. Without one, the tiles that were announced are `arriving`.
+    own: Option<Brick>,
+    arriving: BoxStream<'static, Vec<(u64, Bytes)>>,
+    /// The unread tiles of the latest run, by number.
+    arrived: BTreeMap<u64, Bytes>,
+    awaited: Awaited,
+    /// The stored form of the tile that was last read, unless that was from `own`.
+    last_sent: Option<Bytes>,
+    whole_tile: Buffer,
+}
+
+/// The tile of a read that was `Pending`.
+#[derive(Default)]
+enum Awaited {
+    #[default]
+    Nothing,
+    /// It has this number, and should be in the next run.
+    InRun(u64),
+    /// It is being fetched by itself.
+    Alone(BoxFuture<'static, Result<Bytes>>),
+    Fetched(Bytes),
+}
+
+impl OpenBrick {
+    /// Opens this node's copy. It blocks.
+    pub(super) fn on_disk(source: Source, entry: Entry) -> Result<Self> {
+        let Source { local, shard, bricks_in_turn, account, .. } = &source;
+        let own = local.store.brick_of_many(*shard, entry, *bricks_in_turn, account)?;
+        let brick = Self::elsewhere(source, entry, own.contents().clone());
+        Ok(Self { own: Some(own), ..brick })
+    }
+
+    pub(super) fn elsewhere(source: Source, entry: Entry, contents: Contents) -> Self {
+        let (own, arrived, awaited, last_sent, whole_tile) = Default::default();
+        let arriving = stream::empty().boxed();
+        Self { source, entry, contents, own, arriving, arrived, awaited, last_sent, whole_tile }
+    }
+
+    /// The same brick, once all its tiles have arrived.
+    pub(super) fn with(self, tiles: Vec<Bytes>) -> Self {
+        Self { arrived: (0..).zip(tiles).collect(), ..self }
+    }
+
+    pub fn entry(&self) -> Entry {
+        self.entry
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// Decodes the tile at this position, and gives its region.
+    pub fn read_tile(&mut self, position: &[u64], cells: &mut Buffer) -> Poll<Result<Region>> {
+        if matches!(self.awaited, Awaited::Alone(_)) {
+            return Poll::Pending;
+        }
+        let number = self.contents.number(position) as u64;
+        let (sent, is_last_try) = match mem::take(&mut self.awaited) {
+            Awaited::Fetched(encoded) => (Some(encoded), true),
+            _ => (self.arrived.remove(&number), self.source.peers.is_empty()),
+        };
+        self.last_sent = sent;
+        let read = match (&self.last_sent, &mut self.own) {
+            (Some(encoded), _) => self.contents.decode(position, encoded, cells),
+            (None, Some(own)) => own.read_tile(position, cells).map(|(region, _)| region),
+            (None, None) => {
+                self.awaited = Awaited::InRun(number);
+                return Poll::Pending;
+            }
+        };
+        if read.is_ok() || is_last_try {
+            return Poll::Ready(read);
+        }
+        self.fetch_alone(number);
+        Poll::Pending
+    }
+
+    /// Adds the tile at this position to another brick, as it is stored.
+    pub fn copy_tile(
+        &mut self,
+        position: &[u64],
+        packer: &mut Packer,
+        scratch: &mut Buffer,
+    ) -> Poll<Result<()>> {
+        ready!(self.read_tile(position, scratch))?;
+        packer.add_encoded(position, self.last_read(), self.contents.tile_hash(position));
+        Poll::Ready(Ok(()))
+    }
+
+    fn last_read(&self) -> &[u8] {
+        let own = self.own.as_ref().map(Brick::last_read);
+        self.last_sent.as_deref().or(own).unwrap_or_default()
+    }
+
+    fn run(&self, tiles: Vec<u64>) -> Run {
+        let Contents { dtype, tiling, .. } = &self.contents;
+        Run { brick: Named::Entry(self.entry), dtype: *dtype, part: tiling.clone(), tiles }
+    }
+
+    fn fetch_alone(&mut self, number: u64) {
+        let (source, run) = (self.source.clone().held(false), self.run(vec![number]));
+        let hash = self.contents.tiles[number as usize];
+        let fetching = async move {
+            let is_meant = move |tile: &StoredTile, _: &[u8]| tile.cells.hash == hash;
+            Ok(source.read_checked(&run, is_meant).await?.remove(0).cells.encoded)
+        };
+        self.awaited = Awaited::Alone(fetching.boxed());
+    }
+}
+
+impl TileSource for OpenBrick {
+    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
+        if self.contents.tiling.tile(position) == *part {
+            return self.read_tile(position, cells).map_ok(drop);
+        }
+        let (mut whole, size) = (mem::take(&mut self.whole_tile), self.contents.dtype.size());
+        let region = ready!(self.read_tile(position, &mut whole))?;
+        copy_cells((&region, &whole), (part, cells.reset(part.cells() as usize * size)), size);
+        self.whole_tile = whole;
+        Poll::Ready(Ok(()))
+    }
+
+    /// No peer is asked until the first tile is awaited, by when the caller has reserved the memory.
+    fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
+        if let Some(own) = &mut self.own {
+            return own.read_ahead(positions);
+        }
+        let all = self.run(positions.map(|it| self.contents.number(&it) as u64).collect());
+        let (source, priority) = (self.source.clone(), self.source.account.priority());
+        let parts = if priority.is_small() { 1 } else { PARTS };
+        let fetch = move |run: Run| {
+            let source = source.clone();
+            async move {
+                let _turn =
+                    source.local.peers.throttle.turn(source.local.workers(), priority).await;
+                // If no peer can send all of a run, its tiles are left empty, to be fetched one by one.
+                let sent = source.fetch(&run, false).await.unwrap_or_default();
+                let sent = sent.into_iter().map(|it| it.cells.encoded).chain(repeat(Bytes::new()));
+                run.tiles.into_iter().zip(sent).collect()
+            }
+        };
+        let runs = stream::iter(all.split(run_length(&all.part).div_ceil(parts)));
+        self.arriving = runs.map(fetch).buffered(RUNS_AHEAD * parts).fuse().boxed();
+    }
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        loop {
+            match self.awaited {
+                Awaited::InRun(number) if !self.arrived.contains_key(&number) => {
+                    match ready!(self.arriving.poll_next_unpin(context)) {
+                        Some(run) => self.arrived.extend(run),
+                        None => self.fetch_alone(number),
+                    }
+                }
+                Awaited::Alone(ref mut fetching) => {
+                    self.awaited = Awaited::Fetched(ready!(fetching.poll_unpin(context))?);
+                }
+                _ => return Poll::Ready(Ok(())),
+            }
+        }
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        let Contents { dtype, tiling, .. } = &self.contents;
+        let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };
+        let cells = (runs * run_length(tiling)) as u64 * tiling.largest_tile();
+        cells.min(tiling.region.cells()) * dtype.size() as u64
+    }
+
+    fn packings(&self) -> Vec<Packing> {
+        tile::packings(self.last_read())
+    }
+}

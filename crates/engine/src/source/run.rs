@@ -1,0 +1,128 @@
+//! A *run*: the tiles of one brick that one request or one turn on a core takes.
+
+use halocline_core::{DType, Result, TILE_CELLS, Tiling, ensure, error};
+use halocline_store::Buffer;
+
+use super::{Source, serve::read_tiles};
+use crate::{
+    Witnesses,
+    wire::{BATCH_TILES, GetTiles, Named, StoredTile},
+};
+
+pub struct Run {
+    pub brick: Named,
+    pub dtype: DType,
+    /// The brick's cells that are wanted. Tiles may reach past them.
+    pub part: Tiling,
+    /// The tiles, by their numbers in `part`.
+    pub tiles: Vec<u64>,
+}
+
+/// The most tiles that a run of a stored brick may have.
+pub fn run_length(stored: &Tiling) -> usize {
+    // A thin array has tiles of a few cells, and must not cost a round trip for every sixteen.
+    (BATCH_TILES * TILE_CELLS / stored.largest_tile()).min(64 * BATCH_TILES) as usize
+}
+
+impl Run {
+    /// All the tiles of a part of a brick. They must be [split](Self::split) before they are read.
+    pub fn all(brick: Named, dtype: DType, part: Tiling) -> Self {
+        Self { brick, dtype, tiles: (0..part.positions().cells()).collect(), part }
+    }
+
+    /// Its tiles, in runs of at most this length.
+    pub fn split(&self, length: usize) -> Vec<Self> {
+        let shorter =
+            |tiles: &[u64]| Self { tiles: tiles.into(), part: self.part.clone(), ..*self };
+        self.tiles.chunks(length).map(shorter).collect()
+    }
+
+    fn is_covered_by(&self, sent: &[StoredTile]) -> bool {
+        let positions = self.part.positions();
+        let wanted = self.tiles.iter().map(|&number| self.part.tile(&positions.point(number)));
+        sent.len() == wanted.len() && wanted.zip(sent).all(|(cells, it)| it.region.contains(&cells))
+    }
+}
+
+impl Source {
+    /// Gives a run's tiles to `take`, on a core. They are unchecked, so whoever decodes them must
+    /// check their hashes.
+    pub async fn read_stored<T: Send + 'static>(
+        &self,
+        run: &Run,
+        take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
+    ) -> Result<T> {
+        self.read_once(run, false, take).await
+    }
+
+    /// Decodes and checks a run's tiles on a core, and shows each to `see` with its cells. That may
+    /// refuse one, and may be shown one twice.
+    ///
+    /// If a tile is wrong, each holder in turn is asked to check its own copy and send it. A damaged
+    /// copy is thus found, and repaired.
+    pub async fn read_checked(
+        &self,
+        run: &Run,
+        see: impl Fn(&StoredTile, &[u8]) -> bool + Clone + Send + 'static,
+    ) -> Result<Vec<StoredTile>> {
+        let dtype = run.dtype;
+        let check = move |tiles: Vec<StoredTile>| {
+            let mut cells = Buffer::default();
+            let wrong = tiles.iter().find(|tile| {
+                tile.cells.unpack(dtype, &tile.region, &mut cells).is_err() || !see(tile, &cells)
+            });
+            wrong.cloned().map_or(Ok(tiles), Err)
+        };
+        if let Ok(tiles) = self.read_once(run, false, check.clone()).await? {
+            return Ok(tiles);
+        }
+        for turn in 0..self.peers.len().max(1) {
+            match self.starting_at(turn).read_once(run, true, check.clone()).await? {
+                Ok(tiles) => return Ok(tiles),
+                Err(wrong) => {
+                    let (catalog, peers) = (self.local.catalog.clone(), self.local.peers.clone());
+                    Box::pin(Witnesses::new(catalog, peers).check_decoding(dtype, wrong)).await;
+                }
+            }
+        }
+        Err(error!(Corrupt, "a tile failed its checksum"))
+    }
+
+    async fn read_once<T: Send + 'static>(
+        &self,
+        run: &Run,
+        must_check: bool,
+        take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
+    ) -> Result<T> {
+        let (workers, share, take_sent) = (self.local.workers(), self.account.share, take.clone());
+        let sent = async {
+            let tiles = self.fetch(run, must_check).await?;
+            Ok(workers.compute(share, move || take_sent(tiles)).await)
+        };
+        if !self.is_held {
+            return sent.await;
+        }
+        let (store, account) = (self.local.store.clone(), self.account.clone());
+        let call = self.call_for(run, must_check);
+        let own =
+            workers.compute(share, move || read_tiles(&store, call, false, &account).map(take));
+        self.own_or_sent(async { self.local.catalog.unless_stalled(own).await? }, sent).await
+    }
+
+    /// Has a peer send a run.
+    pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
+        let sent = self.ask(&self.call_for(run, must_check)).await?;
+        ensure!(
+            run.is_covered_by(&sent),
+            Corrupt,
+            "a replica sent other tiles than were asked for"
+        );
+        Ok(sent)
+    }
+
+    fn call_for(&self, run: &Run, must_check: bool) -> GetTiles {
+        let (user, shard) = (self.account.share.user, self.shard);
+        let (cells, tiles) = (run.part.region.clone(), run.tiles.clone());
+        GetTiles { user, shard, brick: run.brick, cells, tiles, must_check }
+    }
+}
