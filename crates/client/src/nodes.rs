@@ -107,10 +107,11 @@ impl Nodes {
     /// A user who gave `https` keeps it at every node, since it decides the kind of a Zarr URL.
     pub fn usable<'a>(&self, urls: impl IntoIterator<Item = &'a String>) -> Vec<Url> {
         let is_local = self.given.iter().any(is_loopback);
-        let is_https = self.given.iter().all(|url| url.scheme() == "https");
-        let scheme = if is_https { "https://" } else { "http://" };
-        let parsed = urls.into_iter().filter_map(|url| parse(&url.replace("http://", scheme)).ok());
+        let parsed = urls.into_iter().filter_map(|url| parse(url).ok());
         let mut urls: Vec<Url> = parsed.filter(|url| is_local || !is_loopback(url)).collect();
+        if self.given.iter().all(|url| url.scheme() == "https") {
+            urls = urls.into_iter().map(with_tls).collect();
+        }
         fastrand::shuffle(&mut urls);
         urls
     }
@@ -147,6 +148,13 @@ pub(super) fn parse(text: &str) -> Result<Url> {
         "{text} would send the token unencrypted; use https:// for another machine"
     );
     Ok(url)
+}
+
+/// The same host and port, by `https`.
+pub(super) fn with_tls(mut url: Url) -> Url {
+    let port = url.port_or_known_default();
+    url.set_scheme("https").and_then(|()| url.set_port(port)).expect("it is an HTTP URL");
+    url
 }
 
 pub(super) fn is_loopback(url: &Url) -> bool {

@@ -11,7 +11,10 @@ use halocline_protocol::tls;
 use reqwest::{ClientBuilder, Url, redirect};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use super::{call::silence, nodes::is_loopback};
+use super::{
+    call::silence,
+    nodes::{is_loopback, with_tls},
+};
 
 /// Far more than one certificate. The sender is not trusted yet.
 const CA_BYTES: usize = 64 << 10;
@@ -63,10 +66,8 @@ pub(super) struct Pool(reqwest::Client);
 
 impl Pool {
     /// A request that goes over TLS, whatever the URL's scheme.
-    pub fn request(&self, method: reqwest::Method, mut url: Url) -> reqwest::RequestBuilder {
-        let port = url.port_or_known_default();
-        url.set_scheme("https").and_then(|()| url.set_port(port)).expect("it is an HTTP URL");
-        self.0.request(method, url)
+    pub fn request(&self, method: reqwest::Method, url: Url) -> reqwest::RequestBuilder {
+        self.0.request(method, with_tls(url))
     }
 }
 
