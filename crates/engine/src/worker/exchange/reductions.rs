@@ -130,7 +130,7 @@ impl<'a> ReduceOperator<'a> {
             return Ok(Partial { proof, rounds, ..Partial::of(Vec::new()) });
         }
 
-        let key = Digest::of_value(&(key, portion, seed.as_ref().map(|it| it.hash)));
+        let key = Digest::by_names(&(key, portion, seed.as_ref().map(|it| it.hash)));
         let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
         let making = async {
             let _room = room;
