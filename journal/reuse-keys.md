@@ -24,3 +24,6 @@ smoothing would reuse old work whenever the planner had stacked it.
 
 `core/tests/outlines.txt` freezes 54 keys, and its test fails for any variant that has no line there. All keys changed once
 with this, so the first run of each job after the upgrade computes everything.
+
+The catalog's own hashes, of remembered requests, placements and the trail, still know a variant by its place, and so do stored
+labels. Old logs must replay to the same state, so those cannot change. `catalog/tests/variants.rs` freezes the order of their enums.
