@@ -104,7 +104,7 @@ class Marks:
             return cells
         outside = np.zeros(cells.shape, bool)
         if self._limits is not None:
-            least, most = sorted(self._stored.decoded(x, cells.dtype) for x in self._limits)
+            least, most = self._stored.decoded_range(self._limits, cells.dtype)
             outside |= (cells < least) | (cells > most)
         if self._default is not None:
             outside |= cells == self._stored.decoded(self._default, cells.dtype)

@@ -155,6 +155,18 @@ class Storage:
                     )
         return value[()]
 
+    def decoded_range(self, limits: tuple[float, float], dtype: np.dtype[Any]) -> tuple[Any, Any]:
+        """The least and the greatest valid cell of a type.
+
+        A cell may have been unpacked in another type and then converted, as by a join with float64
+        cells. It then has that type's rounding.
+        """
+        ends = [self.decoded(x, dtype) for x in limits]
+        if self._is_packed and dtype.kind == "f":
+            unpacked = np.result_type(self.dtype, *self._factors.values())
+            ends += [dtype.type(self.decoded(x, unpacked)) for x in limits if unpacked.kind == "f"]
+        return min(ends), max(ends)
+
     def _given_limits(self) -> list[Any]:
         if len(both := numbers_of(self._attrs.get("valid_range"))) == 2:
             return list(both)

@@ -87,6 +87,21 @@ def test_an_operand_is_decoded_as_put_decodes_it(client: halocline.Client, tmp_p
     assert_same((ones * doubled.drop_attrs().drop_encoding()).values, np.array([25, 50, N]))
 
 
+@pytest.mark.parametrize("scale", [np.float32(0.01), np.float32(-0.01), np.float64(0.003)])
+def test_converted_cells_at_the_ends_of_their_range_are_kept(
+    client: halocline.Client, tmp_path: Path, scale: np.floating
+) -> None:
+    attrs = {"scale_factor": scale, "valid_range": np.array([-300, 100], "i2")}
+    packed = xr.DataArray(np.array([-300, 100, -301, 101], "i2"), attrs=attrs)
+    packed.to_netcdf(tmp_path / "ice.nc")
+    ice = xr.load_dataarray(tmp_path / "ice.nc")
+    ice.data = ice.data.astype("f8" if ice.dtype == "f4" else "f4")
+    assert_same(client.put(fresh(), ice[:2]).read(), ice.values[:2])
+    with pytest.warns(UserWarning, match="masked 2 cells"):
+        masked = client.put(fresh(), ice, valid_range=True)
+    assert np.isnan(masked.read()).tolist() == [False, False, True, True]
+
+
 @pytest.mark.parametrize("attrs", [{"scale_factor": 0.01}, {"_FillValue": 300}])
 def test_weights_are_decoded_in_both_totals(client: halocline.Client, attrs: Any) -> None:
     sea = client.put(fresh(), np.full(3, 20.0), dims=["x"])
