@@ -16,8 +16,8 @@ def check_versions(last: Step) -> None:
             name = step.stored["name"]
             raise Invalid(
                 f"a saved plan must say which version of {name} it reads; make it from "
-                f'client.latest("{name}") to follow the array, or from client["{step}"] to keep '
-                "this version"
+                f'client.latest("{name}") to follow the array, or from client["{step}"] to read '
+                "this version until it expires, by default a day after the array next changes"
             )
 
 

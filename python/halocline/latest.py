@@ -38,8 +38,8 @@ FACTS: dict[str, Callable[[Json], object]] = {
 #: What to write in place of each thing that cannot be read.
 ADVICE = {
     "lengths": (
-        "count from the end, as in tail(time=7) or isel(time=-1), divide by count(dim), and name "
-        "the dimensions to squeeze"
+        "count from the end, as in tail(time=7) or isel(time=-1), divide by count(dim) or by "
+        "x.lat.size, and name the dimensions to squeeze"
     ),
     "times": 'use isel(time=-1), tail(time=7), sel(time="2020") or groupby("time.month")',
     "values": "leave them in the plan, as in x / x.max(), or store them with submit(NAME)",
@@ -181,7 +181,7 @@ class Latest(Plan):
         coords = planned["labels"]["coords"]
         names = names | {dim for it in coords if it["name"] in names for dim in it["dims"]}
         # Times are refused at once. Whatever else grows is refused by the first run after that.
-        times = {name for it in coords if "dates" in it for name in (it["name"], *it["dims"][:1])}
+        times = {name for it in coords if _is_time(it) for name in (it["name"], *it["dims"][:1])}
         if not names.isdisjoint({"time", *times}):
             raise self._unknown("times")
         sizes = dict(zip(planned["dims"], planned["shape"], strict=True))
@@ -201,6 +201,11 @@ class Latest(Plan):
 
     def _with_one_cell(self, dims: list[str]) -> Plan:
         return self._then("expect", sizes=dict.fromkeys(dims, 1))
+
+
+def _is_time(coord: Json) -> bool:
+    """Whether a coordinate holds times, even ones that cannot be read as dates."""
+    return "dates" in coord or " since " in str(coord["attrs"].get("units")).lower()
 
 
 class _Coordinates(Mapping[str, "xr.DataArray"]):

@@ -171,6 +171,13 @@ def test_what_an_append_changes_cannot_be_read(latest: Any, what: str, read: Rec
             read(plan)
 
 
+def test_times_that_are_not_dates_cannot_be_read(client: halocline.Client) -> None:
+    hours = xr.Variable("TIME", [366, 1096.485], {"units": "hour since 0000-01-01 00:00:00"})
+    name = client.put(fresh(), xr.DataArray([1.0, 2], {"TIME": hours})).name
+    with pytest.raises(halocline.Invalid, match="has no times until it runs"):
+        client.latest(name)["TIME"]
+
+
 def test_groups_are_named_and_not_copied(latest: halocline.Latest) -> None:
     with pytest.raises(halocline.Invalid, match=r'such as "time\.month"'):
         latest.groupby(PAST.time.dt.month)
@@ -295,6 +302,8 @@ def test_a_plan_that_an_earlier_release_saved_does_not_follow(cron: Cron, name: 
         for by_hand in (None, 2):
             cron.path.write_text(json.dumps(plan, indent=by_hand))
             cron.check(cron.client[name] / 24)
+    cron.path.write_text(f'{{\n "source": "{name}",\n "steps": [\n  {json.dumps(steps[0])}\n ]\n}}')
+    cron.check(cron.client[name] / 24)
     for version in (1, None):
         said = {"source": name, "version": version, "steps": steps}
         cron.path.write_text(json.dumps(said, indent=1) + "\n")

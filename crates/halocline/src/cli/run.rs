@@ -72,11 +72,11 @@ impl Saved {
 
 /// Whether a plan is in the form that Python saved before 0.4.0, and follows an array as it grows.
 ///
-/// Those files have no mark but their layout, which is an indent of one space with `source` first.
-/// Today's give every `version`, with null for the latest.
+/// Those files have no mark but their layout: `source` comes first, each key has a line of its own,
+/// and the indent is one space. Today's give every `version`, with null for the latest.
 fn may_hold_its_day(json: &[u8]) -> Result<bool> {
-    let starts = ["{\n \"source\": ", "{\r\n \"source\": "];
-    if !starts.iter().any(|start| json.starts_with(start.as_bytes())) {
+    let text = String::from_utf8_lossy(json).replace('\r', "");
+    if !(text.starts_with("{\n \"source\": ") && text.contains("\n   \"op\": ")) {
         return Ok(false);
     }
     let plan: Value = serde_json::from_slice(json)?;
