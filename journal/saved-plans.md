@@ -42,5 +42,6 @@ known. The nodes cannot refuse the old binary, since its `mean --isel` sends the
 
 ## Clients before 0.3.0
 
-Their wrong weighted means are valid plans, so some check must stay. It had recognised them by their request ids and their `Accept` and `Content-Type` headers. Now the rule is
-stated in the API: a job that totals a product needs a `User-Agent`. Asking that of every job would have refused most programs that use Python's `http.client`.
+Their wrong weighted means are valid plans, so some check must stay. It knows them by their request ids and their `Accept`, `Content-Type` and `User-Agent`
+headers. A simpler rule was tried in 93d8793: every job that totals a product needed a `User-Agent`. That also refused sound programs which use Python's
+`http.client`, and which 0.3.0 had served, and it stopped no further wrong answer.

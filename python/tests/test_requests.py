@@ -2,13 +2,16 @@
 
 import hmac
 import json
+from contextlib import closing
 from pathlib import Path
 from typing import Any
+from uuid import uuid4
 
 import pytest
 
 import halocline
 from conftest import Cluster
+from secure import tls_connection
 from support import fresh, sea
 from test_http import Http
 
@@ -39,14 +42,26 @@ def test_a_step_that_would_be_ignored_or_misread(
     assert cause in cluster.run("run", path, fresh(), check=False).stderr
 
 
-def test_a_job_that_totals_a_product_must_name_its_sender(cluster: Cluster, name: str) -> None:
-    """Like the clients before 0.3.0, which get such plans wrong, `Http` sends no User-Agent."""
-    http = Http(cluster.file["url"], cluster.file["token"])
+def test_only_an_earlier_client_is_refused_the_total_of_a_product(
+    cluster: Cluster, name: str
+) -> None:
+    def submit(steps: list[Any], headers: dict[str, str], prefix: str = "") -> str:
+        job = {"request_id": prefix + uuid4().hex, "source": name, "steps": steps}
+        headers = headers | {"Authorization": f"Bearer {cluster.file['token']}"}
+        with closing(tls_connection(cluster.file["url"])) as connection:
+            connection.request("POST", "/v1/jobs", json.dumps(job), headers)
+            with connection.getresponse() as response:
+                return f"{response.status} {response.read().decode()}"
+
     total, product = {"op": "cumsum", "dim": "time"}, {"op": "multiply", "other": 31}
-    job = {"request_id": fresh(), "source": name}
-    status, answer = http("POST", "/v1/jobs", job | {"steps": [product, total]})
-    assert (status, "upgrade the package" in answer["message"]) == (400, True)
-    http.ok("POST", "/v1/jobs", job | {"steps": [total, product]})
+    typed = {"Content-Type": "application/json"}
+    # These are the headers of releases 0.1.0 and 0.2.0.
+    for earlier in [{}, typed | {"Accept": "*/*"}]:
+        assert "upgrade the package" in submit([product, total], earlier)
+        assert submit([total, product], earlier).startswith("200")
+        assert submit([product, total], earlier | {"User-Agent": "curl"}).startswith("200")
+    assert submit([product, total], typed).startswith("200")
+    assert submit([product, total], {}, "heat-").startswith("200")
 
 
 def test_a_min_count_that_integers_meet(client: halocline.Client, name: str) -> None:

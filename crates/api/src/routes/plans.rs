@@ -44,17 +44,25 @@ pub struct Prepared {
     sources: Vec<Source>,
 }
 
-/// A job that totals a product or a power must say which program sent it.
+/// Whether a request looks just as those of 0.1.0's Python client, or of the Rust client before 0.3.0.
+fn may_be_outdated(headers: &HeaderMap, request_id: &str) -> bool {
+    let is_drawn = request_id.len() == 32 && request_id.bytes().all(|it| it.is_ascii_hexdigit());
+    let is_python = is_drawn && !headers.contains_key(header::CONTENT_TYPE);
+    let is_rust = headers.get(header::ACCEPT).is_some_and(|kinds| kinds == "*/*");
+    !headers.contains_key(header::USER_AGENT) && (is_python || is_rust)
+}
+
+/// Refuses a job that totals a product or a power, if a client before 0.3.0 may have sent it.
 ///
-/// Clients before 0.3.0 do not, and they build `weighted`, `var`, `std` and `integrate` from such
-/// steps in ways that can wrap, lose precision or skip decoding.
-pub fn check_sender(headers: &HeaderMap, steps: &[Step]) -> Result<()> {
+/// Those build `weighted`, `var`, `std` and `integrate` from such steps in ways that can wrap, lose
+/// precision or skip decoding.
+pub fn check_sender(headers: &HeaderMap, request_id: &str, steps: &[Step]) -> Result<()> {
     let is_product = |step: &Step| matches!(step, Step::Multiply(_) | Step::Power(_));
     let is_total = |step: &Step| {
         matches!(step, Step::Sum(_) | Step::Mean(_) | Step::Cumsum { .. } | Step::Rolling(_))
     };
     ensure!(
-        headers.contains_key(header::USER_AGENT)
+        !may_be_outdated(headers, request_id)
             || !steps.iter().skip_while(|step| !is_product(step)).any(is_total),
         Invalid,
         "Halocline's clients before 0.3.0 can get weighted means, variances and integrals wrong; \

@@ -160,7 +160,7 @@ pub async fn submit(
     headers: HeaderMap,
     Verbatim { value: submit, json, mut room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
-    check_sender(&headers, &submit.steps)?;
+    check_sender(&headers, &submit.request_id, &submit.steps)?;
     let body = hash_as_json(&submit);
     let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
     let ttl = ttl_if_given(ttl)?;
