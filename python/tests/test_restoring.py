@@ -64,7 +64,11 @@ class Site:
     def put(self, name: str, via: Sequence[int] = (0, 1, 2)) -> None:
         self.run("status", "--wait-healthy", via=via)
         with halocline.connect(self.urls(via), token=self.token) as client:
-            client.put(name, np.arange(8.0))
+            client.put(name, np.arange(8.0), overwrite=True)
+
+    def assert_sealed(self, token: str) -> None:
+        with pytest.raises(halocline.Unavailable, match="sealed for a move"):
+            halocline.connect(self.urls(range(5)), token=token, timeout=1)["sst"]
 
 
 @pytest.fixture
@@ -114,18 +118,57 @@ def test_an_empty_node_joins_the_restored_cluster(site: Site) -> None:
     site.run("status", "--wait-healthy", "--timeout", "25s", via=[0])
 
 
-def test_a_folder_may_be_moved_in_two_passes(site: Site) -> None:
-    copy = shutil.copytree(site.data(0), site.folder / "copy")
+def test_a_cluster_moves_in_two_passes_and_its_old_machines_serve_nothing(site: Site) -> None:
+    new = Site(site.folder / "new")
+    new.keys, new.token = site.keys, site.token
     site.start(*range(5))
+    for node in range(5):
+        shutil.copytree(site.data(node), new.data(node), ignore=shutil.ignore_patterns("*.new"))
+    ana = json.loads(site.run("token", "create", "ana", "--json"))["token"]
     site.put("later")
+    sealed = site.run("seal", "--secrets", site.keys, "--json")
+    assert json.loads(sealed) == {"present": 5, "absent": []}
     site.stop()
-    # As in a cluster that ran on through the first pass, the stamp is older than the copy.
-    os.utime(site.data(0) / "origin", (1e9, 1e9))
-    shutil.copytree(site.data(0), copy, dirs_exist_ok=True)
-    shutil.rmtree(site.data(0))
-    (copy.rename(site.data(0)) / "moved").touch()
-    site.start(0)
-    assert site.nodes[0].poll() is None
+    for node in range(5):
+        shutil.copytree(site.data(node), new.data(node), dirs_exist_ok=True)
+    try:
+        new.start(*range(5))
+        new.assert_sealed(ana)
+        assert "resumed on 5 nodes" in new.run("resume", "--secrets", new.keys)
+        new.put("sst")
+        with halocline.connect(new.urls([0]), token=ana) as client:
+            assert client["sst"].version == 2
+            np.testing.assert_array_equal(client["later"].read(), np.arange(8.0))
+        new.run("token", "revoke", "--user", "ana")
+    finally:
+        new.stop()
+    site.start(*range(5))
+    site.assert_sealed(ana)
+
+
+def test_a_local_cluster_goes_on_from_a_renamed_folder_and_from_a_sealed_copy(
+    own_cluster: Cluster, tmp_path: Path
+) -> None:
+    renamed, copy = Cluster(tmp_path / "renamed"), Cluster(tmp_path / "copy")
+    with halocline.connect(own_cluster.dir) as client:
+        client.put("sst", np.arange(8.0), dims=["time"])
+    own_cluster.run("down")
+    own_cluster.dir.rename(renamed.dir)
+    try:
+        renamed.run("up")
+        assert "not sealed" in renamed.run("resume", check=False).stderr
+        # The first move is given up.
+        for command in ["seal", "resume", "ls", "seal", "down"]:
+            renamed.run(command)
+        shutil.copytree(renamed.dir, copy.dir)
+        assert "waits for `halocline resume`" in copy.run("up").stderr
+        copy.run("resume")
+        with halocline.connect(copy.dir) as client:
+            heat = client["sst"].cumsum("time").submit("heat").result()
+            np.testing.assert_array_equal(heat.read(), np.arange(8.0).cumsum())
+    finally:
+        renamed.run("down", check=False)
+        copy.run("down", check=False)
 
 
 def test_an_incomplete_backup_takes_nothing_from_the_live_cluster(tmp_path: Path) -> None:

@@ -73,6 +73,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(nodes::can_stop))
         .routes(routes!(recovery::recover))
         .routes(routes!(recovery::restored))
+        .routes(routes!(recovery::seal))
+        .routes(routes!(recovery::resume))
         .routes(routes!(lists::contacts))
         .routes(routes!(lists::arrays))
         .routes(routes!(arrays::info, arrays::remove))

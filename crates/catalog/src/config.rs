@@ -25,8 +25,6 @@ pub trait Permit: Debug + Send + Sync {
 pub enum Notice {
     /// The folder is a copy, of any age.
     Copied,
-    /// It is a copy of the node's latest folder, which is no longer used.
-    Moved,
     /// It has been put back, to restore the whole cluster from a backup.
     Restored,
 }
@@ -36,7 +34,6 @@ impl Notice {
     pub fn file(self) -> &'static str {
         match self {
             Self::Copied => "copied",
-            Self::Moved => "moved",
             Self::Restored => "restored",
         }
     }

@@ -22,7 +22,7 @@ pub(crate) fn header(format: u32) -> Vec<u8> {
     [MAGIC.as_slice(), &format.to_le_bytes()].concat()
 }
 
-fn path(name: &str) -> String {
+pub(crate) fn path(name: &str) -> String {
     format!("{FOLDER}/{name}")
 }
 
@@ -51,6 +51,10 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; file.size()? as usize];
     // A bad sector is damage like any other.
     file.read_at(&mut bytes, 0).map_err(|cause| damaged(name).caused_by(cause))?;
+    strip_header(name, bytes).map(Some)
+}
+
+fn strip_header(name: &str, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     let format = bytes.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
     let format = u32::from_le_bytes(*format.ok_or_else(|| damaged(name))?);
     ensure!(
@@ -61,7 +65,7 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
         path(name)
     );
     bytes.drain(..header(format).len());
-    Ok(Some(bytes))
+    Ok(bytes)
 }
 
 /// Writes and syncs a file under a temporary name, which [`publish`] then changes.
@@ -122,9 +126,17 @@ pub(crate) fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<O
 
 /// What follows a file's header and hash, if the file exists.
 pub(crate) fn load_bytes(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
-    let Some(bytes) = read(disk, name)?.map(Bytes::from) else { return Ok(None) };
+    read(disk, name)?.map(|bytes| strip_hash(name, &bytes.into())).transpose()
+}
+
+/// The record in a whole file that [`save`] wrote.
+pub(crate) fn parse<T: DeserializeOwned>(name: &str, file: Vec<u8>) -> Result<T> {
+    decode(&strip_hash(name, &strip_header(name, file)?.into())?)
+}
+
+fn strip_hash(name: &str, bytes: &Bytes) -> Result<Bytes> {
     match bytes.split_first_chunk() {
-        Some((hash, body)) if Digest(*hash) == Digest::of(body) => Ok(Some(bytes.slice_ref(body))),
+        Some((hash, body)) if Digest(*hash) == Digest::of(body) => Ok(bytes.slice_ref(body)),
         _ => Err(damaged(name)),
     }
 }

@@ -18,7 +18,7 @@
 //! | `view` | The reads that a node makes, with all its caches |
 //! | `consensus` | A voter's log and snapshots, and catching up after a restart |
 //! | `leader` | Answering requests, and looking after nodes, jobs, data and voters |
-//! | `node` | Joining a cluster, heartbeats, and recovering from the loss of most voters |
+//! | `node` | Joining a cluster, heartbeats, moves, and recovering from the loss of most voters |
 //! | `catalog` | The handle that the rest of the node uses |
 
 mod catalog;
@@ -43,6 +43,7 @@ mod wire;
 pub use catalog::Catalog;
 pub use config::{Config, Notice, Permit};
 pub use format::{FORMAT, FormatMark};
+pub use link::is_sealed;
 pub use model::*;
 #[doc(hidden)]
 pub use wire::parses_as_record;

@@ -1,13 +1,14 @@
 //! Which history of the catalog a node belongs to.
 //!
-//! A recovery or a restore drops the end of one history and begins another. Each is a [`Branch`],
-//! and a node's [`Lineage`] lists those that led to its catalog. Nodes work together only while
-//! their lineages are equal, so no history can displace another by having a newer log.
+//! A recovery or a restore drops the end of one history and begins another. Resuming a sealed cluster
+//! begins one too, and drops nothing. Each is a [`Branch`], and a node's [`Lineage`] lists those that
+//! led to its catalog. Nodes work together only while their lineages are equal, so no history can
+//! displace another by having a newer log.
 
 use halocline_core::Digest;
 use serde::{Deserialize, Serialize};
 
-/// One recovery or restore.
+/// One recovery, restore or resumption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Branch {
     /// A random number, which no other branch has.
@@ -15,6 +16,15 @@ pub(crate) struct Branch {
     /// A restore takes along only the nodes that were put back, since the cluster that was backed
     /// up may still be in use. A recovery takes every node that it meets.
     pub is_restore: bool,
+    /// The seal that it goes on from, if it is a resumption.
+    #[serde(default)]
+    pub seal: Option<u64>,
+}
+
+impl Branch {
+    pub fn is_recovery(&self) -> bool {
+        !self.is_restore && self.seal.is_none()
+    }
 }
 
 /// The branches since the cluster was founded, oldest first.
@@ -42,9 +52,18 @@ impl Lineage {
         self.beyond(other).iter().chain(other.beyond(self)).any(|branch| branch.is_restore)
     }
 
-    /// The id of the last restore, if there has been one.
-    pub fn last_restore(&self) -> Option<u64> {
-        self.0.iter().rfind(|branch| branch.is_restore).map(|branch| branch.id)
+    /// Whether this history goes on from that seal.
+    pub fn resumes(&self, seal: u64) -> bool {
+        self.0.iter().any(|branch| branch.seal == Some(seal))
+    }
+
+    pub fn ends_with_resumption(&self) -> bool {
+        self.0.last().is_some_and(|branch| branch.seal.is_some())
+    }
+
+    /// The id of the last branch that may have left other copies of the nodes' folders behind.
+    pub fn last_copy(&self) -> Option<u64> {
+        self.0.iter().rfind(|branch| !branch.is_recovery()).map(|branch| branch.id)
     }
 
     /// The number by which messages name this history of a cluster.
@@ -63,6 +82,9 @@ pub(crate) enum Hold {
     Restored,
     /// A restore or a recovery has fenced it, and is about to begin the branch with this id.
     Awaits(u64),
+    /// Its history has ended with the seal of this id. An operator who resumes the cluster names
+    /// the branch that it `awaits`.
+    Sealed { seal: u64, awaits: Option<u64> },
 }
 
 /// Where a node stands. It is on the node's disk before the node acts on it.
@@ -75,13 +97,36 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    pub fn seal(&self) -> Option<u64> {
+        match self.hold {
+            Some(Hold::Sealed { seal, .. }) => Some(seal),
+            _ => None,
+        }
+    }
+
+    /// Takes a seal that is known to be committed. A folder that has a hold may be an old copy, and
+    /// must not come to look like one that was made after the seal.
+    pub fn take_seal(&mut self, seal: u64) {
+        self.hold.get_or_insert(Hold::Sealed { seal, awaits: None });
+    }
+
+    /// The last seal of this node's history that another node knows of.
+    pub fn seal_known_to(&self, other: &Self) -> Option<u64> {
+        let (own, theirs) = (&self.lineage, &other.lineage);
+        let lifted = theirs.beyond(own).iter().rev().find_map(|branch| branch.seal);
+        let is_same_cluster = theirs.descends_from(own) && !theirs.is_parted_by_restore_from(own);
+        other.seal().or(lifted).filter(|_| is_same_cluster)
+    }
+
     /// Whether a node that stands here goes over to a later lineage as soon as it hears of it.
     pub fn goes_over_to(&self, other: &Lineage) -> bool {
         let later = other.beyond(&self.lineage);
         let is_invited = match self.hold {
-            None => !other.is_parted_by_restore_from(&self.lineage),
-            Some(Hold::Awaits(id)) => later.iter().any(|branch| branch.id == id),
-            Some(Hold::Copied | Hold::Restored) => false,
+            None => later.iter().all(Branch::is_recovery),
+            Some(Hold::Awaits(id) | Hold::Sealed { awaits: Some(id), .. }) => {
+                later.iter().any(|branch| branch.id == id)
+            }
+            Some(Hold::Copied | Hold::Restored | Hold::Sealed { .. }) => false,
         };
         is_invited && !later.is_empty() && other.descends_from(&self.lineage)
     }

@@ -28,6 +28,7 @@ mod inspect;
 mod jobs;
 mod nodes;
 mod read;
+mod seal;
 mod space;
 mod transfer;
 mod trust;

@@ -33,7 +33,7 @@ pub use jobs::{
 pub use labels::{Coord, Labels};
 pub use lists::{Contacts, Page};
 pub use pictures::{Axis, Fixed, Map, Sample, Scale, Tick};
-pub use recovery::{Recover, Recovery};
+pub use recovery::{Attendance, Recover, Recovery, Resume};
 pub use space::{
     ArrayUsage, Policy, Prune, Pruned, PrunedName, Restore, SetOwner, SetPolicy, SetQuota, SetTtl,
     Taken, Usage, UsagePage, UserUsage,

@@ -1,5 +1,5 @@
-//! Going on after the catalog has lost the end of its log. These calls take only the cluster's keys,
-//! since no token can be checked without a catalog, or trusted after a restore.
+//! Going on after the catalog has lost the end of its log, and moving it. These calls take only the
+//! cluster's keys, since no token can be checked without a catalog, or trusted after a restore.
 
 use axum::{Json, extract::State, http::StatusCode};
 use halocline_catalog as catalog;
@@ -8,7 +8,7 @@ use crate::{
     Api,
     extract::Payload,
     failure::Reply,
-    model::{Recover, Recovery},
+    model::{Attendance, Recover, Recovery, Resume},
 };
 
 /// Rebuilds the catalog from its newest surviving log, or says what that would do.
@@ -43,4 +43,24 @@ pub async fn restored(State(api): State<Api>) -> Reply<StatusCode> {
     api.catalog().end_restore().await?;
     tracing::warn!("every token and URL revoked, after a restore");
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Stops the cluster until it is resumed, so that its folders can be moved by copying.
+#[utoipa::path(post, path = "/v1/recovery/seal", responses((status = OK, body = Attendance)))]
+pub async fn seal(State(api): State<Api>) -> Reply<Json<Attendance>> {
+    Ok(attendance(api.catalog().seal().await?))
+}
+
+/// Starts a sealed cluster again, on the folders that this node can reach.
+#[utoipa::path(post, path = "/v1/recovery/resume", request_body = Resume,
+    responses((status = OK, body = Attendance)))]
+pub async fn resume(
+    State(api): State<Api>,
+    Payload(Resume { allow_absent }, _): Payload<Resume>,
+) -> Reply<Json<Attendance>> {
+    Ok(attendance(api.catalog().resume(allow_absent).await?))
+}
+
+fn attendance(catalog::Attendance { present, absent }: catalog::Attendance) -> Json<Attendance> {
+    Json(Attendance { present: present as u64, absent })
 }

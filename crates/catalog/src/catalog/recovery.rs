@@ -1,12 +1,12 @@
-//! Calls for when the catalog has lost the end of its log.
+//! Calls for when the catalog has lost the end of its log, and for moving it.
 
 use std::collections::BTreeSet;
 
-use halocline_core::{NodeId, Result, ShardId};
-use tokio::time::{sleep, timeout};
+use halocline_core::{ErrorKind, NodeId, Result, ShardId};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Catalog;
-use crate::{Inquiry, Recovery, config::VOTERS, state::change, timeouts};
+use crate::{Attendance, Inquiry, Recovery, config::VOTERS, state::change, timeouts};
 
 /// The shards of an inventory that go into one entry of the log.
 const SHARDS_A_WRITE: usize = 4096;
@@ -49,8 +49,35 @@ impl Catalog {
         Ok(())
     }
 
-    /// The number by which a call names a node. It changes with each restore, since the cluster
-    /// that was backed up may still be running, with the same keys and the same ids.
+    /// Stops the cluster until it is resumed, so that its folders can be copied. Neither they nor
+    /// their copies serve anything meanwhile. It is safe to repeat.
+    pub async fn seal(&self) -> Result<Attendance> {
+        self.0.node.seal().await
+    }
+
+    /// Begins a history from the sealed folders that this node can reach, with everything that the
+    /// catalog held. Unless it `allows_absent` nodes, fewer may be absent than a shard has copies.
+    /// `Conflict` if the cluster is found to have been resumed elsewhere. It is safe to repeat.
+    pub async fn resume(&self, allows_absent: bool) -> Result<Attendance> {
+        let node = &self.0.node;
+        node.resume(allows_absent).await?;
+        // The voters wait a while for any that is absent.
+        let started = Instant::now();
+        let members = loop {
+            match self.fresh_members().await {
+                Err(cause)
+                    if cause.kind == ErrorKind::Unavailable
+                        && started.elapsed() < timeouts::NEW_VOTERS => {}
+                members => break members?,
+            }
+        };
+        let others = node.link.greet_all(node.link.addresses()).await;
+        let present = BTreeSet::from_iter(others.iter().map(|it| it.from.id).chain([self.me().id]));
+        Ok(Attendance::of(members.iter().map(|it| &it.peer), |id| present.contains(&id)))
+    }
+
+    /// The number by which a call names a node. It changes with each restore or resumption, since
+    /// other copies of the folders may be running, with the same keys and the same ids.
     pub fn call_sign(&self, node: NodeId) -> u64 {
         self.0.node.link.call_sign(node)
     }

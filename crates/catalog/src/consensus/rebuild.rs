@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{NodeId, Result};
+use halocline_core::{NodeId, Peer, Result};
 use openraft::{BasicNode, LogIdOptionExt, StoredMembership, vote::leader_id_adv::LeaderId};
 
 use super::{Metadata, Voter};
@@ -28,6 +28,13 @@ impl Voter {
     /// What a recovery from this node's log would keep, if only these nodes survive.
     pub async fn salvage(&self, survivors: &BTreeSet<NodeId>) -> Salvage {
         self.newest_metadata().await.state.salvage(survivors, self.log.last_date_ms())
+    }
+
+    /// The cluster's members, if this node's log ends with that seal.
+    pub async fn sealed_members(&self, seal: u64) -> Option<Vec<Peer>> {
+        let state = self.newest_metadata().await.state;
+        let members = state.active_nodes().map(|(id, _)| state.peer(id));
+        (state.seal() == Some(seal)).then(|| members.collect())
     }
 
     /// Saves the first snapshot of a generation, in which this node is the only voter. That one

@@ -165,6 +165,7 @@ impl Seat {
 
     /// Runs a voter until it fails or is no longer wanted.
     async fn serve(&self, wanted: &mut watch::Receiver<bool>) -> Result<()> {
+        let seal = self.link.standing().seal();
         // A log must never be of a later history than the identity beside it.
         self.link.save_standing().await?;
         let opened = Voter::open(&self.link).await;
@@ -192,6 +193,7 @@ impl Seat {
         let ending = select! {
             biased;
             () = self.link.generation_after(voter.opened_in) => Ok(Ending::Reopen),
+            _ = self.link.wait_for_standing(|own| own.seal() != seal) => Ok(Ending::Reopen),
             () = self.rebuilt.notified() => Ok(Ending::Reopen),
             () = self.link.outvoted.notified() => Ok(Ending::SetAside),
             _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),

@@ -11,6 +11,7 @@ mod margins;
 mod reads;
 mod repairs;
 mod rounds;
+mod seal;
 mod service;
 mod shutdown;
 mod voters;
@@ -89,6 +90,6 @@ impl Leadership {
         let service = Arc::new(Service::new(link.clone(), voter, members.silent()));
         *self.service.lock() = Some(service.clone());
         link.follow(Leader { term, peer: link.me.clone() });
-        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.watch_for_room(), service.step_down_when_unfit());
+        tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.watch_for_room(), service.step_down_when_unfit(), service.watch_for_seal());
     }
 }

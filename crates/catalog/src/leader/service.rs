@@ -97,6 +97,7 @@ impl Service {
                 self.accept(change).await.map(|applied| encode(&applied))
             }
             LeaderRequest::Read(query) => {
+                self.check_unsealed()?;
                 let read = async {
                     match query {
                         Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
@@ -127,6 +128,10 @@ impl Service {
         answer
     }
 
+    fn check_unsealed(&self) -> Result<(), Refusal> {
+        self.voter.metadata().state.check_unsealed().map_err(Refusal::retry)
+    }
+
     async fn refuse_twin(&self, node: &Peer) -> Result<()> {
         let recorded = {
             let state = &self.voter.metadata().state;
@@ -144,6 +149,7 @@ impl Service {
     }
 
     async fn accept(&self, mut change: Change) -> Result<Applied, Refusal> {
+        self.check_unsealed()?;
         if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.metadata()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
@@ -162,6 +168,9 @@ impl Service {
         }
         if matches!(change, Change::Submit(_) | Change::PutLabels(_)) {
             self.check_voters(&self.voter.metadata())?;
+        }
+        if matches!(change, Change::Seal(_)) {
+            self.check_room_for_seal()?;
         }
         let _turn = self.let_in(&change, burden).await?;
         if let Change::Submit(submit) = &mut change {

@@ -115,7 +115,7 @@ impl Service {
 }
 
 /// Whether a node has room for a log, or has yet to measure its disk.
-fn has_room(heartbeat: Heartbeat) -> bool {
+pub(super) fn has_room(heartbeat: Heartbeat) -> bool {
     heartbeat.total_bytes == 0 || heartbeat.free_bytes >= LEAST_FREE_BYTES
 }
 

@@ -46,7 +46,9 @@ impl Link {
             let Standing { generation, hold, .. } = self.standing();
             tracing::warn!(generation, ?hold, "this node's place in the catalog has changed");
             self.leader.send_if_modified(|known| {
-                known.take_if(|leader| generation_of(leader.term) != generation).is_some()
+                known
+                    .take_if(|leader| hold.is_some() || generation_of(leader.term) != generation)
+                    .is_some()
             });
         }
     }
@@ -87,13 +89,19 @@ impl Link {
         self.wait_for_standing(|own| own.hold.is_none()).await;
     }
 
-    async fn wait_for_standing(&self, is_wanted: impl FnMut(&Standing) -> bool) {
-        self.standing.subscribe().wait_for(is_wanted).await.expect("the link holds the sender");
+    pub async fn wait_for_standing(&self, is_wanted: impl FnMut(&Standing) -> bool) -> Standing {
+        let mut standing = self.standing.subscribe();
+        standing.wait_for(is_wanted).await.expect("the link holds the sender").clone()
     }
 
     /// Takes in the standing of another node of this cluster.
     pub(super) fn hear_standing(&self, greeting: &Greeting) {
         let (theirs, addr) = (&greeting.standing, &greeting.from.addr);
+        self.change_standing(|own| {
+            if let Some(seal) = own.seal_known_to(theirs) {
+                own.take_seal(seal);
+            }
+        });
         if theirs.hold.is_some() {
             return;
         }
@@ -105,13 +113,18 @@ impl Link {
             }
         });
         let own = self.standing();
-        if own.hold.is_some() || own.lineage == theirs.lineage || theirs.goes_over_to(&own.lineage)
-        {
+        let is_behind = theirs.goes_over_to(&own.lineage) || theirs.seal_known_to(&own).is_some();
+        if own.hold.is_some() || own.lineage == theirs.lineage || is_behind {
             return;
         }
         if own.lineage.is_parted_by_restore_from(&theirs.lineage) {
             let why = "a restore from a backup lies between the two; to join the restored \
                        cluster, a node needs its folder from that backup, or an empty one";
+            return self.note_stranger(addr, why);
+        }
+        if own.lineage.beyond(&theirs.lineage).iter().any(|branch| branch.seal.is_some()) {
+            let why = "the cluster was resumed here, and went on there too; to join this one, a \
+                       node from there needs an empty folder";
             return self.note_stranger(addr, why);
         }
         self.note_stranger(addr, "the two have been recovered apart");

@@ -1,6 +1,6 @@
 //! What every node keeps on disk: who it is, and what it last knew of the cluster.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use halocline_core::{NodeId, Result};
 use halocline_platform::{Disk, Platform};
@@ -43,9 +43,6 @@ pub(crate) struct Memory {
     /// The generation when this was saved. Catalog format 1 has it only here.
     #[serde(default)]
     pub(super) generation: u64,
-    /// The addresses that this node has had, ending with its present one.
-    #[serde(default)]
-    pub homes: Vec<String>,
 }
 
 impl Memory {
@@ -53,6 +50,12 @@ impl Memory {
         let disk = platform.disk.clone();
         Ok(platform.workers.io(move || files::save(&*disk, MEMORY, format, &self)).await?)
     }
+}
+
+/// Whether a node's folder is known to be sealed. `read` gives the file at a path within it.
+pub fn is_sealed(read: impl FnOnce(&str) -> io::Result<Vec<u8>>) -> bool {
+    let bytes = read(&files::path(IDENTITY)).unwrap_or_default();
+    files::parse(IDENTITY, bytes).is_ok_and(|found: Identity| found.standing.seal().is_some())
 }
 
 /// Reads both files. A folder that has none gets a new identity.
@@ -96,14 +99,15 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
 fn take_notices(disk: &dyn Disk, format: u32, identity: &mut Identity) -> Result<()> {
     let names = disk.list("")?;
     let is_there = |notice: &Notice| names.iter().any(|name| name == notice.file());
-    let notices = [Notice::Copied, Notice::Moved, Notice::Restored].into_iter().filter(is_there);
+    let notices = [Notice::Copied, Notice::Restored].into_iter().filter(is_there);
     let notices = Vec::from_iter(notices);
     let Some(strongest) = notices.last() else { return Ok(()) };
     if identity.cluster.is_some() {
-        identity.standing.hold = match strongest {
-            Notice::Copied => Some(Hold::Copied),
-            Notice::Moved => None,
-            Notice::Restored => Some(Hold::Restored),
+        identity.standing.hold = match (strongest, identity.standing.seal()) {
+            // A copy must not take the same branch as the folder that it came from.
+            (Notice::Copied, Some(seal)) => Some(Hold::Sealed { seal, awaits: None }),
+            (Notice::Copied, None) => Some(Hold::Copied),
+            (Notice::Restored, _) => Some(Hold::Restored),
         };
         files::save(disk, IDENTITY, format, identity)?;
     }

@@ -20,6 +20,8 @@ use halocline_core::{Error, NodeId, Peer, Result, error};
 use halocline_platform::{Channel, Platform};
 use identity::Identity;
 pub(crate) use identity::Memory;
+pub use identity::is_sealed;
+pub(crate) use moves::sealed_for_a_move;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -78,8 +80,7 @@ pub(crate) struct Link {
     /// The addresses from which nodes with a log have greeted this one.
     seated_colleagues: Mutex<BTreeSet<String>>,
     /// Whether this node has started at another address than it had.
-    pub has_moved: bool,
-    started: Instant,
+    has_moved: bool,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -116,7 +117,6 @@ impl Link {
             whereabouts: Mutex::default(),
             seated_colleagues: Mutex::default(),
             has_moved,
-            started: Instant::now(),
             saved: (standing, memory.clone()).into(),
             memory: Mutex::new(memory),
             reported_nodes: AtomicUsize::new(0),
@@ -130,7 +130,6 @@ impl Link {
             callers: asking::Callers::default(),
         };
         link.check_move().await?;
-        link.note_home();
         Ok(link)
     }
 
@@ -184,6 +183,9 @@ impl Link {
 
     /// The error for a call that ran out of time.
     pub fn unavailable(&self, cause: &str) -> Error {
+        if let Err(sealed) = self.check_unsealed() {
+            return sealed;
+        }
         let stranger = self.strangers.lock().first_key_value().map(|(addr, why)| {
             error!(Unavailable, "the node at {addr} has another catalog than this one: {why}")
         });
@@ -232,6 +234,10 @@ impl Link {
         let (saved, _) = &mut *self.saved.lock().await;
         let (cluster, standing) = (self.cluster.get().copied(), self.standing());
         if cluster.is_some() && standing != *saved {
+            // Only a leader of this release can have made a seal, and no earlier format holds one.
+            if standing.seal().is_some() {
+                self.adopt_format().await?;
+            }
             let identity = Identity { node: self.me.id, cluster, standing: standing.clone() };
             identity.save(&self.platform, self.format()).await?;
             *saved = standing;
@@ -349,7 +355,7 @@ impl Link {
     }
 
     async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
-        let hello = self.seal(None, &Request::Hello(greeting));
+        let hello = self.envelope(None, &Request::Hello(greeting));
         timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
     }
 
@@ -368,7 +374,7 @@ impl Link {
         to: &Peer,
         request: &Request,
     ) -> Result<T, Refusal> {
-        let envelope = self.seal_for(to.id, request).await?;
+        let envelope = self.envelope_for(to.id, request).await?;
         match request {
             Request::Voter(_) => self.exchange(&self.whereabouts(to), envelope).await,
             Request::Recovery(RecoveryRequest::Compare(_)) => {
@@ -394,7 +400,7 @@ impl Link {
 
     /// See [`Catalog::call_sign`](crate::Catalog::call_sign).
     pub fn call_sign(&self, node: NodeId) -> u64 {
-        node.0 ^ self.standing.borrow().lineage.last_restore().unwrap_or(0)
+        node.0 ^ self.standing.borrow().lineage.last_copy().unwrap_or(0)
     }
 
     /// Whether a request that has arrived is meant for this node.
@@ -406,14 +412,14 @@ impl Link {
         is_meant
     }
 
-    async fn seal_for(&self, node: NodeId, request: &Request) -> Result<Bytes, Refusal> {
+    async fn envelope_for(&self, node: NodeId, request: &Request) -> Result<Bytes, Refusal> {
         self.cluster.wait().await;
         let to = self.recipient(node, request);
         let to = to.ok_or_else(|| Refusal::retry("this node waits for a restore"))?;
-        Ok(self.seal(Some(to), request))
+        Ok(self.envelope(Some(to), request))
     }
 
-    fn seal(&self, to: Option<Recipient>, request: &Request) -> Bytes {
+    fn envelope(&self, to: Option<Recipient>, request: &Request) -> Bytes {
         encode(&Envelope { from: self.me.clone(), to, request })
     }
 

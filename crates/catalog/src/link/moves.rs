@@ -1,14 +1,49 @@
-//! Nodes that start at another address than they had.
+//! Seals, and nodes that start at another address than they had.
+
+use std::collections::BTreeSet;
 
 use halocline_core::{Error, Peer, Result, ensure, error};
 
 use super::{Link, gather};
-use crate::{
-    lineage::Hold,
-    wire::{Greeting, recovery::Supersede},
-};
+use crate::{lineage::Hold, wire::Greeting};
+
+pub(crate) fn sealed_for_a_move() -> Error {
+    error!(
+        Unavailable,
+        "this node's folder was sealed for a move. If the cluster has been resumed on other \
+         machines, use those, and stop this node. If it has not been resumed anywhere, run \
+         `halocline resume` where it is to go on"
+    )
+}
 
 impl Link {
+    /// Waits until this node has a seal, and returns its id.
+    pub async fn sealed(&self) -> u64 {
+        self.wait_for_standing(|own| own.seal().is_some()).await.seal().expect("it was waited for")
+    }
+
+    pub fn check_unsealed(&self) -> Result<()> {
+        self.standing.borrow().seal().map_or(Ok(()), |_| Err(sealed_for_a_move()))
+    }
+
+    /// Has this sealed node await a branch, unless it awaits one already. Returns the one it awaits.
+    pub fn propose(&self, branch: u64) -> Result<u64> {
+        let mut awaited = None;
+        self.change_standing(|own| {
+            if let Some(Hold::Sealed { awaits, .. }) = &mut own.hold {
+                awaited = Some(*awaits.get_or_insert(branch));
+            }
+        });
+        awaited.ok_or_else(|| error!(Conflict, "it is no longer sealed"))
+    }
+
+    /// The greetings of whoever is at these addresses. To them this node looks empty, so neither
+    /// side takes a standing or a leader from the other.
+    pub async fn look_at(&self, addresses: BTreeSet<String>) -> Vec<Greeting> {
+        let hello = || Greeting { cluster: None, founder: false, ..self.greeting() };
+        gather(addresses, |addr| self.say_hello(addr, hello())).await
+    }
+
     /// Tells a node that has moved from a copy of one that still runs, before it does anything.
     pub(super) async fn check_move(&self) -> Result<()> {
         if !self.has_moved {
@@ -16,15 +51,14 @@ impl Link {
         }
         let known = self.memory.lock().addresses.clone();
         // A backup may be tried out beside the cluster that it came from.
-        if matches!(self.hold(), None | Some(Hold::Copied)) {
-            // To the others this node looks empty, so they take nothing from it.
-            let hello = || Greeting { cluster: None, founder: false, ..self.greeting() };
-            for Greeting { from, .. } in gather(known, |addr| self.say_hello(addr, hello())).await {
+        if matches!(self.hold(), None | Some(Hold::Copied | Hold::Sealed { .. })) {
+            for Greeting { from, .. } in self.look_at(known).await {
                 ensure!(
                     from.id != self.me.id,
                     Conflict,
-                    "this folder is a copy of the node that is running at {}; to try out a backup, \
-                     put an empty file named `restored` in the folder",
+                    "this folder is a copy of the node that is running at {}; to move the node, \
+                     stop that one, or to try out a backup, put an empty file named `restored` in \
+                     the folder",
                     from.addr
                 );
             }
@@ -38,34 +72,16 @@ impl Link {
         Ok(())
     }
 
-    pub(super) fn note_home(&self) {
-        let is_copy = self.hold().is_some();
-        let homes = &mut self.memory.lock().homes;
-        // The folder that a copy came from may rightly be in use.
-        if is_copy {
-            homes.clear();
-        }
-        if homes.last() != Some(&self.me.addr) {
-            homes.push(self.me.addr.clone());
-        }
-    }
-
-    /// Stops this node if its folder has moved on, and was in use elsewhere first. Nothing is
-    /// written, so an operator who gives up a move can go back to the old folders.
-    pub fn give_way(&self, call: &Supersede) {
-        let own = self.standing();
-        let is_twin = own.hold.is_none() && !own.lineage.is_parted_by_restore_from(&call.lineage);
-        let is_late = !self.registered.initialized() || self.started.elapsed() < call.served_for;
-        if is_twin && is_late && self.memory.lock().homes.len() < call.homes {
-            self.outcast.set(has_twin(&call.addr)).ok();
-        }
-    }
-
     /// Fails if a node that calls from a new address still runs at the one on record.
     pub async fn check_vacated(&self, node: &Peer, recorded: String) -> Result<()> {
         match self.greet(recorded).await {
             Some(Greeting { from, .. }) if from.id == node.id && from.addr != node.addr => {
-                Err(has_twin(&from.addr))
+                Err(error!(
+                    Conflict,
+                    "this same node is running at {}, on a copy of this folder; stop one of the two \
+                     for good",
+                    from.addr
+                ))
             }
             _ => Ok(()),
         }
@@ -87,12 +103,4 @@ impl Link {
         }
         self.whereabouts.lock().get(&voter.id).unwrap_or(&voter.addr).clone()
     }
-}
-
-fn has_twin(addr: &str) -> Error {
-    error!(
-        Conflict,
-        "this same node is running at {addr}, on a copy of this folder; if that move has been \
-         given up, stop the copy, and otherwise leave this one stopped"
-    )
 }

@@ -47,8 +47,8 @@ impl Link {
         request: &Request,
     ) -> Result<T, Refusal> {
         let Some(via) = via else { return self.send(leader, request).await };
-        let envelope = self.seal_for(leader.id, request).await?;
-        self.exchange(via, self.seal(None, &Request::Proxy(envelope))).await
+        let envelope = self.envelope_for(leader.id, request).await?;
+        self.exchange(via, self.envelope(None, &Request::Proxy(envelope))).await
     }
 
     /// Uses a proxy for as long as the direct link is broken and some proxy works.

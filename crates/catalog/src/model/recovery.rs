@@ -1,6 +1,6 @@
-//! What a recovery of the catalog reports to the operator.
+//! What a recovery or a move of the catalog reports to the operator.
 
-use halocline_core::JobId;
+use halocline_core::{JobId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 /// What a recovery does, or would do.
@@ -33,4 +33,26 @@ pub struct Salvage {
     pub unkept: Vec<String>,
     /// The number of such arrays.
     pub unkept_count: u64,
+}
+
+/// Which members took part in a seal or a resumption.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attendance {
+    /// How many did.
+    pub present: usize,
+    /// The addresses on record for those that did not.
+    pub absent: Vec<String>,
+}
+
+impl Attendance {
+    pub(crate) fn of<'a>(
+        members: impl IntoIterator<Item = &'a Peer>,
+        is_present: impl Fn(NodeId) -> bool,
+    ) -> Self {
+        let (present, absent): (Vec<&Peer>, _) =
+            members.into_iter().partition(|it| is_present(it.id));
+        let mut absent = Vec::from_iter(absent.into_iter().map(|it| it.addr.clone()));
+        absent.sort();
+        Self { present: present.len(), absent }
+    }
 }

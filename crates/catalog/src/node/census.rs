@@ -44,6 +44,14 @@ impl Census {
         self.findings.get(&node).is_some_and(|finding| finding.standing.hold.is_some())
     }
 
+    pub fn has_sealed_log(&self, node: NodeId) -> bool {
+        self.findings[&node].standing.seal().is_some() && !self.is_blank(node)
+    }
+
+    fn is_blank(&self, node: NodeId) -> bool {
+        self.findings[&node].log.as_ref().is_none_or(|log| log.term == 0)
+    }
+
     pub fn silent_voters(&self) -> BTreeSet<Peer> {
         let Some((_, Report { membership, .. })) = self.newest() else { return BTreeSet::new() };
         let voters =
@@ -73,8 +81,8 @@ impl Census {
         // They can never elect one if an earlier recovery has fenced them, or if all their logs
         // lack an entry that was committed.
         let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
-        let is_blank = |voter| self.findings[&voter].log.as_ref().is_none_or(|log| log.term == 0);
-        !is_stuck && self.has_majority(newest, |voter| !self.is_held(voter) && !is_blank(voter))
+        !is_stuck
+            && self.has_majority(newest, |voter| !self.is_held(voter) && !self.is_blank(voter))
     }
 }
 
@@ -127,6 +135,15 @@ impl LocalNode {
             };
             is_alike && standing.lineage == lineage
         });
+        self.census_of(lineage, greetings).await
+    }
+
+    /// Inspects the nodes that sent these greetings, which all have this lineage.
+    pub(super) async fn census_of(
+        &self,
+        lineage: Lineage,
+        greetings: Vec<Greeting>,
+    ) -> Result<Census> {
         let seen = greetings.iter().filter_map(|greeting| greeting.seen).max();
         let witness = greetings.iter().find(|greeting| greeting.seen == seen);
         let seats =
@@ -136,7 +153,7 @@ impl LocalNode {
     }
 
     /// The greetings of this cluster's nodes, whatever their standing. This node's is the first.
-    async fn greet_whole_cluster(&self) -> Vec<Greeting> {
+    pub(super) async fn greet_whole_cluster(&self) -> Vec<Greeting> {
         let link = &self.link;
         let mut greetings = Vec::<Greeting>::new();
         // Each greeting may tell of more addresses. A slow node gets a second chance, and so does

@@ -1,17 +1,24 @@
-//! What a node does while it has a [`Hold`], because its folder is a copy.
+//! What a node does while it has a [`Hold`], because its folder is a copy or is sealed.
 //!
 //! One old disk must catch up with the others, but a restored backup must not, and neither may it
 //! resume its jobs or accept its tokens. A node cannot tell the two apart by itself, so it waits
 //! until it finds a leader that was elected without any copy, or until an operator decides.
+//!
+//! A sealed node that missed `halocline resume` may be a latecomer, or a machine that the cluster has
+//! left. Only the resumed cluster's leader can tell, so the node asks it.
 
 use halocline_core::error;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     lineage::Hold,
+    link::sealed_for_a_move,
     node::LocalNode,
     timeouts,
-    wire::{Greeting, recovery::Inspect},
+    wire::{
+        Greeting,
+        recovery::{Inspect, Rejoin},
+    },
 };
 
 impl LocalNode {
@@ -23,9 +30,10 @@ impl LocalNode {
                 Hold::Copied => error!(
                     Unavailable,
                     "this node's folder is a copy, so it waits for a leader. If the folders came \
-                     from a backup, run `halocline recover --restored`. If they were only moved, \
-                     put an empty file named `moved` in each, and start the nodes again"
+                     from a backup, run `halocline recover --restored`. To move a cluster, run \
+                     `halocline seal` on the old machines, and only then copy the folders"
                 ),
+                Hold::Sealed { .. } => sealed_for_a_move(),
                 Hold::Restored | Hold::Awaits(_) => error!(
                     Unavailable,
                     "this node waits for `halocline recover --restored`. If the cluster has been \
@@ -34,31 +42,53 @@ impl LocalNode {
                 ),
             });
             for greeting in link.greet_anyone(link.contacts()).await {
-                if hold == Hold::Copied && self.has_leader_to_offer(&greeting).await {
+                if self.may_follow(hold, &greeting).await {
                     link.change_standing(|own| {
-                        if own.hold == Some(Hold::Copied) {
+                        if own.hold == Some(hold) {
                             own.clone_from(&greeting.standing);
                         }
                     });
                     break;
                 }
             }
-            match link.hold() {
-                Some(_) => sleep(4 * link.retry_pause()).await,
-                None => link.clear_trouble(),
+            if timeout(4 * link.retry_pause(), link.released()).await.is_err() {
+                continue;
+            }
+            link.clear_trouble();
+            // Voters that have moved must find each other before they can elect a leader.
+            if matches!(hold, Hold::Sealed { .. }) && *link.seated.borrow() {
+                link.greet_all(link.addresses()).await;
             }
         }
     }
 
-    async fn has_leader_to_offer(&self, greeting: &Greeting) -> bool {
+    /// Whether this node may give up its hold, and join the catalog of the node that has greeted it.
+    async fn may_follow(&self, hold: Hold, greeting: &Greeting) -> bool {
         let (theirs, own) = (&greeting.standing, self.link.standing());
         let is_candidate = greeting.cluster.as_ref() == self.link.cluster.get()
-            && greeting.leader.is_some()
             && theirs.hold.is_none()
             && theirs.lineage.descends_from(&own.lineage)
             && (theirs.lineage != own.lineage || theirs.generation >= own.generation);
-        // A greeting may name a leader that was lost long ago.
-        let inspect = || timeout(timeouts::INSPECTION, self.call_peer(&greeting.from, Inspect {}));
-        is_candidate && matches!(inspect().await, Ok(Ok(finding)) if finding.has_leader)
+        let Some(leader) = greeting.leader.as_ref().filter(|_| is_candidate) else { return false };
+        let answer = async {
+            match hold {
+                // A greeting may name a leader that was lost long ago.
+                Hold::Copied => Ok(self.call_peer(&greeting.from, Inspect {}).await?.has_leader),
+                Hold::Sealed { seal, .. } if theirs.lineage != own.lineage => {
+                    self.call_peer(&leader.peer, Rejoin { node: self.link.me.clone(), seal }).await
+                }
+                _ => Ok(false),
+            }
+        };
+        timeout(timeouts::INSPECTION, answer).await == Ok(Ok(true))
+    }
+
+    /// Answers a [`Rejoin`]. A host's name may have moved with its folder, so the node that asks
+    /// must also be the one that answers at its address.
+    pub(super) async fn lets_rejoin(&self, Rejoin { node, seal }: &Rejoin) -> bool {
+        let voter = self.seat.voter().filter(|_| self.steady_since().is_some());
+        let has_place = voter.is_some_and(|it| it.metadata().state.has_place_for(node, *seal));
+        let is_caller = |it: &Greeting| it.from == *node && it.standing.seal() == Some(*seal);
+        has_place && self.link.look_at([node.addr.clone()].into()).await.iter().any(is_caller)
     }
 }

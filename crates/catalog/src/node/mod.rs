@@ -8,14 +8,14 @@ mod fitness;
 mod founding;
 mod held;
 mod recovery;
+mod seal;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use call_back::Callers;
 use fitness::Fitness;
-use futures::future::join_all;
-use halocline_core::{Digest, Error, ErrorKind, Peer, Result};
+use halocline_core::{Digest, Error, ErrorKind, Result};
 use halocline_platform::{Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
@@ -33,7 +33,7 @@ use crate::{
     state::change,
     timeouts,
     view::View,
-    wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request, recovery::Supersede},
+    wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -110,7 +110,6 @@ impl LocalNode {
         tasks.spawn(node.clone().check_calls_periodically());
         tasks.spawn(node.clone().stay_registered());
         tasks.spawn(node.clone().keep_voters_connected());
-        tasks.spawn(node.clone().call_former_homes());
         let leader = node.clone();
         tasks.spawn(async move {
             leader.leadership.run(&leader.link, &leader.seat, &leader.view.members).await
@@ -150,20 +149,20 @@ impl LocalNode {
         Ok(encode(&Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }))
     }
 
-    /// Joins, registers and sends heartbeats, and registers again whenever it has been retired.
+    /// Joins the cluster, and takes part in it whenever it is not sealed.
     async fn stay_registered(self: Arc<Self>) {
         let run = async {
             self.join().await?;
             loop {
-                let incarnation = self.register().await?;
-                self.adopt_format().await;
-                tracing::info!(incarnation, node = %self.link.me.id, "registered");
-                self.link.registered.set(()).ok();
-                // Until its first check has ended, the node's heartbeats would not count.
-                let mut fitness = self.fitness.subscribe();
-                let checked = async { drop(fitness.wait_for(|it| it.is_callable.is_some()).await) };
-                timeout(timeouts::GREETING, checked).await.ok();
-                self.send_heartbeats(incarnation).await;
+                tokio::select! {
+                    biased;
+                    _ = self.link.sealed() => {}
+                    Err(refusal) = self.take_part() => return Err(refusal),
+                }
+                // The node is now as one that has just started, and takes no work.
+                self.directives.send_replace(None);
+                *self.contact.lock() = None;
+                self.wait_while_held().await;
             }
         };
         let refusal = tokio::select! {
@@ -173,6 +172,21 @@ impl LocalNode {
         };
         self.link.report(refusal.clone());
         self.refusal.set(refusal).ok();
+    }
+
+    /// Registers and sends heartbeats, and registers again whenever it has been retired.
+    async fn take_part(&self) -> Result<Infallible> {
+        loop {
+            let incarnation = self.register().await?;
+            self.adopt_format().await;
+            tracing::info!(incarnation, node = %self.link.me.id, "registered");
+            self.link.registered.set(()).ok();
+            // Until its first check has ended, the node's heartbeats would not count.
+            let mut fitness = self.fitness.subscribe();
+            let checked = async { drop(fitness.wait_for(|it| it.is_callable.is_some()).await) };
+            timeout(timeouts::GREETING, checked).await.ok();
+            self.send_heartbeats(incarnation).await;
+        }
     }
 
     async fn register(&self) -> Result<u64> {
@@ -290,24 +304,6 @@ impl LocalNode {
             self.link
                 .greet_all(voters.into_iter().filter(|it| *it != self.link.me.addr).collect())
                 .await;
-        }
-    }
-
-    /// Tells the machines that this node has moved from that it runs here, in case one starts on
-    /// its old folder. Three of those would elect a leader of the old catalog.
-    async fn call_former_homes(self: Arc<Self>) {
-        let (link, homes) = (&self.link, self.link.memory.lock().homes.clone());
-        let left = homes.iter().filter(|addr| **addr != link.me.addr).cloned();
-        let twins = BTreeSet::from_iter(left.map(|addr| Peer { id: link.me.id, addr }));
-        while !twins.is_empty() {
-            sleep(timeouts::GREETING).await;
-            let Some(since) = self.steady_since() else { continue };
-            let calls = twins.iter().map(|twin| {
-                let (addr, lineage) = (link.me.addr.clone(), link.standing().lineage);
-                let (homes, served_for) = (homes.len(), since.elapsed());
-                self.call_peer(twin, Supersede { addr, lineage, homes, served_for })
-            });
-            timeout(timeouts::GREETING, join_all(calls)).await.ok();
         }
     }
 

@@ -44,6 +44,13 @@ impl LocalNode {
                        started within a minute, their logs say why";
             return Err(needless(&census, why));
         }
+        ensure!(
+            census.findings[&source.id].standing.seal().is_none()
+                || !census.has_majority(newest, |voter| census.has_sealed_log(voter)),
+            Conflict,
+            "the cluster is sealed, and most of its voters answer, so it needs no recovery; see \
+             `halocline resume --help`"
+        );
         let silent = census.silent_voters();
         self.check_silent(&silent, &census).await?;
         let survivors = BTreeSet::from_iter(census.findings.keys().copied());
@@ -64,9 +71,8 @@ impl LocalNode {
         ensure!(
             census.findings[&source.id].standing.hold != Some(Hold::Copied),
             Conflict,
-            "the newest catalog is in a copied folder, at {}; put an empty file in it, named \
-             `restored` if it is from a backup or `moved` if it is that node's latest, and start \
-             the node again",
+            "the newest catalog is in a copied folder, at {}; to use it as a backup, put an empty \
+             file named `restored` in it and in each other copy, and start their nodes again",
             source.addr
         );
         let is_restore = census.is_held(source.id);
@@ -85,7 +91,7 @@ impl LocalNode {
                        in each";
             return Err(needless(&census, why));
         }
-        let (_, newest) = newest(&census)?;
+        let (source, newest) = newest(&census)?;
         ensure!(
             census.has_majority(newest, |_| true),
             Conflict,
@@ -93,6 +99,10 @@ impl LocalNode {
              that has been put back; if their backups are lost, see `halocline recover --help`",
             addresses(census.silent_voters()).join(", ")
         );
+        // A sealed backup may have been unpacked over a later log.
+        if let Some(seal) = census.findings[&source.id].standing.seal() {
+            self.sealed_members(&census, seal).await?;
+        }
         let nodes = census.findings.len();
         self.begin_branch(census, true).await.map(|()| nodes)
     }
@@ -104,7 +114,7 @@ impl LocalNode {
         let rank = log.membership.nodes().take_while(|(id, _)| **id != source.id.0).count();
         let reach = log.last;
         let generation = census.generation() + 1 + rank as u64;
-        let branch = Branch { id: self.link.platform.host.random(), is_restore };
+        let branch = Branch { id: self.link.platform.host.random(), is_restore, seal: None };
         let hold = is_restore.then_some(Hold::Awaits(branch.id));
         let fence = || Fence { lineage: census.lineage.clone(), generation, hold };
         let peers = BTreeSet::from_iter(census.findings.values().map(|it| it.peer.clone()));
@@ -129,7 +139,7 @@ impl LocalNode {
         Ok(())
     }
 
-    fn check_joined(&self) -> Result<()> {
+    pub(super) fn check_joined(&self) -> Result<()> {
         let has_joined = self.link.cluster.initialized();
         ensure!(has_joined, Unavailable, "this node has yet to join a cluster");
         Ok(())
@@ -179,7 +189,7 @@ impl LocalNode {
         let answer = timeout(timeouts::RECOVERY_STEP, self.link.send(to, &request)).await;
         let answer = answer.map_err(|_| error!(Unavailable, "it did not answer"));
         answer.and_then(|answer| Ok(answer?)).map_err(|cause: Error| {
-            error!(Unavailable, "the recovery stopped at {} ({cause}); run it again", to.addr)
+            error!(Unavailable, "the command stopped at {} ({cause}); run it again", to.addr)
         })
     }
 
@@ -190,14 +200,19 @@ impl LocalNode {
                 // Such a node has no copies to offer, and could not record a fence.
                 ensure!(self.fitness.borrow().disk.is_none(), Unavailable, "its disk has failed");
                 let (peer, standing) = (link.me.clone(), link.standing());
+                // An operator is about to be told that this folder may be copied.
+                if standing.seal().is_some() {
+                    link.save_standing().await?;
+                }
                 let (has_leader, log) = (self.steady_since().is_some(), seat.report().await);
                 let is_opening = log.is_none() && seat.may_open_log();
                 reply(&call, Finding { peer, standing, has_leader, log, is_opening })
             }
-            RecoveryRequest::Supersede(call) => {
-                link.give_way(&call);
-                reply(&call, ())
+            RecoveryRequest::SealedMembers(call) => {
+                reply(&call, seat.taken().await.sealed_members(call.seal).await)
             }
+            RecoveryRequest::Propose(call) => reply(&call, link.propose(call.branch)?),
+            RecoveryRequest::Rejoin(call) => reply(&call, self.lets_rejoin(&call).await),
             RecoveryRequest::Probe(call) => {
                 let addresses = call.voters.iter().map(|voter| voter.addr.clone()).collect();
                 let greeters = link.greet_all(addresses).await.into_iter().map(|it| it.from);
@@ -224,13 +239,13 @@ impl LocalNode {
     }
 }
 
-fn newest(census: &Census) -> Result<(&Peer, &Report)> {
+pub(super) fn newest(census: &Census) -> Result<(&Peer, &Report)> {
     census.newest().ok_or_else(|| {
         error!(NotFound, "no node that answers has a copy of the catalog; start one of its voters")
     })
 }
 
-fn addresses(nodes: BTreeSet<Peer>) -> Vec<String> {
+pub(super) fn addresses(nodes: BTreeSet<Peer>) -> Vec<String> {
     BTreeSet::from_iter(nodes.into_iter().map(|node| node.addr)).into_iter().collect()
 }
 

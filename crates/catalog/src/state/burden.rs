@@ -59,7 +59,9 @@ impl State {
             | Change::NameSuspects(_)
             | Change::Tidy(_)
             | Change::Inventory(_)
-            | Change::Restored(_) => Burden::Needed,
+            | Change::Restored(_)
+            | Change::Seal(_)
+            | Change::Resume(_) => Burden::Needed,
         }
     }
 

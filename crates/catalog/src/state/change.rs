@@ -33,6 +33,9 @@ macro_rules! changes {
 
         impl Change {
             pub(super) fn apply(self, state: &mut State, wall_ms: u64) -> Result<Applied> {
+                if !matches!(self, Self::Seal(_) | Self::Resume(_)) {
+                    state.check_unsealed()?;
+                }
                 match self {
                     $(Self::$variant(write) => write.apply(state, wall_ms).map(Into::into),)*
                 }
@@ -71,6 +74,8 @@ changes! {
     Tidy(Retention),
     Inventory(Inventory),
     Restored(Restored),
+    Seal(Seal),
+    Resume(Resume),
 }
 
 /// Records that a node has started. The reply is the node's new incarnation.
@@ -91,6 +96,7 @@ impl Write for Register {
         let id = self.peer.id;
         let incarnation = state.register(self.peer, self.attempt, self.copies)?;
         state.node_mut(id).info = self.info;
+        state.stop_awaiting(id);
         Ok(incarnation)
     }
 }
@@ -403,6 +409,37 @@ impl Write for Restored {
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
         state.restored(self.attempt, self.first);
+        Ok(())
+    }
+}
+
+/// Ends this history, so that the nodes' folders can be moved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// A random number, which no other seal has.
+    pub id: u64,
+}
+
+impl Write for Seal {
+    type Reply = ();
+
+    fn apply(self, state: &mut State, _: u64) -> Result<()> {
+        state.set_seal(self.id);
+        Ok(())
+    }
+}
+
+/// Lifts the seal with this id. Only the leader of a history that was resumed from it writes this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub id: u64,
+}
+
+impl Write for Resume {
+    type Reply = ();
+
+    fn apply(self, state: &mut State, _: u64) -> Result<()> {
+        state.lift_seal(self.id);
         Ok(())
     }
 }

@@ -4,6 +4,8 @@
 //! Nobody knows what the missing entries did, so each rule here assumes the worst: that they handed
 //! out numbers, revoked tokens, ended jobs, prolonged arrays' lives and moved shards.
 
+mod seal;
+
 use std::{collections::BTreeSet, ops::Range};
 
 use halocline_core::{Digest, JobId, NodeId, ShardId, error};
@@ -36,6 +38,7 @@ pub(super) struct Recovered {
     restore_attempt: u64,
     /// Whether the last generation began with a restore.
     is_restore: bool,
+    last_seal: Option<seal::LastSeal>,
 }
 
 /// The ids that jobs of the missing entries may have had. Their work is kept as a failed job's is.
@@ -97,6 +100,9 @@ impl State {
         first: Digest,
         wall_ms: u64,
     ) {
+        if let Some(id) = self.seal() {
+            self.lift_seal(id);
+        }
         // Their users may have been told that they had failed, or had been cancelled.
         for job in Vec::from_iter(self.running.keys().copied()) {
             let cause =

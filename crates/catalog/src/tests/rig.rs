@@ -114,7 +114,12 @@ impl Rig {
 
     /// Waits until every running node is a live member, and the catalog has all its voters.
     pub async fn healthy(&self) -> Status {
-        let running = self.running();
+        self.healthy_among(self.running()).await
+    }
+
+    /// The same, for only these of the running nodes.
+    pub async fn healthy_among(&self, nodes: impl IntoIterator<Item = usize>) -> Status {
+        let running = Vec::from_iter(nodes);
         let spare_voters = (running.len().min(5) as u32 - 1) / 2;
         until("the cluster is healthy", async || {
             let status = self.node(running[0]).status().await.ok()?;

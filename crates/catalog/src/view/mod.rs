@@ -170,6 +170,8 @@ impl View {
     /// Brings the copy of the tokens up to date. Callers share the request, so a crowd costs the
     /// leader one request at a time from each node.
     pub async fn refresh_tokens(&self) -> Result<()> {
+        // Every client's request begins here, and need not wait for a leader that will not come.
+        self.link.check_unsealed()?;
         let read = self.read(read::Tokens { known: self.tokens.stamp() });
         let refresh = async { read.await.map(|it| self.tokens.update(it)) };
         self.token_reads.share((), refresh).await

@@ -1,7 +1,7 @@
-//! What the node that runs a recovery asks of the other nodes, and what a voter asks to find out
-//! whether its own copy needs one.
+//! What the node that runs a recovery or a move asks of the other nodes, and what a voter asks to
+//! find out whether its own copy is sound.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -48,7 +48,9 @@ calls! {
     Rebuild -> (),
     Probe -> Vec<Peer>,
     Compare -> Option<bool>,
-    Supersede -> (),
+    SealedMembers -> Option<Vec<Peer>>,
+    Propose -> u64,
+    Rejoin -> bool,
 }
 
 /// Asks a node to describe itself and its log.
@@ -68,15 +70,23 @@ pub(crate) struct Compare {
     pub mark: Mark,
 }
 
-/// A node that has moved tells this to any node with its id at an address that it has left.
+/// Asks a voter for the cluster's members, if its log ends with this seal.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Supersede {
-    pub addr: String,
-    pub lineage: Lineage,
-    /// How many addresses it has had.
-    pub homes: usize,
-    /// How long a leader has been answering it.
-    pub served_for: Duration,
+pub(crate) struct SealedMembers {
+    pub seal: u64,
+}
+
+/// Offers a sealed node the id of a branch to await. The reply is the first id that it was offered.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Propose {
+    pub branch: u64,
+}
+
+/// A node that is still sealed asks the leader of the resumed cluster whether it may join.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rejoin {
+    pub node: Peer,
+    pub seal: u64,
 }
 
 /// Asks a voter what a recovery from its log would keep.

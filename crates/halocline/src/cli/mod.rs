@@ -16,6 +16,7 @@ mod placing;
 mod plot;
 mod recover;
 mod run;
+mod seal;
 mod selection;
 mod space;
 mod status;
@@ -132,6 +133,10 @@ enum Command {
     Status(status::Arguments),
     /// Rebuild the catalog after most of its voters are lost. With no flag, say what that would do
     Recover(recover::Arguments),
+    /// Stop the cluster serving, so that its nodes' folders can be copied to other machines
+    Seal(recover::Keys),
+    /// Start a sealed cluster again: on the new machines, or on the old ones to give up the move
+    Resume(seal::Resume),
     /// Manage users' tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -243,6 +248,8 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Jobs(command) => command.run(&client()?, out).await,
         Command::Status(command) => command.run(&client()?, out).await,
         Command::Recover(command) => command.run(named()?, out).await,
+        Command::Seal(keys) => seal::seal(keys, named()?, out).await,
+        Command::Resume(command) => command.run(named()?, out).await,
         Command::Token(command) => command.run(cluster.as_deref(), client, out).await,
         Command::Urls(command) => command.run(&client()?, out).await,
         Command::Ca => access::ca(&client()?, out).await,

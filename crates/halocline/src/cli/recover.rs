@@ -16,10 +16,30 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Keys {
     /// The cluster's keys: the folder that `init` made [default: a local cluster's own]
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
+}
+
+impl Keys {
+    /// A client that proves itself with the keys, and so needs no catalog.
+    pub fn client(self, cluster: &str) -> Result<Client> {
+        let secrets = self.secrets.or(local_folder(cluster).map(local::secrets_dir));
+        let secrets =
+            secrets.ok_or_else(|| error!(Invalid, "give the cluster's keys with --secrets"))?;
+        rescuer(cluster, &secrets)
+    }
+}
+
+fn local_folder(cluster: &str) -> Option<&Path> {
+    Some(Path::new(cluster)).filter(|_| !cluster.contains("://"))
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    keys: Keys,
     /// Rebuild it. Name every voter that does not answer, once you are sure that none is running
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', num_args = 0..)]
     lost: Option<Vec<String>>,
@@ -30,11 +50,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, cluster: &str, out: Output) -> Result<()> {
-        let folder = Some(Path::new(cluster)).filter(|_| !cluster.contains("://"));
-        let secrets = self.secrets.or(folder.map(local::secrets_dir));
-        let secrets =
-            secrets.ok_or_else(|| error!(Invalid, "give the cluster's keys with --secrets"))?;
-        let client = rescuer(cluster, &secrets)?;
+        let (client, folder) = (self.keys.client(cluster)?, local_folder(cluster));
         if self.restored {
             client.end_restore().await?;
             let token = new_token(&client, folder).await?;

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halocline_catalog::Notice;
 use halocline_transport::Secrets;
 use tokio::process::Command;
 
@@ -49,8 +48,8 @@ pub struct Up {
 /// Starts the nodes in `dir` that are not running, each as a detached process of `binary`, and
 /// returns once they are members and the cluster takes jobs.
 ///
-/// If [`Up::only`] leaves most of the cluster stopped, or most folders have been put back from a
-/// backup, it returns once the nodes listen.
+/// If [`Up::only`] leaves most of the cluster stopped, or most folders are sealed or have been put
+/// back from a backup, it returns once the nodes listen.
 pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     if !dir.exists() {
         asked.node_count(0, &Remembered::default())?;
@@ -83,7 +82,7 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
         ports::check_free(&addresses[index], index).await?;
     }
     remembered.write(&dir)?;
-    note_move(&dir, count)?;
+    adopt_copy(&dir, count)?;
     // A lone node whose folder was erased has no cluster to join.
     if !remembered.founded || count == 1 {
         Permit::of(&secrets_dir(&dir)).grant()?;
@@ -127,11 +126,11 @@ impl Up {
 }
 
 /// A cluster's whole folder holds every node, so a copy of it simply goes on from where it was.
-fn note_move(dir: &Path, count: usize) -> Result<()> {
+fn adopt_copy(dir: &Path, count: usize) -> Result<()> {
     if origin::is_copy(dir) {
         for node in (0..count).map(|index| Process::new(dir, index).dir) {
             if origin::is_copy(&node) {
-                origin::leave(&node, Notice::Moved)?;
+                origin::stamp(&node)?;
             }
         }
     }
@@ -199,6 +198,8 @@ impl Launch<'_> {
         let is_put_back =
             |&&index: &&usize| origin::is_put_back(&Process::new(self.dir, index).dir);
         let put_back: Vec<usize> = starting.iter().filter(is_put_back).copied().collect();
+        let is_sealed = |&index: &usize| origin::is_sealed(&Process::new(self.dir, index).dir);
+        let sealed: Vec<usize> = (0..self.addresses.len()).filter(is_sealed).collect();
         for &index in starting {
             pids[index] = Process::new(self.dir, index).start(self.command(index))?;
         }
@@ -217,12 +218,16 @@ impl Launch<'_> {
 
         let members =
             (0..cluster.nodes.len()).filter(|&it| !Process::new(self.dir, it).is_removed());
-        let stopped =
-            members.clone().filter(|it| !self.running[*it] || put_back.contains(it)).count();
+        let stopped = members
+            .clone()
+            .filter(|it| !self.running[*it] || put_back.contains(it) || sealed.contains(it))
+            .count();
         let has_majority = 2 * stopped < members.count().min(VOTERS);
         let goal = if has_majority { ready::Goal::TakesJobs } else { ready::Goal::Listens };
         ready::wait(self.dir, &cluster, starting, goal, allows_removed).await?;
-        if !has_majority && !put_back.is_empty() {
+        if !has_majority && !sealed.is_empty() {
+            eprintln!("The cluster is sealed, and waits for `halocline resume`.");
+        } else if !has_majority && !put_back.is_empty() {
             eprintln!(
                 "{} of the nodes' folders are copies. If they came from a backup, the cluster \
                  waits for `halocline recover --restored`.",

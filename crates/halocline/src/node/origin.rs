@@ -24,8 +24,9 @@ pub(super) fn check(dir: &Path) -> Result<()> {
         stamp(dir).ok();
         return Ok(());
     }
-    // A move may copy the files twice, the second time in place.
-    let is_moved = dir.join(Notice::Moved.file()).exists();
+    // A move may copy the files twice, the second time in place. The catalog itself checks that a
+    // sealed folder's log ends with the seal.
+    let is_moved = is_sealed(dir);
     for name in ["catalog/log", "catalog/snapshot"] {
         ensure!(
             is_moved
@@ -50,10 +51,16 @@ pub(crate) fn is_copy(dir: &Path) -> bool {
 /// Whether the node in this folder will wait for a leader or an operator before it takes part.
 pub(crate) fn is_put_back(dir: &Path) -> bool {
     let has = |notice: Notice| dir.join(notice.file()).exists();
-    has(Notice::Restored) || !has(Notice::Moved) && (has(Notice::Copied) || is_copy(dir))
+    has(Notice::Restored) || has(Notice::Copied) || is_copy(dir)
 }
 
-pub(crate) fn leave(dir: &Path, notice: Notice) -> Result<()> {
+/// Whether the node in this folder waits for `halocline resume`.
+pub(crate) fn is_sealed(dir: &Path) -> bool {
+    !dir.join(Notice::Restored.file()).exists()
+        && halocline_catalog::is_sealed(|path| fs::read(dir.join(path)))
+}
+
+fn leave(dir: &Path, notice: Notice) -> Result<()> {
     let path = dir.join(notice.file());
     // An operator's own may belong to root.
     let made = if path.exists() { Ok(()) } else { File::create(&path).map(drop) };
@@ -95,7 +102,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_with_later_files_than_its_stamp_is_refused_unless_it_was_moved() {
+    fn a_folder_with_later_files_than_its_stamp_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let dir = dir.path();
         fs::create_dir(dir.join("catalog")).unwrap();
@@ -103,8 +110,5 @@ mod tests {
         File::create(dir.join("catalog/log")).unwrap().set_modified(later).unwrap();
         File::create(dir.join(FILE)).unwrap().set_modified(UNIX_EPOCH).unwrap();
         assert!(check(dir).unwrap_err().to_string().contains("unpacked over"));
-        leave(dir, Notice::Moved).unwrap();
-        check(dir).unwrap();
-        assert!(!is_copy(dir) && !is_put_back(dir));
     }
 }

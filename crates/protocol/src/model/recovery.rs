@@ -35,3 +35,21 @@ pub struct Recovery {
     /// The number of such arrays.
     pub unkept_count: u64,
 }
+
+/// Asks for a sealed cluster to be resumed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resume {
+    /// Whether to go on even if so many nodes are absent that some cells may have no copy.
+    #[serde(default)]
+    pub allow_absent: bool,
+}
+
+/// Which nodes took part in a seal or a resumption.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attendance {
+    /// How many did.
+    pub present: u64,
+    /// The last known `HOST:PORT` of each that did not.
+    pub absent: Vec<String>,
+}

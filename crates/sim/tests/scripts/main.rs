@@ -16,6 +16,7 @@ mod quorum;
 mod repairs;
 mod retries;
 mod rot;
+mod seals;
 mod space;
 mod stages;
 mod stalls;

@@ -248,6 +248,8 @@ impl History {
     pub fn restored() -> Self {
         let mut history = Self::new();
         history.run(change::Restored { attempt: 1, first: token("admin") });
+        history.run(change::Seal { id: 4 });
+        history.run(change::Resume { id: 4 });
         history
     }
 }

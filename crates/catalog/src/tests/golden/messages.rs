@@ -31,7 +31,8 @@ use crate::{
             Query, Read, {self},
         },
         recovery::{
-            Assess, Compare, Fence, Finding, Inspect, Probe, Rebuild, RecoveryRequest, Supersede,
+            Assess, Compare, Fence, Finding, Inspect, Probe, Propose, Rebuild, RecoveryRequest,
+            Rejoin, SealedMembers,
         },
     },
 };
@@ -108,7 +109,7 @@ fn greeting() -> Greeting {
     }
 }
 
-const BRANCH: Branch = Branch { id: 8, is_restore: true };
+const BRANCH: Branch = Branch { id: 8, is_restore: true, seal: Some(4) };
 
 fn standing() -> Standing {
     let lineage = Lineage::default().then(BRANCH);
@@ -148,14 +149,16 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
         Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
-        Compare { applied: Some(position()), mark: <_>::default() }.into(),
-        Supersede {
-            addr: peer(1).addr,
-            lineage: standing().lineage,
-            homes: 2,
-            served_for: <_>::default(),
+        Fence {
+            lineage: <_>::default(),
+            generation: 0,
+            hold: Some(Hold::Sealed { seal: 4, awaits: Some(8) }),
         }
         .into(),
+        Compare { applied: Some(position()), mark: <_>::default() }.into(),
+        SealedMembers { seal: 4 }.into(),
+        Propose { branch: 8 }.into(),
+        Rejoin { node: peer(1), seal: 4 }.into(),
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),

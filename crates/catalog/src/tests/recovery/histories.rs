@@ -142,7 +142,7 @@ async fn a_backup_on_spare_machines_never_touches_the_live_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_old_copies_catch_up_and_five_wait_unless_they_were_moved() {
+async fn two_old_copies_catch_up_and_five_wait() {
     let (mut rig, _) = Rig::with_spares(11, 0).await;
     let put_back = rig.back_up().await;
     let new = rig.create("sst", &[0, 1, 2]).await;
@@ -150,15 +150,15 @@ async fn two_old_copies_catch_up_and_five_wait_unless_they_were_moved() {
     (0..2).for_each(|at| put_back(&mut rig, at, at, Notice::Copied));
     rig.start_all(0..5).await;
     rig.healthy().await;
-
-    for (notice, serves) in [(Notice::Copied, false), (Notice::Moved, true)] {
-        rig.cut_power(0..5);
-        (0..5).for_each(|at| rig.leave(at, notice));
-        rig.start_all(0..5).await;
-        sleep(seconds(30)).await;
-        assert_eq!(rig.is_serving(0).await, serves);
-    }
     assert_eq!(rig.open(0, "sst").await, Ok(new));
+
+    rig.cut_power(0..5);
+    (0..5).for_each(|at| rig.leave(at, Notice::Copied));
+    rig.start_all(0..5).await;
+    sleep(seconds(30)).await;
+    let refusal = rig.node(0).resume(true).await.unwrap_err();
+    assert!(refusal.kind == Conflict && refusal.message.contains("halocline seal"), "{refusal}");
+    assert!(!rig.is_serving(0).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,79 +1,355 @@
-//! Folders that are moved to other machines, and old machines that start again.
+//! Clusters that are sealed, copied to other machines and resumed, and old machines that start again.
 
+use std::ops::Range;
+
+use halocline_core::{
+    Digest,
+    ErrorKind::{Conflict, Full, Unauthenticated, Unavailable},
+};
+use halocline_platform::sim::{DiskFaults, NetFaults};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Notice,
-    tests::rig::{Rig, seconds},
+    Attendance, JobState, Notice, Stats, Verdict,
+    tests::{
+        fixtures::{commit, committed, creation, user},
+        rig::{Rig, seconds},
+    },
 };
+
+const OLD: Range<usize> = 0..5;
+const NEW: Range<usize> = 5..10;
 
 impl Rig {
     /// Stops a node, and copies its folder to a machine that is not running.
-    fn move_folder(&mut self, from: usize, to: usize) {
-        self.cut_power([from]);
+    fn copy_folder(&mut self, from: usize, to: usize) {
+        self.cut_power([from, to]);
         self.machines[to].drive().roll_back(self.machines[from].drive().snapshot());
-        self.leave(to, Notice::Moved);
+        self.leave(to, Notice::Copied);
     }
 
-    /// Moves the five nodes that start at one machine to the five that start at another.
-    async fn move_cluster(&mut self, from: usize, to: usize) {
-        sleep(seconds(3)).await;
-        (0..5).for_each(|at| self.move_folder(from + at, to + at));
-        self.start_site(to, 5).await;
-        self.healthy().await;
+    fn copy_site(&mut self, from: Range<usize>, to: Range<usize>) {
+        from.zip(to).for_each(|(from, to)| self.copy_folder(from, to));
     }
 
-    async fn start_site(&mut self, first: usize, nodes: usize) {
-        self.config.seeds = self.machines[first..][..2].iter().map(|it| it.addr().into()).collect();
-        self.start_all(first..first + nodes).await;
+    async fn start_site(&mut self, site: Range<usize>) {
+        let seeds = self.machines[site.clone()].iter().take(2);
+        self.config.seeds = seeds.map(|it| it.addr().into()).collect();
+        self.start_all(site).await;
+        sleep(seconds(1)).await;
     }
 
-    /// Waits for a node to give way to its twin, and ends it as its process would end.
-    async fn assert_gives_way(&mut self, at: usize) {
-        let refusal = timeout(seconds(5), self.node(at).refused()).await.expect("it ran on");
-        assert!(refusal.message.contains("is running at"), "{refusal}");
-        self.crash(at);
+    /// Does all of a move but the resuming.
+    async fn seal_and_copy(&mut self, from: Range<usize>, to: Range<usize>) {
+        self.node(from.start).seal().await.unwrap();
+        self.copy_site(from, to.clone());
+        self.start_site(to).await;
+    }
+
+    async fn assert_sealed(&self, nodes: Range<usize>) {
+        sleep(seconds(30)).await;
+        for node in nodes.map(|at| self.node(at)) {
+            let refusals = [
+                node.open("sst", None).await.unwrap_err(),
+                node.authenticate(self.config.admin_token_hash).await.unwrap_err(),
+                node.submit(creation("late", "night")).await.unwrap_err(),
+            ];
+            for refusal in refusals {
+                assert!(refusal.message.contains("sealed for a move"), "{refusal}");
+            }
+        }
+    }
+
+    fn slow_down(&self) {
+        self.net.set_faults(NetFaults { delay: seconds(1) / 10, ..NetFaults::default() });
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn old_machines_give_way_to_the_nodes_that_moved_from_them() {
-    for booted in [3, 5] {
-        let (mut rig, _) = Rig::with_spares(30, 5).await;
-        // The second move is back to the first machines.
-        for (old, new) in [(0, 5), (5, 0)] {
-            rig.move_cluster(old, new).await;
-            let sst = rig.create("sst", &[new, new + 1, new + 2]).await;
-            rig.start_site(old, booted).await;
-            for at in old..old + booted {
-                rig.assert_gives_way(at).await;
-            }
-            for at in new..new + 5 {
-                assert!(timeout(seconds(1), rig.node(at).refused()).await.is_err());
-                assert_eq!(rig.open(at, "sst").await.as_ref(), Ok(&sst));
-            }
-        }
-        rig.cut_power(0..10);
+async fn a_move_keeps_tokens_jobs_and_numbers_and_the_old_machines_serve_nothing() {
+    let (mut rig, mut sst) = Rig::with_spares(30, 5).await;
+    let admin = rig.config.admin_token_hash;
+    for (name, old, new) in [("ann", OLD, NEW), ("bob", NEW, OLD)] {
+        let (token, first) = (Digest::of(name.as_bytes()), new.start);
+        rig.node(old.start).add_token(token, user(name), admin).await.unwrap();
+        let job = rig.node(old.start).submit(creation(name, "sst")).await.unwrap();
+        rig.seal_and_copy(old.clone(), new.clone()).await;
+        rig.assert_sealed(new.clone()).await;
+        let resumed = rig.node(first + 3).resume(false).await;
+        assert_eq!(resumed, Ok(Attendance { present: 5, absent: Vec::new() }));
+
+        rig.healthy().await;
+        let node = rig.node(first);
+        assert_eq!(node.open("sst", None).await.as_ref(), Ok(&sst));
+        node.authenticate(token).await.unwrap();
+        node.revoke_tokens([token].into(), admin).await.unwrap();
+        let (job, outcome) = (
+            node.claim(job.id).await.unwrap(),
+            commit([rig.receipts(&[first, first + 1, first + 2])]),
+        );
+        let next =
+            committed(node.finish(job.id, job.fence, outcome, Stats::default()).await.unwrap());
+        assert_eq!(next.number, sst.number + 1);
+        sst = next;
+
+        // After a power cut the old machines start first. They then hear the new ones, two of which
+        // stay down and leave their places free.
+        rig.cut_power(new.clone());
+        rig.start_all(old.clone()).await;
+        rig.assert_sealed(old.clone()).await;
+        rig.start_all(first..first + 3).await;
+        rig.assert_sealed(old.clone()).await;
+        rig.start_all(first + 3..new.end).await;
+        rig.cut_power(old);
+        assert_eq!(rig.healthy().await.nodes.len(), 5);
+        assert_eq!(rig.open(first, "sst").await.as_ref(), Ok(&sst));
+        assert_eq!(rig.node(first).authenticate(token).await.unwrap_err().kind, Unauthenticated);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_move_that_is_given_up_never_stops_the_cluster_in_use() {
     let (mut rig, _) = Rig::with_spares(31, 5).await;
-    rig.move_cluster(0, 5).await;
-    rig.start_site(0, 1).await;
-    rig.assert_gives_way(0).await;
-    rig.cut_power(5..10);
-    rig.start_site(0, 5).await;
-    rig.healthy().await;
+    rig.seal_and_copy(OLD, NEW).await;
+    rig.start_site(OLD).await;
+    rig.node(0).resume(false).await.unwrap();
+    rig.healthy_among(OLD).await;
     let sst = rig.create("sst", &[0, 1, 2]).await;
 
-    rig.start_site(5, 5).await;
-    sleep(seconds(20)).await;
-    for at in 0..5 {
-        assert!(timeout(seconds(1), rig.node(at).refused()).await.is_err());
+    let refusal = rig.node(5).resume(true).await.unwrap_err();
+    assert!(refusal.kind == Conflict && refusal.message.contains("resumed already"), "{refusal}");
+    for at in OLD {
+        rig.crash(at);
+        sleep(seconds(5)).await;
+        rig.start_all([at]).await;
+        rig.healthy_among(OLD).await;
         assert_eq!(rig.open(at, "sst").await.as_ref(), Ok(&sst));
     }
+    rig.assert_sealed(NEW).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_of_two_running_sites_that_have_met_is_resumed() {
+    let (mut rig, sst) = Rig::with_spares(35, 5).await;
+    rig.seal_and_copy(OLD, NEW).await;
+    rig.start_site(OLD).await;
+    for at in [5, 0] {
+        let refusal = rig.node(at).resume(true).await.unwrap_err();
+        assert!(refusal.message.contains("copies of one folder"), "{refusal}");
+    }
+    rig.cut_power(OLD);
+    rig.node(5).resume(false).await.unwrap();
+    assert_eq!(rig.open(9, "sst").await, Ok(sst));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sites_that_were_both_resumed_out_of_each_others_hearing_never_mix() {
+    let (mut rig, _) = Rig::with_spares(36, 5).await;
+    rig.seal_and_copy(OLD, NEW).await;
+    rig.node(5).resume(false).await.unwrap();
+    rig.isolate(&Vec::from_iter(OLD));
+    // The old machines are even given new ones as their seeds.
+    rig.start_all(OLD).await;
+    rig.node(0).resume(false).await.unwrap();
+    let mut versions = Vec::new();
+    for (site, name) in [(OLD, "old"), (NEW, "new")] {
+        rig.healthy_among(site.clone()).await;
+        versions.push(rig.create(name, &Vec::from_iter(site.take(3))).await);
+    }
+    rig.net.heal();
+    rig.cut_power(OLD);
+    rig.start_all(OLD).await;
+    sleep(seconds(30)).await;
+    for (site, version) in [OLD, NEW].into_iter().zip(versions) {
+        rig.healthy_among(site.clone()).await;
+        for at in site {
+            let found = [rig.open(at, "old").await, rig.open(at, "new").await];
+            assert_eq!(Vec::from_iter(found.iter().flatten()), [&version]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_voters_that_miss_the_seal_or_the_resumption_join_later() {
+    for (misses_seal, site) in [(true, OLD), (true, NEW), (false, OLD), (false, NEW)] {
+        let (mut rig, _) = Rig::with_spares(37, 5).await;
+        sleep(seconds(3)).await;
+        let absent = Vec::from_iter((3..5).map(|at| rig.machines[at].addr().to_owned()));
+        rig.cut_power((3..5).filter(|_| misses_seal));
+        let sealed = rig.node(0).seal().await.unwrap();
+        assert_eq!(sealed.absent, if misses_seal { &absent[..] } else { &[] });
+        rig.copy_site(OLD, NEW);
+        let first = site.start;
+        rig.start_site(first..first + 2).await;
+        assert_eq!(rig.node(first).resume(true).await.unwrap_err().kind, Unavailable);
+        rig.start_all([first + 2]).await;
+        sleep(seconds(1)).await;
+        assert_eq!(rig.node(first).resume(false).await, Ok(Attendance { present: 3, absent }));
+        rig.until_ready(first).await;
+        let sst = rig.create("sst", &[first, first + 1, first + 2]).await;
+
+        rig.start_all(first + 3..site.end).await;
+        assert_eq!(rig.healthy().await.nodes.len(), 5);
+        assert_eq!(rig.open(first + 4, "sst").await, Ok(sst));
+        if site == NEW {
+            rig.cut_power(NEW);
+            rig.start_site(2..5).await;
+            rig.assert_sealed(2..5).await;
+        }
+        rig.cut_power(0..10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_seal_stops_every_node_or_none_and_loses_no_commit() {
+    let mut outcomes = [0, 0];
+    for moment in 0..20 {
+        let (mut rig, _) = Rig::with_spares(100 + moment, 5).await;
+        let ranks = rig.by_rank().await;
+        let (node, outcome) = (rig.node(ranks[2]).clone(), commit([rig.receipts(&[0, 1, 2])]));
+        let job = node.submit(creation("racing", "heat")).await.unwrap();
+        rig.slow_down();
+        let limit = seconds(moment) / 25;
+        let finish = node.finish(job.id, job.fence, outcome, Stats::default());
+        let (_, verdict) =
+            tokio::join!(biased; timeout(limit, rig.node(ranks[1]).seal()), timeout(limit, finish));
+        drop(node);
+        // Either every node fails, or the leader and the node that has the command.
+        let failing = &ranks[..if moment % 2 == 0 { 5 } else { 2 }];
+        rig.cut_power(failing.iter().copied());
+        sleep(seconds(5)).await;
+        rig.start_all(failing.iter().copied()).await;
+        sleep(seconds(20)).await;
+        let is_sealed = !rig.is_serving(0).await;
+        outcomes[usize::from(is_sealed)] += 1;
+        if is_sealed {
+            rig.assert_sealed(OLD).await;
+        } else {
+            rig.healthy().await;
+        }
+
+        rig.seal_and_copy(OLD, NEW).await;
+        rig.node(5).resume(false).await.unwrap();
+        match verdict {
+            Ok(Ok(verdict @ Verdict::Ended(_))) => {
+                assert_eq!(rig.open(6, "heat").await, Ok(committed(verdict)))
+            }
+            _ => assert!(!matches!(
+                rig.node(6).job(job.id).await.unwrap().state,
+                JobState::Failed { .. }
+            )),
+        }
+        rig.cut_power(NEW);
+    }
+    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_resumption_can_be_run_again_without_the_node_that_began_it() {
+    for moment in 0..30 {
+        let (mut rig, sst) = Rig::with_spares(38, 5).await;
+        rig.seal_and_copy(OLD, NEW).await;
+        rig.slow_down();
+        timeout(seconds(moment) / 15, rig.node(9).resume(false)).await.ok();
+        rig.cut_power(NEW);
+        rig.start_site(5..9).await;
+        rig.node(6).resume(false).await.unwrap_or_else(|error| panic!("at {moment}: {error}"));
+        rig.start_all([9]).await;
+        assert_eq!(rig.healthy().await.nodes.len(), 5);
+        assert_eq!(rig.open(9, "sst").await, Ok(sst));
+        rig.cut_power(NEW);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_that_run_at_once_or_twice_have_one_effect() {
+    for seed in 60..66 {
+        let (rig, _) = Rig::with_spares(seed, 0).await;
+        assert_eq!(rig.node(0).resume(false).await.unwrap_err().kind, Conflict);
+        rig.slow_down();
+        let sealed = tokio::join!(biased; rig.node(0).seal(), rig.node(1).seal());
+        assert_eq!((sealed.0.unwrap().present, sealed.1.unwrap().present), (5, 5));
+        assert_eq!(rig.node(0).plan_recovery().await.unwrap_err().kind, Conflict);
+        let resumed = tokio::join!(biased; rig.node(2).resume(false), rig.node(3).resume(false));
+        resumed.0.or(resumed.1).unwrap();
+        assert_eq!(rig.node(4).resume(false).await.unwrap().present, 5);
+        rig.healthy().await;
+        assert_eq!(rig.create("sst", &[0, 1, 2]).await.number, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_rolled_back_to_the_seal_catches_up() {
+    let (mut rig, _) = Rig::with_spares(39, 5).await;
+    rig.seal_and_copy(OLD, NEW).await;
+    rig.node(5).resume(false).await.unwrap();
+    rig.healthy().await;
+    let sst = rig.create("sst", &[5, 6, 7]).await;
+    rig.copy_site(3..5, 8..10);
+    rig.start_all(8..10).await;
+    rig.healthy().await;
+    assert_eq!(rig.open(9, "sst").await, Ok(sst));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_folders_serve_as_a_backup_even_without_most_voters() {
+    for kept in [5, 2] {
+        let (mut rig, sst) = Rig::with_spares(45, 5).await;
+        rig.seal_and_copy(OLD, 5..5 + kept).await;
+        rig.cut_power(OLD);
+        let node = rig.node(5);
+        match node.plan_recovery().await {
+            Ok(plan) => drop(node.recover(&plan.silent_voters).await.unwrap()),
+            Err(_) => node.end_restore().await.unwrap(),
+        }
+        assert_eq!((rig.open(6, "sst").await, node.tokens().await), (Ok(sst), Ok(Vec::new())));
+        rig.cut_power(NEW);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_folder_with_a_later_log_is_neither_resumed_nor_restored() {
+    let (mut rig, _) = Rig::with_spares(46, 0).await;
+    rig.node(0).seal().await.unwrap();
+    rig.cut_power(OLD);
+    let identity = |rig: &Rig, at: usize| {
+        let file = rig.machines[at]
+            .boot()
+            .disk
+            .open("catalog/identity", halocline_platform::Access::Write);
+        file.unwrap()
+    };
+    let read = |at| {
+        let file = identity(&rig, at);
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(&mut bytes, 0).map(|()| bytes).unwrap()
+    };
+    let sealed = Vec::from_iter(OLD.map(read));
+    rig.cut_power(OLD);
+    rig.start_site(OLD).await;
+    rig.node(0).resume(false).await.unwrap();
+    rig.cut_power(OLD);
+    for (at, bytes) in sealed.iter().enumerate() {
+        let file = identity(&rig, at);
+        file.resize(0).and(file.write_at(bytes, 0)).and(file.sync()).unwrap();
+    }
+    rig.cut_power(OLD);
+    rig.start_site(OLD).await;
+    let refusals = [rig.node(0).resume(true).await.map(drop), rig.node(0).end_restore().await];
+    for refusal in refusals.map(Result::unwrap_err) {
+        assert!(refusal.message.contains("from another time"), "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_with_full_disks_refuse_a_seal_and_go_on_serving() {
+    let (rig, sst) = Rig::with_spares(47, 0).await;
+    for machine in &rig.machines {
+        machine.drive().set_faults(DiskFaults { capacity: Some(1), ..DiskFaults::default() });
+    }
+    sleep(seconds(5)).await;
+    assert_eq!(rig.node(0).seal().await.unwrap_err().kind, Full);
+    assert_eq!(rig.open(1, "sst").await, Ok(sst));
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,14 +358,14 @@ async fn the_leader_refuses_a_second_node_with_one_id() {
         let (mut rig, sst) = Rig::with_spares(32, 1).await;
         let old = rig.by_rank().await[rank];
         sleep(seconds(3)).await;
-        rig.cut_power([old]);
-        rig.machines[5].drive().roll_back(rig.machines[old].drive().snapshot());
-        rig.leave(5, Notice::Copied);
+        rig.copy_folder(old, 5);
         rig.start_all([5]).await;
         rig.healthy().await;
         let before = rig.receipts(&[5]);
         rig.start_all([old]).await;
-        rig.assert_gives_way(old).await;
+        let refusal = timeout(seconds(5), rig.node(old).refused()).await.expect("it ran on");
+        assert!(refusal.message.contains("is running at"), "{refusal}");
+        rig.crash(old);
         rig.healthy().await;
         assert_eq!((rig.receipts(&[5]), rig.open(5, "sst").await), (before, Ok(sst)));
         rig.cut_power(0..6);
@@ -98,51 +374,51 @@ async fn the_leader_refuses_a_second_node_with_one_id() {
 
 #[tokio::test(start_paused = true)]
 async fn moved_voters_find_each_other_through_seeds_that_are_not_voters() {
-    for notice in [Notice::Moved, Notice::Restored] {
+    for is_sealed in [true, false] {
         let mut rig = Rig::new(33, 28);
         rig.start_all(0..14).await;
         let ranks = rig.by_rank().await;
         sleep(seconds(3)).await;
-        for at in 0..14 {
-            rig.move_folder(at, 14 + at);
-            rig.leave(14 + at, notice);
+        if is_sealed {
+            rig.node(ranks[11]).seal().await.unwrap();
         }
+        rig.copy_site(0..14, 14..28);
+        (14..28).filter(|_| !is_sealed).for_each(|at| rig.leave(at, Notice::Restored));
         rig.config.seeds = vec![rig.machines[14 + ranks[13]].addr().into()];
         rig.start_all(14..28).await;
-        if matches!(notice, Notice::Restored) {
-            sleep(seconds(1)).await;
-            rig.node(14 + ranks[12]).end_restore().await.unwrap();
+        sleep(seconds(1)).await;
+        let node = rig.node(14 + ranks[12]);
+        if is_sealed {
+            node.resume(false).await.unwrap();
+        } else {
+            node.end_restore().await.unwrap();
         }
         assert_eq!(rig.healthy().await.nodes.len(), 14);
         rig.cut_power(0..28);
     }
 }
 
-/// A known issue: nothing can tell such a machine that its folder has been copied.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old catalog is served")]
-async fn open_old_machines_that_cannot_be_called_serve_nothing() {
-    let (mut rig, _) = Rig::with_spares(34, 5).await;
-    rig.move_cluster(0, 5).await;
-    rig.isolate(&[0, 1, 2]);
-    rig.start_site(0, 3).await;
-    sleep(seconds(20)).await;
-    assert!(!rig.is_serving(0).await, "the old catalog is served");
-}
-
-/// A known issue: such a node looks the same as an old machine that has started by mistake.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it gave way")]
-async fn open_a_node_restarts_beside_the_machines_of_a_move_that_was_given_up() {
-    let (mut rig, _) = Rig::with_spares(31, 5).await;
-    rig.move_cluster(0, 5).await;
+async fn some_machines_move_while_others_stay_and_three_early_copies_need_leave() {
+    let mut rig = Rig::new(48, 14);
+    rig.start_all(0..8).await;
+    let ranks = rig.by_rank().await;
     sleep(seconds(3)).await;
-    rig.cut_power(5..10);
-    rig.start_site(0, 5).await;
+    // Three folders are copied before the seal, and those of three voters after it.
+    for (&from, to) in ranks[5..].iter().zip(8..11) {
+        rig.copy_folder(from, to);
+        rig.start_all([from]).await;
+    }
     rig.healthy().await;
-    rig.start_site(5, 5).await;
-    sleep(seconds(20)).await;
-    rig.crash(0);
-    rig.start_site(0, 1).await;
-    assert!(timeout(seconds(5), rig.node(0).refused()).await.is_err(), "it gave way");
+    rig.node(0).seal().await.unwrap();
+    rig.cut_power(ranks[5..].iter().copied());
+    ranks[..3].iter().zip(11..14).for_each(|(&from, to)| rig.copy_folder(from, to));
+    rig.config.seeds = vec![rig.machines[ranks[3]].addr().into()];
+    rig.start_all(8..14).await;
+    sleep(seconds(5)).await;
+    assert!(rig.node(8).resume(true).await.unwrap_err().message.contains("send the command"));
+    let refusal = rig.node(11).resume(false).await.unwrap_err();
+    assert!(refusal.message.contains("--allow-absent"), "{refusal}");
+    rig.node(11).resume(true).await.unwrap();
+    assert_eq!(rig.healthy().await.nodes.len(), 8);
 }

@@ -47,16 +47,17 @@ async fn a_full_disk_without_a_log_holds_up_no_recovery() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_from_a_copied_folder_asks_what_kind_of_copy_it_is() {
+async fn a_recovery_from_a_copied_folder_needs_it_marked_as_a_backup() {
     let mut rig = Rig::founded(42, 5).await;
     sleep(seconds(3)).await;
     rig.cut_power(0..5);
-    for (notice, refusal) in [(Notice::Copied, Some(Conflict)), (Notice::Moved, None)] {
+    for (notice, refusal) in [(Notice::Copied, Some(Conflict)), (Notice::Restored, None)] {
         rig.crash(0);
         rig.leave(0, notice);
         rig.start_all([0]).await;
         assert_eq!(rig.recover_at(0).await.err().map(|it| it.kind), refusal);
     }
+    (1..5).for_each(|at| rig.leave(at, Notice::Copied));
     rig.start_all(1..5).await;
     rig.healthy().await;
 }
