@@ -30,6 +30,10 @@ class Careless:
     cuts_listings: bool = False
     #: The number of reads that are still to be answered with `SlowDown`.
     slow_downs: int = 0
+    #: The status and the code with which every request of a method is refused.
+    refusals: dict[str, tuple[int, str]] = field(default_factory=dict)
+    #: How a listing gives an object's ETag.
+    listed_tag: str = "<ETag>{}</ETag>"
 
     def listing(self, prefix: str, delimiter: str | None) -> bytes:
         entries = set()
@@ -43,7 +47,7 @@ class Careless:
             else:
                 entries.add(
                     f"<Contents><Key>{_as_xml(key)}</Key><Size>{len(contents)}</Size>"
-                    f"<ETag>{_tag(contents)}</ETag>"
+                    f"{self.listed_tag.format(_tag(contents))}"
                     "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
                 )
         end = "<IsTruncated>true</IsTruncated>" if self.cuts_listings else ""
@@ -73,6 +77,8 @@ def careless() -> Iterator[Careless]:
 
         def do_PUT(self) -> None:
             contents = self.rfile.read(int(self.headers["Content-Length"]))
+            if self.refuse():
+                return
             state.before_write(self.key)
             state.writes.append(self.key)
             if self.key not in state.forgotten:
@@ -80,6 +86,8 @@ def careless() -> Iterator[Careless]:
             self.answer(200, b"", {"ETag": _tag(contents)})
 
         def do_GET(self) -> None:
+            if self.refuse():
+                return
             query = dict(parse_qsl(urlsplit(self.path).query))
             state.before_read(self.key)
             contents = state.objects.get(self.key)
@@ -99,6 +107,12 @@ def careless() -> Iterator[Careless]:
 
         def do_HEAD(self) -> None:
             self.do_GET()
+
+        def refuse(self) -> bool:
+            if refusal := state.refusals.get(self.command):
+                status, code = refusal
+                self.answer(status, f"<Error><Code>{code}</Code></Error>".encode(), {})
+            return bool(refusal)
 
         def answer(self, status: int, body: bytes, headers: dict[str, str]) -> None:
             self.send_response(status)

@@ -5,6 +5,7 @@
 
 use std::{
     error::Error as _,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -31,6 +32,8 @@ pub(super) struct Call {
     preferred: Vec<Url>,
     /// The longest that a node may take, even though it answers pings.
     limit: Duration,
+    /// The first `unavailable` that a node has answered, even if another has then succeeded.
+    pub setback: Arc<OnceLock<Error>>,
 }
 
 impl Call {
@@ -38,7 +41,7 @@ impl Call {
         let mut target = Url::parse("http://node/v1").expect("it is a URL");
         target.path_segments_mut().expect("it has a host").extend(path);
         let limit = Duration::from_secs(300);
-        Self { method, target, body: None, preferred: Vec::new(), limit }
+        Self { method, target, body: None, preferred: Vec::new(), limit, setback: Arc::default() }
     }
 
     pub fn get(path: &[&str]) -> Self {
@@ -217,6 +220,7 @@ impl Client {
                     None
                 }
                 Err(Miss::Refused(cause)) => {
+                    call.setback.get_or_init(|| cause.clone());
                     (refusal, *is_in_doubt) = (Some(cause), true);
                     None
                 }

@@ -10,14 +10,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::{Digest, Result, error};
-use halocline_formats::files::{Blob, Entry, Files, Kind, Stamp, changed, outage};
+use halocline_formats::files::{Blob, Entry, Files, Kind, Stamp, changed};
 use object_store::{
     BackoffConfig, ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMode, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3, AmazonS3Builder, AwsCredential},
-    client::HttpError,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path as Key,
 };
@@ -27,7 +26,8 @@ use tokio::runtime::Handle;
 use crate::{
     config::Location,
     listings,
-    places::{Place, denied},
+    places::Place,
+    refusals::{self, is_outage, is_race},
 };
 
 /// How long a failing request is tried again.
@@ -46,6 +46,8 @@ const WRITE_TIME: Duration = Duration::from_secs(300);
 /// A header is read a few bytes at a time, so small reads are served from a few blocks of this size.
 const BLOCK_BYTES: u64 = 128 << 10;
 const BLOCKS: usize = 16;
+/// How many objects are asked for their state at a time, where a listing does not give it.
+const HEADS: usize = 32;
 
 #[derive(Clone)]
 pub struct Bucket {
@@ -127,36 +129,39 @@ impl Bucket {
                 *self.outage.lock() = answer.as_ref().is_err_and(is_outage).then(Instant::now)
             }
         }
-        answer.map_err(|cause| match cause {
-            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
-                denied("the storage refuses the operator's keys")
+        answer.map_err(|cause| refusals::explain(&cause, &self.secrets))
+    }
+
+    /// An object's state, if it is there.
+    async fn head(&self, key: &Key) -> Result<Option<ObjectMeta>, Error> {
+        let reader = &self.clients().reader;
+        match reader.head(key).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            // Only the answer to a GET can say why it is refused.
+            Err(cause) if !is_outage(&cause) => {
+                Err(reader.get_range(key, 0..1).await.err().unwrap_or(cause))
             }
-            cause if is_outage(&cause) => outage(self.explain(&cause.to_string())),
-            cause => io::Error::other(self.explain(&cause.to_string())),
-        })
+            found => found.map(Some),
+        }
     }
 
-    /// A server's account of an error may repeat the request, keys and all. Only its code is kept.
-    fn explain(&self, message: &str) -> String {
-        let code = message.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
-        let told =
-            message.split('<').next().unwrap_or_default().to_owned() + code.unwrap_or_default();
-        self.secrets.iter().fold(told, |told, secret| told.replace(secret, "..."))
+    /// The objects below a folder, each in the state that opening it would give.
+    async fn objects(&self, folder: &Key) -> Result<Vec<ObjectMeta>, Error> {
+        let mut listed: Vec<_> = self.clients().reader.list(Some(folder)).try_collect().await?;
+        listed.retain(|object| below(folder, &object.location).is_some());
+        // Some servers list no ETags, or others than they give with the objects.
+        let Some(sample) = listed.iter().find(|object| object.size > 0) else { return Ok(listed) };
+        if self.head(&sample.location).await?.is_none_or(|it| stamp(&it) == stamp(sample)) {
+            return Ok(listed);
+        }
+        let heads = stream::iter(&listed).map(|object| self.head(&object.location));
+        let heads: Vec<_> = heads.buffered(HEADS).try_collect().await?;
+        Ok(heads.into_iter().flatten().collect())
     }
-}
-
-/// Whether the server did not answer, or answered that it is failing or overloaded.
-fn is_outage(cause: &Error) -> bool {
-    let first: &(dyn std::error::Error + 'static) = cause;
-    let mut chain = std::iter::successors(Some(first), |cause| cause.source());
-    // The library keeps the type that holds a response's status private.
-    let text = cause.to_string();
-    chain.any(|cause| cause.is::<HttpError>()) && !text.contains(listings::CUT_SHORT)
-        || ["status code: 5", "status code: 429"].iter().any(|status| text.contains(status))
 }
 
 fn stamp(object: &ObjectMeta) -> Stamp {
-    let tag = object.e_tag.as_deref().map(|tag| tag.trim_matches('"'));
+    let tag = object.e_tag.as_deref().map(|tag| tag.trim_start_matches("W/").trim_matches('"'));
     let time = tag.is_none().then(|| object.last_modified.timestamp());
     Digest::of_value(&(object.size, tag, time)).number() as u64
 }
@@ -183,10 +188,7 @@ impl Files for Bucket {
         let found = self.run(async {
             match key.as_ref() {
                 "" => Ok(None),
-                _ => match self.clients().reader.head(&key).await {
-                    Err(Error::NotFound { .. }) => Ok(None),
-                    found => found.map(Some),
-                },
+                _ => self.head(&key).await,
             }
         });
         let open =
@@ -228,13 +230,8 @@ impl Files for Bucket {
 
     fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
         let key = self.key(folder)?;
-        let file = |object: ObjectMeta| {
-            let path = below(&key, &object.location).map(|path| folder.join(path));
-            std::future::ready(Ok(path.map(|path| (path, stamp(&object)))))
-        };
-        self.run(async {
-            self.clients().reader.list(Some(&key)).try_filter_map(file).try_collect().await
-        })
+        let file = |it: ObjectMeta| Some((folder.join(below(&key, &it.location)?), stamp(&it)));
+        Ok(self.run(self.objects(&key))?.into_iter().filter_map(file).collect())
     }
 
     fn is_remote(&self, _: &Path) -> bool {
@@ -252,6 +249,7 @@ impl Place for Bucket {
             let mut pause = Duration::from_millis(20);
             loop {
                 match put().await {
+                    Err(cause) if is_race(&cause) && start.elapsed() < RETRY_TIME => pause *= 2,
                     Err(Error::AlreadyExists { .. }) => return Ok(false),
                     // The library gives up on a write whose connection is reset, lest it happen
                     // twice. A server may reset one as it refuses it, and ours are safe to repeat.

@@ -14,6 +14,7 @@ mod import;
 mod listings;
 mod mark;
 mod places;
+mod refusals;
 mod survey;
 
 pub use check::Checker;
