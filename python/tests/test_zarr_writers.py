@@ -1,6 +1,8 @@
 """A Zarr store gives the cells that its writer meant, whichever program that was."""
 
+import gzip
 import json
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,7 @@ import zarr
 from zarr.metadata.migrate_v3 import migrate_v2_to_v3
 
 from importing import READERS, Importer, importer
+from support import assert_same, fresh
 
 N = np.nan
 MODES = ["nczarr", "zarr"]
@@ -119,3 +122,72 @@ def test_an_unknown_field_is_refused_unless_it_may_be_ignored(
         assert 'the field "shift"' in site.refusal(source)
     metadata.write_text(json.dumps(known | {"shift": {"must_understand": False}}))
     np.testing.assert_array_equal(site.load(path), [1, 2])
+
+
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "f4", "f8"])
+@pytest.mark.parametrize("options", [{}, {"compression": "zlib", "shuffle": True}])
+def test_the_netcdf_librarys_bytes_and_shuffles_are_read(
+    site: Importer, dtype: str, options: dict[str, Any]
+) -> None:
+    cells = np.arange(40, dtype=dtype)
+    np.testing.assert_array_equal(site.load(by_netcdf(site, "nczarr", cells, **options)), cells)
+
+
+def with_codecs(site: Importer, stored: Any, dtype: str, **codecs: Any) -> Path:
+    """An array of `dtype`, whose codecs have turned its cells into the `stored` ones."""
+    zarr.create_array(path := site.path(), data=stored)
+    metadata = json.loads((path / "zarr.json").read_text()) | {"data_type": dtype, "fill_value": 0}
+    metadata["codecs"][:0] = [{"name": it, "configuration": codecs[it]} for it in codecs]
+    (path / "zarr.json").write_text(json.dumps(metadata))
+    return path
+
+
+def test_scale_offset_and_cast_value_are_undone(site: Importer) -> None:
+    shorts, scaling = np.array([7, -99, 1234], "i2"), {"scale": 3.3, "offset": 273.15}
+    cast = {"data_type": "int16", "scalar_map": {"decode": [[-99, "NaN"]]}}
+    due = np.array([7, N, 1234], "f4") / np.float32(3.3) + np.float32(273.15)
+    packed = with_codecs(site, shorts, "float32", scale_offset=scaling, cast_value=cast)
+    assert_same(site.load(packed).read(), due)
+
+    large = with_codecs(site, np.array([2**61 + 2]), "int64", scale_offset={"scale": 2})
+    assert site.load(large).read().tolist() == [2**60 + 1]
+    for inexact in [
+        with_codecs(site, shorts, "int16", scale_offset={"scale": 2}),
+        with_codecs(site, shorts, "int8", cast_value={"data_type": "int16"}),
+    ]:
+        assert "no exact value" in site.refusal(inexact)
+
+
+@pytest.mark.parametrize("form", [2, 3])
+@pytest.mark.parametrize("dtype", ["M8[ns]", ">M8[10s]", "M8[W]", "M8[M]", "M8[Y]", "m8[h]"])
+def test_numpys_times_are_coordinates(site: Importer, form: Any, dtype: str) -> None:
+    times = np.array([-13, 0, 50, "NaT"], dtype)
+    names: Any = (
+        {"attributes": {"_ARRAY_DIMENSIONS": ["x"]}} if form == 2 else {"dimension_names": ["x"]}
+    )
+    group = zarr.create_group(
+        path := site.path(), zarr_format=form, attributes={"coordinates": "t"}
+    )
+    group.create_array("t", data=times, chunks=(1,), **names)
+    group.create_array("v", data=np.ones(4), **names)
+    np.testing.assert_array_equal(site.load(path).to_xarray().t, times)
+
+
+def test_a_file_in_a_wrapper_is_refused_with_the_way_to_unwrap_it(site: Importer) -> None:
+    xr.DataArray([1, 2], name="v").to_netcdf(plain := site.path(".nc"))
+    with zipfile.ZipFile(wrapped := site.path(".nc"), "w") as archive:
+        archive.write(plain, "data.nc")
+    assert "unzip it first" in site.refusal(wrapped)
+    wrapped.write_bytes(gzip.compress(plain.read_bytes()))
+    assert "run gunzip" in site.refusal(wrapped)
+
+
+@pytest.mark.parametrize("ending", [".zarr", ".nc"])
+def test_xarray_opens_an_export_whose_units_give_no_dates(site: Importer, ending: str) -> None:
+    lead, age = {"units": "hours since analysis"}, {"units": "days since last rain"}
+    data = xr.DataArray([1.0, 2], {"tau": ("x", [0.0, 3], lead)}, "x", attrs=age)
+    array = site.client.put(fresh(), data)
+    site.cluster.run("export", array.name, path := site.path(ending))
+    xr.testing.assert_equal(xr.load_dataset(path)[array.name], data)
+    restored = site.load(path).to_xarray()
+    assert (restored.attrs, restored.tau.attrs) == (age, lead)

@@ -1,6 +1,6 @@
 //! The years, months, days and hours that a time coordinate stands for.
 
-use halocline_core::{Coord, Result, ensure, error};
+use halocline_core::{Attrs, Coord, Result, ensure, error};
 
 use super::{Calendar, TimeUnits, Timeline, is_time, text, time::HOUR};
 
@@ -42,7 +42,12 @@ impl Timeline {
 }
 
 /// The calendar that a coordinate names.
-pub(super) fn calendar(Coord { attrs, .. }: &Coord) -> Result<Calendar> {
+pub(super) fn calendar(coord: &Coord) -> Result<Calendar> {
+    calendar_in(&coord.attrs)
+}
+
+/// The calendar that a variable's attributes name.
+pub(super) fn calendar_in(attrs: &Attrs) -> Result<Calendar> {
     ensure!(
         attrs.contains_key("calendar") || !attrs.contains_key("month_lengths"),
         Invalid,

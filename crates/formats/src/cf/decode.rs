@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::{
     NOT_A_TIME,
     marks::{Declared, Valid},
+    portable::shield_undated,
     text,
 };
 use crate::numbers::{cells, with_type};
@@ -44,6 +45,7 @@ pub fn strip_encoding(attrs: &Attrs) -> Attrs {
     let mut kept = attrs.clone();
     drop_encoding(&mut kept);
     drop_ranges(&mut kept);
+    shield_undated(&mut kept);
     kept
 }
 

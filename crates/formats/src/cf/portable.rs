@@ -10,7 +10,9 @@ use regex::Regex;
 use serde_json::Value;
 
 use super::{
-    Position, TimeUnits, Timeline, counts, text,
+    Position, TimeUnits, Timeline, counts,
+    dates::calendar_in,
+    text,
     time::{COMMON_UNITS, DAY, MICROSECOND, SECOND},
     timeline::NOT_A_TIME,
     written::write_date,
@@ -60,7 +62,7 @@ pub fn portable(mut coord: Coord) -> Coord {
 }
 
 /// The word that xarray decodes times by, and the same in a form that only other readers know.
-const SINCE: [&str; 2] = [" since ", " SINCE "];
+const SINCE: [&str; 2] = ["since", "SINCE"];
 
 /// Keeps xarray from decoding a [`portable`] coordinate with cftime, if a time is missing from it.
 /// It would show the origin there.
@@ -74,7 +76,16 @@ pub fn shield_missing_times(mut coord: Coord) -> Coord {
     coord
 }
 
-/// Undoes [`shield_missing_times`].
+/// Keeps xarray from decoding by units that give no dates, such as `hours since analysis`. It would
+/// refuse to open the whole file.
+pub(super) fn shield_undated(attrs: &mut Attrs) {
+    let units = text(attrs, "units").unwrap_or_default();
+    if calendar_in(attrs).and_then(|calendar| TimeUnits::parse(units, calendar)).is_err() {
+        respell(attrs, SINCE[0], SINCE[1]);
+    }
+}
+
+/// Undoes [`shield_missing_times`] and [`shield_undated`].
 pub fn unshield(attrs: &mut Attrs) {
     respell(attrs, SINCE[1], SINCE[0]);
 }

@@ -153,10 +153,10 @@ pub fn register_with_zarrs() {
 }
 
 /// A named decompressor or filter as a `zarrs` codec.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct ReadOnly(&'static str, Undo);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Undo {
     Decompress(Decompress),
     Filter(Filter),

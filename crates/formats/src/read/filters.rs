@@ -1,32 +1,46 @@
-//! numcodecs' filters on numbers, undone with NumPy's types and roundings.
+//! numcodecs' filters on numbers and Zarr v3's successors to them, undone with NumPy's types and roundings.
 //!
 //! Each one views a chunk's bytes as one type and gives the bytes of another, whatever the array's
 //! own type is. So `zarrs` runs them as it runs compressors, in the order in which they are listed.
 
 use std::io;
 
-use half::f16;
 use halocline_core::{Result, ensure, error};
 use serde_json::{Map, Value, json};
 
-use super::codecs::claimed;
+use super::{
+    codecs::claimed,
+    numpy_types::{Kind, Number, Type},
+};
 
-/// The filters that are undone here, by their names in Zarr v2.
-pub const NAMES: [&str; 4] = ["delta", "fixedscaleoffset", "quantize", "astype"];
+/// The filters that are undone here, by their names in numcodecs or in Zarr v3.
+pub const NAMES: [&str; 6] =
+    ["delta", "fixedscaleoffset", "quantize", "astype", "scale_offset", "cast_value"];
 
 /// One filter, with its settings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct Filter {
     from: Type,
     to: Type,
     step: Step,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Step {
     Cast,
     RunningSum,
-    Unscale { scale: f64, offset: f64 },
+    Unscale {
+        scale: f64,
+        offset: f64,
+    },
+    UnscaleWhole {
+        scale: i128,
+        offset: i128,
+    },
+    /// A cast that keeps each value, apart from those that stand for others, as -99 may for NaN.
+    Convert {
+        marks: Vec<(Number, Number)>,
+    },
 }
 
 impl Filter {
@@ -41,13 +55,33 @@ impl Filter {
             "fixedscaleoffset" => {
                 Step::Unscale { scale: number("scale")?, offset: number("offset")? }
             }
+            "scale_offset" => {
+                let scalar =
+                    |key, absent: u8| to.scalar(settings.get(key).unwrap_or(&absent.into()));
+                match (scalar("scale", 1)?, scalar("offset", 0)?) {
+                    (Number::Whole(0), _) => return None,
+                    (Number::Whole(scale), Number::Whole(offset)) => {
+                        Step::UnscaleWhole { scale, offset }
+                    }
+                    (scale, offset) => {
+                        Step::Unscale { scale: scale.float(), offset: offset.float() }
+                    }
+                }
+            }
+            "cast_value" => {
+                let pairs = settings.get("scalar_map").and_then(|map| map["decode"].as_array());
+                let mark = |pair: &Value| Some((from.scalar(&pair[0])?, to.scalar(&pair[1])?));
+                Step::Convert {
+                    marks: pairs.into_iter().flatten().map(mark).collect::<Option<_>>()?,
+                }
+            }
             _ => Step::Cast,
         };
         Some(Self { from, to, step })
     }
 
     pub fn undo(&self, bytes: &[u8]) -> io::Result<Vec<u8>> {
-        let Self { from, to, step } = *self;
+        let Self { from, to, ref step } = *self;
         let mut decoded = vec![0; claimed(bytes.len() / from.size * to.size)?];
         let (mut whole_sum, mut sum) = (0i128, -0.0);
         for (cell, place) in bytes.chunks_exact(from.size).zip(decoded.chunks_exact_mut(to.size)) {
@@ -62,9 +96,17 @@ impl Filter {
                     Number::Float(sum)
                 }
                 // Integers are divided in float64, and floats in their own type.
-                (Step::Unscale { scale, offset }, x) => {
+                (&Step::Unscale { scale, offset }, x) => {
                     let scaled = from.round(x.float() / from.round(scale));
                     Number::Float(from.round(scaled + from.round(offset)))
+                }
+                (&Step::UnscaleWhole { scale, offset }, Number::Whole(x)) if x % scale == 0 => {
+                    to.exact(Number::Whole(x / scale + offset)).ok_or_else(inexact)?
+                }
+                (Step::UnscaleWhole { .. }, _) => return Err(inexact()),
+                (Step::Convert { marks }, x) => {
+                    let marked = marks.iter().find(|(mark, _)| mark.is(x)).map(|(_, value)| *value);
+                    marked.or_else(|| to.exact(x)).ok_or_else(inexact)?
                 }
             };
             to.write(value, place);
@@ -73,22 +115,47 @@ impl Filter {
     }
 }
 
+fn inexact() -> io::Error {
+    io::Error::other("a stored number has no exact value in the array's type")
+}
+
 /// The settings that name a filter's encoded type and its decoded one.
 fn type_keys(name: &str) -> [&'static str; 2] {
-    if name == "astype" { ["encode_dtype", "decode_dtype"] } else { ["astype", "dtype"] }
+    match name {
+        "astype" => ["encode_dtype", "decode_dtype"],
+        "cast_value" => ["data_type", "dtype"],
+        _ => ["astype", "dtype"],
+    }
 }
 
 /// Rewrites an array's metadata so that its filters work on bytes.
 pub fn prepare(metadata: &mut Value) -> Result<()> {
+    let cell = metadata["dtype"].as_str().and_then(Type::parse);
+    // The NetCDF library gives single bytes an order, which `zarrs` refuses.
+    if let Some(cell) = cell.filter(|cell| cell.size == 1) {
+        metadata["dtype"] = cell.code().replace(['<', '>'], "|").into();
+    }
     // BitRound only rounds cells as they are written, so it has nothing to undo.
     if let Some(Value::Array(filters)) = metadata.get_mut("filters") {
         filters.retain(|filter| filter["id"] != "bitround");
     }
+    cell.into_iter().for_each(|cell| size_shuffles(metadata, cell.size));
     let dtype = metadata["data_type"].as_str().unwrap_or_default().to_owned();
     match metadata.get_mut("codecs") {
         Some(Value::Array(codecs)) => move_after_bytes(codecs, &dtype),
         _ => Ok(()),
     }
+}
+
+/// The NetCDF library writes a shuffle's size as 0, to mean that of a cell.
+fn size_shuffles(metadata: &mut Value, size: usize) {
+    let mend = |codec: &mut Value| {
+        if codec["id"] == "shuffle" && (codec["elementsize"] == 0 || codec["elementsize"] == "0") {
+            codec["elementsize"] = size.into();
+        }
+    };
+    metadata.get_mut("filters").and_then(Value::as_array_mut).into_iter().flatten().for_each(mend);
+    metadata.get_mut("compressor").into_iter().for_each(mend);
 }
 
 /// In Zarr v3 the filters come before the `bytes` codec, which gives the stored byte order.
@@ -133,103 +200,4 @@ fn move_after_bytes(codecs: &mut Vec<Value>, dtype: &str) -> Result<()> {
     codecs[end] = json!({"name": "bytes", "configuration": {"endian": "little"}});
     codecs[first..=end].rotate_right(1);
     Ok(())
-}
-
-#[derive(Clone, Copy)]
-enum Number {
-    Whole(i128),
-    Float(f64),
-}
-
-impl Number {
-    fn float(self) -> f64 {
-        match self {
-            Self::Whole(x) => x as f64,
-            Self::Float(x) => x,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
-    Signed,
-    Unsigned,
-    Float,
-}
-
-/// One of NumPy's types of number.
-#[derive(Clone, Copy, Debug)]
-struct Type {
-    kind: Kind,
-    size: usize,
-    is_big: bool,
-}
-
-impl Type {
-    /// Reads a code such as `>i2`, or a name such as `int16`.
-    fn parse(text: &str) -> Option<Self> {
-        let bare = text.trim_start_matches(['<', '>', '|', '=']);
-        let (word, digits) = bare.split_at(bare.find(|c: char| c.is_ascii_digit())?);
-        let kind = match word {
-            "i" | "int" => Kind::Signed,
-            "u" | "uint" => Kind::Unsigned,
-            "f" | "float" => Kind::Float,
-            _ => return None,
-        };
-        let size = digits.parse::<usize>().ok()? / if word.len() == 1 { 1 } else { 8 };
-        let exists = matches!(size, 2 | 4 | 8) || size == 1 && kind != Kind::Float;
-        exists.then_some(Self { kind, size, is_big: text.starts_with('>') })
-    }
-
-    fn code(self) -> String {
-        let letter = match self.kind {
-            Kind::Signed => 'i',
-            Kind::Unsigned => 'u',
-            Kind::Float => 'f',
-        };
-        format!("{}{letter}{}", if self.is_big { '>' } else { '<' }, self.size)
-    }
-
-    /// The float that holds the values of both.
-    fn promoted(self, other: Self) -> Self {
-        let size = |it: Self| if it.kind == Kind::Float { it.size } else { (2 * it.size).min(8) };
-        Self { kind: Kind::Float, size: size(self).max(size(other)), is_big: false }
-    }
-
-    /// The nearest value of this type, if it is a float.
-    fn round(self, x: f64) -> f64 {
-        match (self.kind, self.size) {
-            (Kind::Float, 2) => f16::from_f64(x).to_f64(),
-            (Kind::Float, 4) => f64::from(x as f32),
-            _ => x,
-        }
-    }
-
-    fn read(self, cell: &[u8]) -> Number {
-        let push = |bits: u64, &byte: &u8| bits << 8 | u64::from(byte);
-        let bits = if self.is_big { cell.iter().fold(0, push) } else { cell.iter().rfold(0, push) };
-        let spare = 64 - 8 * self.size;
-        match (self.kind, self.size) {
-            (Kind::Signed, _) => Number::Whole(((bits << spare) as i64 >> spare).into()),
-            (Kind::Unsigned, _) => Number::Whole(bits.into()),
-            (Kind::Float, 2) => Number::Float(f16::from_bits(bits as u16).to_f64()),
-            (Kind::Float, 4) => Number::Float(f32::from_bits(bits as u32).into()),
-            (Kind::Float, _) => Number::Float(f64::from_bits(bits)),
-        }
-    }
-
-    /// Floats are truncated to integers, and integers wrap round.
-    fn write(self, value: Number, place: &mut [u8]) {
-        let bits = match (self.kind, self.size, value) {
-            (Kind::Float, 2, x) => f16::from_f64(x.float()).to_bits().into(),
-            (Kind::Float, 4, x) => (x.float() as f32).to_bits().into(),
-            (Kind::Float, _, x) => x.float().to_bits(),
-            (.., Number::Whole(x)) => x as u64,
-            (.., Number::Float(x)) => x as i128 as u64,
-        };
-        place.copy_from_slice(&bits.to_le_bytes()[..self.size]);
-        if self.is_big {
-            place.reverse();
-        }
-    }
 }

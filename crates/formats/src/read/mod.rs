@@ -19,6 +19,8 @@ mod misread;
 mod nczarr;
 mod netcdf;
 mod netcdf4;
+mod numpy_times;
+mod numpy_types;
 mod roles;
 mod scales;
 mod shelf;

@@ -56,7 +56,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let hdf5 = heaps::open(file.clone(), hdf5::options().into());
     let hdf5 = hdf5.map_err(|cause| match cause {
         Error::InvalidMagic => {
-            error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one")
+            error!(Invalid, "it is not a NetCDF file, a Zarr store or a zip of one{}", hint(&*file))
         }
         cause => damaged(cause),
     })?;
@@ -91,6 +91,17 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         damaged: unreadable,
         file: Box::new(Netcdf4 { file, hdf5, cells }),
     })
+}
+
+/// What a file of another format is, if it is one that is often given by mistake.
+fn hint(file: &dyn Blob) -> &'static str {
+    match file.read(0, 4).unwrap_or_default()[..] {
+        [0x1f, 0x8b, ..] => "; it is compressed with gzip, so run gunzip on it first",
+        [b'B', b'Z', b'h', _] => "; it is compressed with bzip2, so run bunzip2 on it first",
+        [b'G', b'R', b'I', b'B'] => "; it is GRIB, so convert it to NetCDF first",
+        [0x0e, 0x03, 0x13, 0x01] => "; it is HDF4, so convert it to NetCDF first",
+        _ => "",
+    }
 }
 
 /// HDF5 lets anything be a scale, but only a row of numbers or texts can label an axis.

@@ -16,6 +16,7 @@ use super::{
     finished::{Gaps, Search},
     halves::widen,
     nczarr::{self, RoundedMarkers},
+    numpy_times::NumpyTime,
     roles,
     store::{Keys, Store},
     stored::{Fetch, Stored, bytes_of},
@@ -91,7 +92,12 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
     ensure!(
         !variables.is_empty() || !damaged.is_empty(),
         Invalid,
-        "it is not a Zarr store: no array has a zarr.json or .zarray"
+        "it is not a Zarr store: no array has a zarr.json or .zarray; {}",
+        match store {
+            Store::Folder(..) =>
+                "to import NetCDF files in it, give a pattern such as 'FOLDER/*.nc'",
+            Store::Zip { .. } => "it is a zip, so to import NetCDF files in it, unzip it first",
+        }
     );
     if let Scope::Around(_) = scope {
         exported.check(&variables, &mut damaged);
@@ -135,6 +141,7 @@ impl Zarr {
     /// Opens cells of `size` bytes.
     fn stored(&self, variable: &Variable, metadata: Value, size: usize) -> Result<Stored> {
         let (is_half, markers) = (is_half(&metadata), RoundedMarkers::of(variable));
+        let time = NumpyTime::of(&metadata);
         let array = self.array(variable, metadata)?;
         let chunks = chunks(&array)?;
         let outer = outer_chunks(&array)?;
@@ -146,6 +153,7 @@ impl Zarr {
             }
             let mut cells = cells.into_owned();
             markers.restore(&mut cells, size);
+            time.map_or(Ok(()), |time| time.convert(&mut cells))?;
             Ok(cells.into())
         });
         let stored = Stored::new(&variable.shape, size, Some(chunks), fetch)?;
@@ -154,6 +162,7 @@ impl Zarr {
     }
 
     fn array(&self, variable: &Variable, mut metadata: Value) -> Result<Array<Keys>> {
+        NumpyTime::as_counts(&mut metadata);
         filters::prepare(&mut metadata)?;
         let metadata = match metadata["zarr_format"].as_u64() {
             Some(2) => serde_json::from_value(metadata).map(ArrayMetadata::V2),

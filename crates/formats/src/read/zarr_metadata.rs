@@ -12,6 +12,7 @@ use super::{
     consolidated::Consolidated,
     dataset::{Content, Variable, child},
     exported::Exported,
+    numpy_times::NumpyTime,
     store::Store,
 };
 use crate::cf;
@@ -81,7 +82,8 @@ pub fn node(
     }
     // In v2 xarray masks the fill value. It opens only arrays with this attribute, and in the others
     // the fill is a plain value. A migration to v3 keeps the attribute.
-    let is_fill_a_mask = attrs.contains_key("_ARRAY_DIMENSIONS");
+    let is_fill_a_mask =
+        attrs.contains_key("_ARRAY_DIMENSIONS") && NumpyTime::of(&metadata).is_none();
     let mut variable = variable(path, &metadata, attrs)?;
     let fill = &metadata["fill_value"];
     if is_fill_a_mask && metadata["zarr_format"] != 2 && fill.as_f64() == Some(0.0) {
@@ -174,7 +176,14 @@ fn variable(path: &str, metadata: &Value, mut attrs: Attrs) -> Result<Variable> 
         let name = names.and_then(|names| names[axis].as_str()).filter(|name| !name.is_empty());
         name.map_or_else(|| format!("dim_{axis}"), Into::into)
     };
-    let content = if is_v2 { content_v2(metadata) } else { content_v3(&metadata["data_type"]) };
+    let content = match NumpyTime::of(metadata) {
+        Some(time) => {
+            time.describe(&mut attrs);
+            Content::Numbers(DType::Int64)
+        }
+        None if is_v2 => content_v2(metadata),
+        None => content_v3(&metadata["data_type"]),
+    };
     let (path, dims) = (path.to_owned(), (0..shape.len()).map(dim).collect());
     Ok(Variable {
         path,
