@@ -18,8 +18,8 @@ mod series;
 mod write;
 
 pub use cf::{
-    DateParts, Frequency, Meaning, Ticks, chain, dates, duration, is_time, label, positions,
-    same_but_for_nanoseconds, time_step,
+    DateParts, Frequency, Meaning, Ticks, chain, dates, duration, is_time, label, measurable,
+    positions, same_but_for_nanoseconds, time_step,
 };
 pub use grid::default_chunks;
 pub use integrity::ExportedGrid;

@@ -108,7 +108,7 @@ fn steps(value: &Value, integral: &Integral) -> Result<(String, Vec<f64>)> {
             return Err(error!(Invalid, "{name:?} does not hold times; leave out datetime_unit"));
         }
         Some(coord) => {
-            let places: Vec<_> = numbers(coord)?.collect();
+            let places: Vec<_> = numbers(&halocline_formats::measurable(coord)?)?.collect();
             let distance = |pair: &[Weak]| match *pair {
                 [Weak::Integer(a), Weak::Integer(b)] => (b - a) as f64,
                 _ => pair[1].float() - pair[0].float(),

@@ -2,7 +2,7 @@
 //! their positions, and the line between them.
 
 use halocline_core::{Coord, DType, Function, Label, Reach, Result, StencilKind, ensure, error};
-use halocline_formats::{duration, time_step};
+use halocline_formats::{duration, measurable, time_step};
 
 use super::Lowering;
 use crate::{graph, labels::numbers, types::Weak, value::Value};
@@ -18,6 +18,7 @@ pub fn positions(coord: Option<&Coord>, len: u64) -> Result<Vec<f64>> {
         halocline_formats::positions(coord, coord)
             .map_err(|cause| error!(Invalid, "cannot measure along {:?}: {cause}", coord.name))?;
     }
+    let coord = &measurable(coord)?;
     // Integers that float64 would round, such as nanoseconds since 1970, count from the first.
     let is_large = |x| matches!(x, Weak::Integer(x) if x.abs() > 1 << f64::MANTISSA_DIGITS);
     let origin = match numbers(coord)?.next() {
