@@ -25,8 +25,24 @@ A browser cannot be moved to TLS without trusting a certificate, and an open tab
 after a reload it can read `sessionStorage`. Nothing of value can therefore stay in the tab. It exchanges the token for a key that is signed with a secret of that one
 process, and that only reads. When the port is free, the process has gone and so has the key. The price is signing in again after a restart. Over TLS the tab keeps the token.
 
-**Still open.** Scripts and Zarr readers that use plain HTTP, and a person who pastes a token into an impostor's page, have no way to check the other end.
-They must go on working, so the manual tells them to use `https` on a shared machine.
+### Scripts, Zarr readers and pasted tokens
+
+Release 0.3.0 left these on plain HTTP, and the manual advised `https`. So the unsafe form was the default: a mock on a stopped node's port heard the secret of
+the Zarr URL that `url` had printed, and the secret worked again after `up`.
+
+| Option | Why not, or why |
+|---|---|
+| Print only `https` URLs | Stock xarray would then open no URL of a local cluster until it was given a certificate |
+| Revoke whatever arrives over plain HTTP | What reaches the node has not leaked, and what has leaked never reached it |
+| End a URL at a restart only when it is read over plain HTTP | Whoever heard the secret would use it over TLS |
+| Sign a plain URL with the process's own secret, as the dashboard's key is | No other node could read its id, so `urls --revoke --id URL` would work only by luck. An ended URL would also look like an altered one |
+| **Put the process's id in the grant, under the cluster's signature** | Chosen. Every node can revoke it or say why it has ended, and only one serves it. The catalog stores nothing new |
+
+Tokens and lasting URLs are refused over plain HTTP. A refusal cannot unsend one, but no script that sends them so can come into daily use.
+The page asks for no token there either. `halocline dashboard` gets a key over TLS, and prints it in a link's fragment.
+
+A plain URL names the socket that the client dialled, so it works through an SSH tunnel. It never says `localhost`, because another user can listen
+on `[::1]` while the node has `127.0.0.1`. A tunnel that closes before its node does is not covered, and neither is a person who pastes a token into an impostor's page.
 
 ### Other places that were searched
 

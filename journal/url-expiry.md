@@ -17,3 +17,9 @@ Tokens do not expire, and request ids are forgotten by count. So URLs were the o
 Arrays keep the catalog's clock alone. Deleting one early cannot be undone, while a URL that ends early is simply made again.
 
 Both faults were first shown in the catalog's simulator (`tests/access.rs`).
+
+## URLs with no date
+
+Release 0.1.0 stored no end date, so a URL for 20 seconds worked after a stop of 25 seconds and the upgrade. A date cannot be worked out afterwards, since a snapshot
+does not say when a URL was made. Counting such URLs as expired would change what old log entries do when they replay. So the leader revokes them with an ordinary
+entry, before it answers for any of them. It also waits for the voters' dates before it records a new URL, where it used to go on without.
