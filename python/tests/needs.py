@@ -25,7 +25,7 @@ CHROMIUM = os.environ.get("CHROMIUM_BIN") or next(
 SAMPLES = Path(
     os.environ.get("HALOCLINE_SAMPLES") or Path(__file__).resolve().parents[3] / "shared" / "data"
 )
-OPEN_FILES = 6000
+OPEN_FILES = 7000
 #: For a case whose expected result comes from NumPy, xarray or zarr, and is wrong in old releases.
 NEWEST = pytest.mark.needs("newest_libraries")
 
@@ -53,7 +53,7 @@ NEEDS = [
     Need(
         "many_open_files",
         not 0 < resource.getrlimit(resource.RLIMIT_NOFILE)[1] < OPEN_FILES,
-        f"the test of 5,000 connections: raise `ulimit -Hn` to {OPEN_FILES}",
+        f"the tests of 5,000 connections: raise `ulimit -Hn` to {OPEN_FILES}",
     ),
     Need(
         "newest_libraries",

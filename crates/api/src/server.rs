@@ -16,13 +16,11 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use tokio::{io, select, sync::Semaphore, time::timeout};
+use tokio::{io, select, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::{Api, gate::Connection, rate::Rates, room::Room, routes, sessions::Sessions};
 
-/// Open connections. Further ones wait.
-const CONNECTIONS: usize = 8192;
 /// How long a client may keep a connection, or room in the memory budget, without moving a byte.
 pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a connection that has had its last answer is still read from.
@@ -47,7 +45,8 @@ pub async fn serve(
     let api = Api { engine, gateway, secrets, sessions, rates, room, views, requests };
     routes::witness::serve(api.clone());
     let router = routes::router(api);
-    let slots = Arc::new(Semaphore::new(CONNECTIONS));
+    let slots = clients.slots();
+    let all_slots = slots.available_permits() as u32;
     loop {
         let arrival = async { (slots.clone().acquire_owned().await, clients.accept().await) };
         let (slot, (stream, client)) = select! {
@@ -104,6 +103,6 @@ pub async fn serve(
             clients.accept().await;
         }
     });
-    drop(slots.acquire_many(CONNECTIONS as u32).await);
+    drop(slots.acquire_many(all_slots).await);
     Ok(())
 }

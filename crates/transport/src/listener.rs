@@ -1,12 +1,16 @@
 //! The node's one port, where the first bytes tell peers from clients.
+//!
+//! Clients get at most three quarters of the files that the process may open. With none left, the
+//! node could neither open its bricks nor accept its peers, who would take its port for closed.
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use halocline_platform::Handler;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     task::yield_now,
     time::{Instant, sleep, timeout},
 };
@@ -28,6 +32,8 @@ use crate::{
 /// displaces the oldest.
 /// A client with thousands of reads to make may open all its connections before it writes to any.
 const GREETINGS: usize = 8192;
+/// The most clients that are served at once. Further ones wait among the greetings.
+const SERVED: usize = 8192;
 
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -41,10 +47,16 @@ pub type ClientStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 #[must_use]
 pub struct Clients {
     arrivals: mpsc::Receiver<(ClientStream, SocketAddr)>,
+    slots: Arc<Semaphore>,
     _serving: DropGuard,
 }
 
 impl Clients {
+    /// A permit for each client that may be served. Hold one for as long as its connection is open.
+    pub fn slots(&self) -> Arc<Semaphore> {
+        self.slots.clone()
+    }
+
     /// The next client, and where it is.
     pub async fn accept(&mut self) -> (ClientStream, SocketAddr) {
         match self.arrivals.recv().await {
@@ -56,10 +68,14 @@ impl Clients {
 }
 
 pub(crate) fn listen(socket: TcpListener, tls: Tls, handler: Arc<dyn Handler>) -> Clients {
-    let ((clients, arrivals), serving) = (mpsc::channel(64), CancellationToken::new());
+    let ((clients, arrivals), serving) = (mpsc::channel(1), CancellationToken::new());
     let door = Arc::new(Door { tls, handler, clients, serving: serving.clone() });
-    tokio::spawn(serving.clone().run_until_cancelled_owned(door.accept(socket)));
-    Clients { arrivals, _serving: serving.drop_guard() }
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    let slots = Arc::new(Semaphore::new(SERVED.min(files / 2)));
+    let free_slots = slots.clone();
+    let most_greetings = move || GREETINGS.min(files / 4 + free_slots.available_permits());
+    tokio::spawn(serving.clone().run_until_cancelled_owned(door.accept(socket, most_greetings)));
+    Clients { arrivals, slots, _serving: serving.drop_guard() }
 }
 
 struct Door {
@@ -70,16 +86,17 @@ struct Door {
 }
 
 impl Door {
-    async fn accept(self: Arc<Self>, listener: TcpListener) {
+    async fn accept(self: Arc<Self>, listener: TcpListener, most_greetings: impl Fn() -> usize) {
         let mut greetings = VecDeque::<AbortOnDropHandle<()>>::new();
         loop {
             let accepted = listener.accept().await;
             while greetings.pop_front_if(|greeting| greeting.is_finished()).is_some() {}
-            if greetings.len() == GREETINGS {
+            let most = most_greetings();
+            if greetings.len() >= most {
                 greetings.retain(|greeting| !greeting.is_finished());
             }
             // An error usually means that file descriptors have run out, so idle connections go.
-            if accepted.is_err() || greetings.len() == GREETINGS {
+            if accepted.is_err() || greetings.len() >= most {
                 greetings.pop_front();
             }
             match accepted {
