@@ -43,6 +43,22 @@ Repair had two widths, batches of 256 manifests, lanes of related shards, and a 
 gives the same three large bricks or sixteen small ones at once. A lock on each brick's lineage and hash does what the lanes did. A set that has no safe copy, and has failed, goes to the back.
 The wait for a stalled disk had [another cause](bugs/repair-waited-for-a-retired-disk.md).
 
+## What it cost
+
+Seconds on the rig, `even`, with `--nodes 8 --shape time=128,depth=16,lat=96,lon=320`. The builds ran in turn, on a 32-core machine that other work kept overloaded.
+
+| Job | 985bb77 | One source |
+|---|---|---|
+| cumsum, the median and range of 7 | 2.66 (2.60 to 3.07) | 2.69 (2.58 to 3.39) |
+| ffill, of 3 | 2.71 (2.70 to 2.94) | 2.74 (2.72 to 3.06) |
+| cummax, of 7 | 1.70 (1.56 to 2.19) | 1.71 (1.60 to 1.94) |
+| smooth, of 3 | 4.41 (3.97 to 4.41) | 4.31 (3.88 to 4.49) |
+| cumsum with two nodes killed | 5.34, 5.71 | 5.01, 4.69 |
+| cumsum; smooth, with a stalled disk, once each | 14.4; 25.2 | 14.2; 23.2 |
+
+A client's read now copies each stored tile once more on its node. Reading 512 MiB from six nodes took 363, 360 and 340 ms of their CPU, against 299, 306 and 337. Its wall time was too noisy
+to compare: 243 to 407 ms, against 298 to 390. A map took 20 ms against 18, and a cell's history 4.9 against 4.5. Keeping that copy out would take a second way to read a run.
+
 ## Where shared reading goes
 
 `OpenBrick::read_ahead` knows the order of a pass's tiles, and is the one place that chooses between the disk and a stream of runs. `Source::fetch` gets each run, and `serve::tiles` answers it.

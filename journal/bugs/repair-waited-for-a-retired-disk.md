@@ -7,6 +7,7 @@ no replica set was repaired in the 45 s after a node with a stalled disk was ret
 first for a third of all bricks again, and held each of those calls for 3 s.
 
 **Fix.** A call asks last any node that is not a live member. With that line alone, the same repair took 2.7 s. The [simpler queue](../one-source.md#repair) came afterwards, and was not needed for it.
+With both it took 1.7 s. It took 11.5 s during a drain and 8.3 s after an undone one, in a debug build on an overloaded machine, and 1.9 s during a drain in a release build.
 
 **Test.** `half_dead::repairs::repair_does_not_wait_for_the_stalled_disk_of_a_retired_node` in the simulator.
 
