@@ -24,4 +24,10 @@ pytest does not see `CI` while a test runs. The fault runs come last, several at
 | Ending leftovers by process group | Nodes start their own sessions. `scripts/within` finds them by a variable that they inherit. |
 | Dropping the semaphore of the Rust cluster tests for nextest's group | A plain `cargo test` would start a cluster on every core, so both stay. |
 
+**Did the hang hide a mismatch?** None was found. The tests with large comparisons ran 33 times on the code of 0.3.0, on an overloaded machine,
+and the calculations and transfers had new cells each time. All passed. New seeds for the property tests did find two faults, neither of which can hang:
+
+- In cftime's calendars, where times were under two microseconds apart, a label could select the cell before its own. That is fixed.
+- If an axis runs past 2262 and a selection keeps only earlier times, a date such as `"2261-02-01"` then drops the dimension. xarray keeps it, with one cell. That remains.
+
 **Test.** `python/tests/test_hangs.py`.
