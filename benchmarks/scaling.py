@@ -1,4 +1,4 @@
-"""Draws the scaling curve: python scaling.py scaling.csv ../docs/scaling.svg
+"""Draws the scaling curve: python scaling.py scaling.csv ../journal/scaling.svg
 
 The table's first column is `nodes`. Each of the others is one line, in MB/s of input a node, and
 an empty cell is a point that was not measured.

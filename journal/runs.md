@@ -1,7 +1,7 @@
 # The measured runs up to 0.1.0
 
 Every figure here was measured on 0.1.0 or on a commit before it. No witness then checked halos, totals or imported cells, and a rerun
-shared tiles unread, so later releases do more work. [The manual](../docs/performance.md) has the main figures, and says how far each run's answers were checked.
+shared tiles unread, so later releases do more work. [The manual](../docs/performance.md) has the current figures.
 
 A time runs from submit to committed, with reuse off and three synced copies, unless its table says otherwise. The data is float32 with noise,
 30% land and 5% gaps. `halocline bench` and the Dask driver compare a sample of the answers with a reference. Times taken from a job's own
@@ -15,6 +15,7 @@ the time that the same disks need to read one stored copy of the source while th
 The cluster is 12 VMs, each with two AMD EPYC cores and 8 GiB. The source is `halocline bench --preset deep`: 48.4 GiB, or 19.3 GiB a stored copy.
 The VMs' network gives a node only about 170 MB/s, so their disks are also capped, for reading and writing apart, to restore a real cluster's proportions.
 These figures are for 1aea7a8, timed by [`versus.py`](../benchmarks/README.md#one-build-against-another). [The journal](yardstick.md) has the rest.
+About 0.5% of each output's cells were compared with the reference, and were exact.
 
 | Seconds, and the median in limits | cumsum | ffill | cummax | smooth |
 |---|---|---|---|---|
@@ -24,6 +25,21 @@ These figures are for 1aea7a8, timed by [`versus.py`](../benchmarks/README.md#on
 | Stored copies read | 3.0 | 3.0 | 3.0 | 5.2 to 8.5 |
 | GiB written; and sent | 36; 0.0 | 58; 0.0 | 3.4; 0.0 | 55; 6.4 |
 | CPU ms a GiB, uncapped | 1,798 | 1,610 | 1,278 | 4,531 |
+
+## Sizing a 40 TB lab
+
+This is **extrapolated** from the standard run, which was 31 times smaller a node. It is for 300 nodes with two cores each, and data that shrinks as ours does, to 40%.
+
+| For each node, with 133 GB of the array | |
+|---|---|
+| Disk for three copies of the source | 160 GB, or 400 GB if it does not shrink |
+| Disk for each whole output that is kept | 10 to 160 GB, or 400 GB |
+| A whole cumsum; a smoothing, with a fast disk | 3.5 minutes; 9.5 minutes |
+| The same, with a disk that reads and writes 300 MiB/s each | 9 minutes; 15 minutes |
+| Network for that cumsum; that smoothing | Under 1 GB; 18 GB |
+| Memory | [`--memory`](../docs/command-line.md#node-settings), which grows with the threads, and [more for the catalog](../docs/large-clusters.md#versions) |
+
+Buy disk speed first, then cores.
 
 ## The other runs
 
@@ -72,7 +88,7 @@ every [brick](../ARCHITECTURE.md#words) still reads and checks each of them, and
 
 ## From 12 to 1,000 machines
 
-![MB/s a node against the number of nodes, for the floor and four jobs](../docs/scaling.svg)
+![MB/s a node against the number of nodes, for the floor and four jobs](scaling.svg)
 
 The plot has the medians of the `lab` rows, and for 1,000 the floor of the run at 24c46b7. On 1,000 the array is 501 GiB. Those nodes were started
 within 11 s of each other, and all were members 9 s after the last start.
@@ -163,6 +179,7 @@ The last three take two to three times as long on an array with [too few columns
 
 `halocline bench day --rate N`: 60 users, a few busy regions and dates, and 1,000 jobs of at most 0.1% of the array, submitted
 on schedule. Milliseconds at p50, p95 and p99, one run each. No job failed. The cumsum's change is between medians.
+Forty outputs of each phase were compared with the reference.
 
 | Cluster | Jobs a second | Alone | Beside a whole-array cumsum | p95 grows | The cumsum slows |
 |---|---|---|---|---|---|
@@ -193,7 +210,7 @@ On the workstation with five nodes, at an earlier commit. [The journal](appends.
 | A cold run on the same array imported at once, ms | 297, 403 | 565, 677 |
 
 `benchmarks/archive.py`, with eight nodes and daily packed files of quarter-degree maps, on 16 cores of a busy workstation. These are medians of three, and
-[the journal](imports.md) has the ranges and the commits. The export was timed at 7dcd04e, on a quiet one.
+[the journal](imports.md) has the ranges and the commits. The export was timed at 7dcd04e, on a quiet one. Those runs' cells were not checked.
 
 | | On the nodes | Through the client |
 |---|---|---|
@@ -244,7 +261,7 @@ bricks with one of them was paused for 25 s. The times are the client's.
 | cumsum | 2.95 3.08 2.80 2.73 2.69 | 3.68 | 3.23 3.84 |
 
 No job failed, and the slowest small one took 2.0 s on 300 and 2.3 s on 1,000. On 300, 27% and 56% of the two outputs in the middle column were compared with
-the reference, and were exact. From `node remove`, repair took 8.1 s for 6.3 GB on 300, and 6.2 s for 3.9 GB on 1,000. Left alone, it starts after `--dead-after`.
+the reference, and were exact. The other answers were not checked. From `node remove`, repair took 8.1 s for 6.3 GB on 300, and 6.2 s for 3.9 GB on 1,000. Left alone, it starts after `--dead-after`.
 
 Growing from 12 VMs to 18 with cumsums running (fa6cc4f) took about 15 s. They slowed from 1.5 s to at most 2.5, and then took 0.7 to 0.9.
 New nodes [copy about their share](growth.md), and no more.
