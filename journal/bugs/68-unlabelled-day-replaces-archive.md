@@ -17,4 +17,4 @@ be made again, so it is still replaced freely.
 **Tests.** `test_overwrites.py`, `test_times.py`, and `a_job_that_was_compared_replaces_any_later_version_but_an_archive` in the catalog.
 
 **Cost.** Some writes need `overwrite` that did not. The catalog cannot read dates, so an archive that is committed while a job runs fails that job even if no time
-would be lost.
+would be lost. [One rule in the catalog](../archives.md) has since replaced these comparisons.

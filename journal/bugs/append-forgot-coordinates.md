@@ -7,7 +7,7 @@
 **Fix.** The array's hidden record keeps a hash of each such level, place and index, and the span of the dates (`later/unkept.rs`).
 
 **Rejected.** Taking the coordinates on would label the first cells with a guess. The tester also proposed to drop a scalar that a part leaves out. That would lose
-labels at every append of bare cells, so it is still taken to be unchanged, and the documents now say so. `test_open_labels.py` shows it.
+labels at every append of bare cells, so it was still taken to be unchanged. Such a part is [now refused](../archives.md).
 
 **Test.** `test_repeats.py`.
 

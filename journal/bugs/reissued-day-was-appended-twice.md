@@ -18,4 +18,4 @@ second `receiver`, files beside a constant `epoch`, and a float32 that was next 
 **Tests.** `test_repeats.py`.
 
 **Cost.** Some doubtful appends along `record` are refused, with the way to label them. A stamp whose name says nothing is taken to tell steps apart along a dimension
-such as `obs`, or in an array of one step. `test_open_labels.py` shows that.
+such as `obs`, or in an array of one step. [Stored keys](../archives.md) have since replaced the judging of names.

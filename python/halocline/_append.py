@@ -11,6 +11,7 @@ from ._upload import Source, upload
 from .errors import Invalid
 
 Region = Literal["auto"] | Mapping[str, slice | Literal["auto"]] | None
+Key = str | Sequence[str] | None
 
 
 def aligned(array: Any, dims: Sequence[str]) -> Any:
@@ -30,6 +31,16 @@ def placing(append_dim: str | None, region: Region, sizes: Mapping[str, int]) ->
         raise Invalid(f"region names no dimension {unknown[0]!r}; the array has {', '.join(sizes)}")
     ranges = {dim: _range(dim, part, sizes[dim]) for dim, part in region.items() if part != "auto"}
     return {"append_dim": append_dim, "region": ranges}
+
+
+def key_labels(key: Key) -> list[str] | None:
+    """The names in a key, which may be written as on the command line."""
+    if key is None:
+        return None
+    labels = [name.strip() for name in key.split(",")] if isinstance(key, str) else key
+    if not isinstance(labels, Sequence) or not all(isinstance(name, str) for name in labels):
+        raise Invalid(f'key is like "time", ["time", "station"] or "none", not {key!r:.60}')
+    return list(labels)
 
 
 def _range(dim: str, part: object, size: int) -> list[int]:

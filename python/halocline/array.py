@@ -38,10 +38,19 @@ class Array(Plan):
     @cached_property
     def attrs(self) -> dict[str, Any]:
         """Its attributes. To change them, use `assign_attrs`."""
-        known = self._source
-        if "attrs" not in known:
-            known = self._session.call("GET", route("arrays", self.name, version=self.version))
-        return frozen(known["attrs"], INSTEAD["attrs"])
+        return frozen(self._described()["attrs"], INSTEAD["attrs"])
+
+    @property
+    def key(self) -> dict[str, tuple[str, ...]]:
+        """The coordinates in which no two steps may all agree, for each dimension with a key."""
+        keys = self._described().get("keys", {})
+        return {dim: tuple(key["labels"]) for dim, key in keys.items()}
+
+    def _described(self) -> Json:
+        """Its record, with what lists and jobs leave out."""
+        if "attrs" in self._source:
+            return self._source
+        return dict(self._session.call("GET", route("arrays", self.name, version=self.version)))
 
     def zarr_url(self, expires_in: Ttl | None = None, *, https: bool = False) -> str:
         """A read-only URL of this version for any Zarr client. Whoever has it can read it.

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from ._access import AccessCalls
-from ._append import Region, aligned, edit, placing
+from ._append import Key, Region, aligned, edit, key_labels, placing
 from ._builder import names
 from ._files import start_import
 from ._session import Json, Session, request_id, route
@@ -112,6 +112,7 @@ class Client(AccessCalls, Space):
         ttl: Ttl | None = None,
         valid_range: bool | None = None,
         assume_same: bool = False,
+        key: Key = None,
         overwrite: bool = False,
     ) -> Array:
         """Stores `values` as the next version of `name`.
@@ -132,7 +133,9 @@ class Client(AccessCalls, Space):
             valid_range: Whether a DataArray's cells outside its `valid_range`, `valid_min` or
                 `valid_max` become NaN. It must be given if there are any.
             assume_same: Writes to an array although its name, units or level differ from the
-                values'. Nothing is converted.
+                values', or they lack its units or a coordinate. Nothing is converted.
+            key: The coordinates in which no two steps may all agree, such as
+                `["time", "station"]`, or `"none"`. The array remembers them. Else its only time.
             overwrite: Needed to replace an array that was imported or uploaded.
         """
         if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
@@ -155,7 +158,8 @@ class Client(AccessCalls, Space):
                 raise Invalid(f"dims {dims} are not the DataArray's, {source.dims}; leave them out")
         else:
             source = Source.of(values, dims if base is None else dims or base.dims)
-        source.ttl, source.placing = ttl_text(ttl), {"overwrite": bool(overwrite)}
+        source.ttl = ttl_text(ttl)
+        source.placing = {"overwrite": bool(overwrite), "key": key_labels(key)}
         if base is None:
             source.chunks = source.chunks if chunks is None else chunks
             return self._store(upload, name, source)
@@ -189,6 +193,7 @@ class Client(AccessCalls, Space):
         ttl: Ttl | None = None,
         valid_range: bool = True,
         assume_same: bool = False,
+        key: Key = None,
         overwrite: bool = False,
         allow_unwritten: bool = False,
         unverified: bool = False,
@@ -207,6 +212,7 @@ class Client(AccessCalls, Space):
             ttl: As for `put`.
             valid_range: Whether cells outside their file's valid range become NaN.
             assume_same: As for `put`, and among the files too.
+            key: As for `put`.
             overwrite: As for `put`.
             allow_unwritten: Takes files whose last steps were never written.
             unverified: Restores an export that has no hashes.
@@ -220,7 +226,7 @@ class Client(AccessCalls, Space):
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         options |= {"allow_unwritten": bool(allow_unwritten), "unverified": bool(unverified)}
-        options |= {"overwrite": bool(overwrite)}
+        options |= {"overwrite": bool(overwrite), "key": key_labels(key)}
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None
         return Job(self._session, start(request_id()), start if is_edit else None)

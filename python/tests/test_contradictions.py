@@ -26,7 +26,7 @@ WAYS = [
 def sea() -> xr.DataArray:
     coords: dict[str, Any] = {
         "time": pd.date_range("2001-01-01", periods=2),
-        "y": ("y", [1.0, 2.0], {"units": "km"}),
+        "y": ("y", [1.1, 2.0], {"units": "km"}),
         "x": [1, 2],
         "depth": ((), 0.1, {"units": "m", "positive": "down"}),
         "lat": (("y", "x"), [[1.0, 2.0], [3.0, 4.0]], {"units": "degrees_north"}),
@@ -111,6 +111,9 @@ LABELS: dict[str, Change] = {
     'units are "degrees Centigrade", not "K"': lambda it: it.assign_attrs(
         units="degrees Centigrade"
     ),
+    "lacks units;": lambda it: it.assign_attrs(units=""),
+    'the coordinate "y"': lambda it: it.drop_vars("y"),
+    'the coordinate "lat"': lambda it: it.drop_vars("lat"),
     'units are "mK"': lambda it: it.assign_attrs(units="mK"),
     'standard_name is "salinity"': lambda it: it.assign_attrs(standard_name="salinity"),
     'variable is "so", not "thetao"': bare("so"),
@@ -129,6 +132,7 @@ LABELS: dict[str, Change] = {
 GRIDS: dict[str, Change] = {
     '"lat" has other values': lambda it: it.assign_coords(lat=it.lat.variable.copy(data=np.eye(2))),
     "has other values": lambda it: it.assign_coords(lat=(("x", "y"), it.lat.values, it.lat.attrs)),
+    '"lat" has other': lambda it: it.assign_coords(lat=it.lat.variable + 1e-9),
     '"born"': labelled("born", calendar="360_day"),
 }
 
@@ -158,12 +162,14 @@ def test_pascals_are_not_hectopascals(site: Site, way: str) -> None:
 
 HARMLESS: dict[str, Change] = {
     "spelling": lambda it: labelled("y", units="kilometres")(it).assign_attrs(units="degrees_K"),
-    "no labels": bare("thetao"),
+    "only units": bare("thetao", units="K"),
     "renamed": lambda it: it.rename("temp"),
     "reworded": lambda it: it.assign_attrs(
         long_name="Sea temperature", cell_methods="area: mean time: mean (interval: 1 hour)"
     ),
     "narrower level": lambda it: it.assign_coords(depth=it.depth.variable.astype("f4")),
+    "narrower grid": lambda it: it.assign_coords(y=it.y.variable.astype("f4")),
+    "a grid without its units": lambda it: it.assign_coords(y=it.y.values),
     "transposed coordinate": lambda it: it.assign_coords(lat=it.lat.variable.T),
     "calendar's other name": labelled("born", calendar="365_day"),
 }
@@ -188,6 +194,42 @@ def test_a_file_without_units_does_not_bridge_two_that_differ(site: Site, tmp_pa
         xr.DataArray([1.0], {"t": [day]}, name="p", attrs=attrs).to_netcdf(tmp_path / f"{day}.nc")
     done = site.cluster.run("import", tmp_path / "*.nc", fresh(), "--concat-dim=t", check=False)
     assert '"hPa", not "Pa"' in done.stderr
+
+
+@pytest.mark.parametrize("way", [way for way in WAYS if "series" not in way])
+@pytest.mark.parametrize("name", ["depth", "tide"])
+def test_a_part_lacks_no_label_unless_the_user_vouches(site: Site, way: str, name: str) -> None:
+    refusal = site.join(way, lambda it: it.drop_vars(name))
+    assert f'lacks the coordinate "{name}"' in refusal
+    assert "--assume-same" in refusal
+    assert not site.join(way, lambda it: it.drop_vars(name), force=True)
+
+
+@pytest.mark.parametrize("way", [way for way in WAYS if "region" not in way])
+def test_a_coordinate_that_is_joined_needs_its_units(site: Site, way: str) -> None:
+    refusal = site.join(way, lambda it: it.assign_coords(tide=("time", [200.0])))
+    assert 'lacks units for "tide"' in refusal
+
+
+def test_labels_that_appended_steps_lack_are_missing_for_them(site: Site) -> None:
+    first = sea()[:1].assign_coords(run=("time", ["a"]), cast=("time", [7]))
+    site.client.put(
+        name := fresh(), first.assign_coords(made=first.time.variable.to_base_variable())
+    )
+    with pytest.raises(halocline.Invalid, match='need a coordinate "time"'):
+        site.client.put(name, first.drop_vars("time"), append_dim="time", assume_same=True)
+    whole = site.client.put(name, sea()[1:], append_dim="time", assume_same=True).to_xarray()
+    assert whole.run.values.tolist() == ["a", ""]
+    assert [whole[it].isnull().values.tolist() for it in ("cast", "made")] == [[False, True]] * 2
+
+
+def test_bare_cells_and_given_indices_go_by_position(site: Site) -> None:
+    whole, put = sea(), site.client.put
+    put(name := fresh(), whole[:1].drop_vars(["time", "tide"]))
+    np.testing.assert_array_equal(put(name, whole.values[1:], append_dim="time").read(), whole)
+    put(name := fresh(), whole)
+    for day in [whole.values[:1], whole[:1].drop_vars(["time", "tide"])]:
+        np.testing.assert_array_equal(put(name, day, region={"time": slice(1, 2)}).read()[1:], day)
 
 
 def test_a_region_is_held_to_every_scalar(site: Site) -> None:

@@ -38,9 +38,11 @@ def written(part: xr.DataArray, units: str, dtype: str) -> xr.DataArray:
 
 
 class Archive:
-    def __init__(self, client: halocline.Client, first: xr.DataArray) -> None:
+    def __init__(
+        self, client: halocline.Client, first: xr.DataArray, key: str | None = None
+    ) -> None:
         self.client, self.name, self.dim = client, fresh(), str(first.dims[0])
-        client.put(self.name, first)
+        client.put(self.name, first, key=key)
 
     def takes(self, part: xr.DataArray) -> halocline.Array:
         return self.client.put(self.name, part, append_dim=self.dim)
@@ -52,17 +54,17 @@ class Archive:
 
 @pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize("time", ["time", "obs_time"])
-@pytest.mark.parametrize("label", ["product_time", "processingTime", "file_version"])
+@pytest.mark.parametrize("label", ["product_time", "erstellt", "batch_id"])
 @pytest.mark.parametrize("is_scalar", [False, True])
 def test_a_day_that_is_issued_again_is_refused(
     client: halocline.Client, count: int, time: str, label: str, is_scalar: bool
 ) -> None:
     def issue(days: Any, night: int) -> xr.DataArray:
-        stamps = np.arange(40) if label == "file_version" else DAYS
+        stamps = np.arange(40) if label == "batch_id" else DAYS
         stamp = stamps[night] if is_scalar else stamps[night : night + len(days)]
         return steps(**{time: days, label: stamp})
 
-    archive = Archive(client, issue(DAYS[:count], 10))
+    archive = Archive(client, issue(DAYS[:count], 10), None if label == "batch_id" else time)
     archive.refuses(issue(DAYS[count - 1 : count], 20))
     archive.refuses(issue(DAYS[count - 1 : count + 1], 20))
     archive.takes(issue(DAYS[count : count + 1], 20))
@@ -90,8 +92,16 @@ def test_a_series_is_not_ordered_by_when_its_files_were_made(
     for file, day in enumerate([0, 0, 1]):
         part = steps(obs_time=DAYS[[day]], product_time=DAYS[9 - file])
         part.to_netcdf(tmp_path / f"{file}.nc")
-    assert "both have" in cluster.run("import", tmp_path / "[01].nc", fresh(), check=False).stderr
-    cluster.run("import", tmp_path / "[12].nc", name := fresh())
+    flags, name = ["--concat-dim=record", "--key=obs_time"], fresh()
+    for count, cause in enumerate(["--concat-dim", "--key"]):
+        assert (
+            cause
+            in cluster.run("import", tmp_path / "[12].nc", name, *flags[:count], check=False).stderr
+        )
+    assert (
+        "both have" in cluster.run("import", tmp_path / "[01].nc", name, *flags, check=False).stderr
+    )
+    cluster.run("import", tmp_path / "[12].nc", name, *flags)
     np.testing.assert_array_equal(client[name].obs_time, DAYS[:2])
 
 
@@ -104,7 +114,9 @@ def test_a_run_with_a_scalar_reference_time_is_appended_once(
         stamp = {"processing_time": DAYS[night]} if is_stamped else {}
         return steps(reference_time=DAYS[day], **labels, **stamp)
 
-    archive = Archive(client, run(0, 10))
+    archive = Archive(
+        client, run(0, 10), ",".join(["reference_time", *labels]) if labels or is_stamped else None
+    )
     archive.refuses(run(0, 11))
     archive.takes(run(1, 12))
     archive.refuses(run(1, 13))
@@ -154,12 +166,25 @@ SOUND = {
         steps("time", time=DAYS[[n]], seen=[it]) for n, it in enumerate([DAYS[0], NAT, DAYS[1]])
     ],
 }
+#: The others need no key.
+KEYS = {
+    "forecasts": "reftime,valid_time",
+    "forecasts with leads": "reftime,lead",
+    "unnamed runs": "t0,time",
+    "one run": "reference_time,lead",
+    "stations": "time,station",
+    "receivers": "time,receiver",
+    "an epoch": "product_time",
+    "members": "file",
+    "late days": "time",
+    "missing times": "time",
+}
 
 
 @pytest.mark.parametrize("case", SOUND)
 def test_sound_steps_are_each_appended_once(client: halocline.Client, case: str) -> None:
     first, *others = SOUND[case]
-    archive = Archive(client, first)
+    archive = Archive(client, first, KEYS.get(case))
     for part in others:
         stored = archive.takes(part)
         archive.refuses(part)
@@ -238,7 +263,7 @@ def test_a_files_first_time_does_not_make_it_a_forecast(
     def days(start: int, stop: int) -> xr.DataArray:
         return steps("record", time=(DAYS[start:stop], DECLARED), **{label: DAYS[start]})
 
-    archive = Archive(client, days(0, 3))
+    archive = Archive(client, days(0, 3), "time")
     archive.takes(days(3, 6))
     archive.refuses(days(4, 6))
     archive.refuses(days(5, 8))

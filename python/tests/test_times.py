@@ -42,6 +42,21 @@ def test_an_auxiliary_time_is_not_appended_twice(site: Importer, reader: str) ->
     assert site.client[name].read().ravel().tolist() == [0, 1, 2, 3, 4, 5]
 
 
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF4", "zarr"])
+def test_a_series_passes_over_files_without_records(site: Importer, reader: str, form: Any) -> None:
+    stem = site.path()
+    for place, part in enumerate([rain(0)[:0], rain(0), rain(2)[:0], rain(2)]):
+        part.XTIME.encoding.update(units="hours since 2020-01-01", dtype="f8")
+        if form == "zarr":
+            part.to_zarr(f"{stem}-{place}", consolidated=False)
+        else:
+            part.to_netcdf(f"{stem}-{place}", format=form, unlimited_dims=["Time"])
+    assert site.load(f"{reader}{stem}-*").read().ravel().tolist() == [0, 1, 2, 3]
+    for only_empty in ["0", "[02]"]:
+        assert "is empty" in site.refusal(f"{reader}{stem}-{only_empty}")
+
+
 def test_a_region_is_found_by_an_auxiliary_time(site: Importer) -> None:
     site.client.put(name := fresh(), rain(0, 5))
     written = site.client.put(name, -rain(2), region="auto")
@@ -60,7 +75,7 @@ def test_times_as_text_are_not_appended_twice(site: Importer) -> None:
 
 def test_the_start_of_a_run_may_repeat_while_its_time_moves_on(site: Importer) -> None:
     start = {"start": ("Time", hours(0, 1))}
-    site.client.put(name := fresh(), rain(0, 1, **start))
+    site.client.put(name := fresh(), rain(0, 1, **start), key="XTIME")
     site.client.put(name, rain(1, 1, **start), append_dim="Time")
     with pytest.raises(halocline.Invalid, match="already has"):
         site.client.put(name, rain(1, 1, **start), append_dim="Time")
@@ -68,12 +83,12 @@ def test_the_start_of_a_run_may_repeat_while_its_time_moves_on(site: Importer) -
 
 def test_observations_in_no_order_are_appended_but_not_twice(site: Importer) -> None:
     def seen(*steps: int) -> xr.DataArray:
-        return xr.DataArray(np.ones(3), {"time": ("obs", hours(0, 9)[list(steps)])}, ("obs",))
+        return xr.DataArray(np.ones(3), {"time": ("obs", hours(0, 9)[list(steps)])}, "obs")
 
-    site.client.put(name := fresh(), seen(2, 0, 2))
-    site.client.put(name, seen(1, 2, 5), append_dim="obs")
+    site.client.put(name := fresh(), seen(2, 0, 3), key="time")
+    site.client.put(name, seen(1, 5, 4), append_dim="obs")
     with pytest.raises(halocline.Invalid, match="already has"):
-        site.client.put(name, seen(1, 2, 5), append_dim="obs")
+        site.client.put(name, seen(1, 5, 4), append_dim="obs")
 
 
 @pytest.mark.parametrize(
@@ -91,7 +106,7 @@ def test_steps_that_only_other_labels_tell_apart_are_each_appended_once(
 ) -> None:
     coords = {name: ((dim, "x")[: np.ndim(it)], it) for name, it in labels.items()}
     data = xr.DataArray(np.ones((4, 2)), coords, (dim, "x"))
-    site.client.put(name := fresh(), data[:1])
+    site.client.put(name := fresh(), data[:1], key=list(labels))
     for step in range(1, 4):
         site.client.put(name, data[step : step + 1], append_dim=dim)
         with pytest.raises(halocline.Invalid, match="already has"):
@@ -110,7 +125,9 @@ def test_a_forecasts_step_is_appended_once(
     site: Importer, dropped: list[str], runs: int | slice
 ) -> None:
     first, last = (forecast(steps).isel(time=runs).drop_vars(dropped) for steps in ([0, 6], [12]))
-    site.client.put(name := fresh(), first)
+    # Beside a scalar time alone, valid times look like the dates on which it was issued.
+    key = "valid_time" if (runs, dropped) == (0, ["step"]) else None
+    site.client.put(name := fresh(), first, key=key)
     site.client.put(name, last, append_dim="step")
     with pytest.raises(halocline.Invalid, match="already has"):
         site.client.put(name, last, append_dim="step")

@@ -84,6 +84,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
         made_by: origin(&version.description)?,
         restored_from: version.restored_from,
         attrs: None,
+        keys: <_>::default(),
     })
 }
 
@@ -93,6 +94,7 @@ pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     let mut attrs = stored.attrs.clone();
     attrs.shift_remove(Labels::SOURCE_VARIABLE);
     attrs.shift_remove(Labels::LATER_MEANINGS);
+    attrs.shift_remove(Labels::KEYS);
     // Release 0.1.0 stored a file's valid range as it was, even in packed units.
     Labels::drop_valid_range(&mut attrs);
     Labels::drop_packing(&mut attrs);

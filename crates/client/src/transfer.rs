@@ -80,6 +80,7 @@ impl Client {
             region: placing.region.clone(),
             variable: None,
             assume_same: false,
+            key: None,
             overwrite: false,
         }
     }

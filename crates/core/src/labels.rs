@@ -9,7 +9,7 @@ use crate::{DType, Region, Result, Schema, copy_cells, ensure, limits};
 pub type Attrs = serde_json::Map<String, serde_json::Value>;
 
 /// Attributes, besides a valid range, that are true only of the values that they were written for.
-const VALUE_ATTRS: [&str; 8] = [
+const VALUE_ATTRS: [&str; 9] = [
     "actual_range",
     "actual_min",
     "actual_max",
@@ -18,6 +18,7 @@ const VALUE_ATTRS: [&str; 8] = [
     "least_significant_digit",
     Labels::SOURCE_VARIABLE,
     Labels::LATER_MEANINGS,
+    Labels::KEYS,
 ];
 
 /// Leaves out the attributes that other values make false.
@@ -90,6 +91,9 @@ impl Labels {
     /// The stored attribute that records the units and names which only later parts of an array
     /// had. Users never see it.
     pub const LATER_MEANINGS: &str = "halocline:later_meanings";
+
+    /// The stored attribute that records an array's [`Keys`](crate::Keys). Users never see it.
+    pub const KEYS: &str = "halocline:keys";
 
     /// The attributes that tell a reader to mask the values outside a range.
     pub const VALID_RANGE: [&str; 4] =

@@ -28,6 +28,7 @@ pub use locate::locate;
 pub use numbers::{cast, common_type};
 pub use series::room::INCOMPLETE;
 pub use series::{
-    Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source, Survey,
+    Appended, Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source,
+    Survey,
 };
 pub use write::{NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png};

@@ -6,13 +6,13 @@ use axum::{Extension, Json, body::Body, extract::State, http::header, response::
 use bytes::Bytes;
 use futures::stream;
 use halocline_catalog::{Act, User, Version};
-use halocline_core::{CoordValues, Region, Result, ensure, limits};
+use halocline_core::{CoordValues, Keys, Region, Result, ensure, limits};
 use halocline_formats::{Ticks, is_time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
-    edit::exported_labels,
+    edit::{exported_labels, records},
     space::{act, done},
 };
 use crate::{
@@ -54,7 +54,8 @@ pub async fn info(
         (stored, room) = (again, Some(loan));
     }
     let attrs = Some(present::attrs(&version, &stored)?);
-    let json = serde_json::to_vec(&ArrayInfo { attrs, ..present::array(&version)? });
+    let keys = Keys::read(&records(&version, &stored)?);
+    let json = serde_json::to_vec(&ArrayInfo { attrs, keys, ..present::array(&version)? });
     let json = json.expect("plain data always serialises");
     let answer = ([(header::CONTENT_TYPE, "application/json")], json);
     Ok(match room {

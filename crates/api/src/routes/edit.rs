@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use halocline_catalog::Version;
 use halocline_core::{
-    Attrs, Digest, ErrorKind, Labels, Region, Result, Schema, ensure, error, limits,
+    Attrs, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, ensure, error, limits,
 };
 use halocline_engine::{Edit, Work};
-use halocline_formats::{ExportedGrid, Labelled, LaterMeanings};
+use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings};
 use serde::{Deserialize, Serialize};
 
 use super::witness::{Pin, Task};
@@ -25,6 +25,8 @@ pub struct Aim {
     pub variable: Option<String>,
     /// Whether the user vouches that they measure what the array does.
     pub assume_same: bool,
+    /// The labels that no two steps may share, if the user names them.
+    pub key: Option<Key>,
     /// Whether the user means to replace the whole array.
     pub overwrite: bool,
 }
@@ -62,7 +64,7 @@ fn record_variable(labels: &mut Labels, variable: Option<&str>) {
 pub async fn aim(
     api: &Api,
     name: &str,
-    Aim { append_dim, region, variable, assume_same, overwrite }: Aim,
+    Aim { append_dim, region, variable, assume_same, key, overwrite }: Aim,
     (origin, work): (Origin, Work),
 ) -> Result<(Origin, Work)> {
     let is_edit = append_dim.is_some() || region.is_some();
@@ -71,6 +73,10 @@ pub async fn aim(
         Work::Create { op, schema, mut labels } => {
             let schema = ExportedGrid::restore(ExportedGrid::take(&mut labels.attrs), schema)?;
             record_variable(&mut labels, variable.as_deref());
+            let labels = match key {
+                Some(key) => with_key(schema.clone(), labels, key).await?,
+                None => labels,
+            };
             return Ok((origin, Work::Create { op, schema, labels }));
         }
         work => return Ok((origin, work)),
@@ -90,13 +96,27 @@ pub async fn aim(
         Some(Where::Indices(given)) => given,
         _ => BTreeMap::new(),
     };
-    let addition = Addition { sent, sent_labels, append_dim, indices, variable, assume_same };
+    let addition = Addition { sent, sent_labels, append_dim, indices, variable, assume_same, key };
     let task = Task::Edit { base: Pin::of(&base), addition: Box::new(addition.clone()) };
     let Fitted { schema, labels, written } =
         task.confirm(api, addition.fit(api, base.clone())).await?;
     let ranges = (&written.minus(&schema.region.start())).into();
     let origin = Origin::Edit { version: base.number, ranges };
     Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))
+}
+
+/// A new array's labels, with a record of the key that its user gives.
+async fn with_key(schema: Schema, mut labels: Labels, key: Key) -> Result<Labels> {
+    blocking(move || {
+        let (mut keys, later) = (Keys::read(&labels.attrs), &LaterMeanings::default());
+        let array = Labelled { schema: &schema, labels: &labels, variable: None, later };
+        array
+            .declare(key, &mut keys)
+            .map_err(|cause| error!(Invalid, "the key does not fit the array: {cause}"))?;
+        keys.write(&mut labels.attrs);
+        Ok(labels)
+    })
+    .await
 }
 
 /// New cells for an array that exists. The other fields are as in [`Aim`].
@@ -109,6 +129,7 @@ pub struct Addition {
     indices: BTreeMap<String, [u64; 2]>,
     variable: Option<String>,
     assume_same: bool,
+    key: Option<Key>,
 }
 
 /// The array after an [`Addition`]. The fields are as in [`Edit`].
@@ -122,7 +143,7 @@ pub struct Fitted {
 impl Addition {
     /// Finds where the cells go in `base`, and gives the hash of that too.
     pub async fn fit(self, api: &Api, base: Version) -> Result<(Fitted, Digest)> {
-        let Self { sent, sent_labels, append_dim, indices, variable, assume_same } = self;
+        let Self { sent, sent_labels, append_dim, indices, variable, assume_same, key } = self;
         let stored = api.catalog().labels(&base.labels).await?;
         blocking(move || {
             let own = present::labels(&base, &stored)?;
@@ -144,14 +165,19 @@ impl Addition {
             let refuse = |what, cause| error!(Invalid, "cannot {what} {:?}: {cause}", base.name);
             if !assume_same {
                 let what = if append_dim.is_some() { "append to" } else { "write to" };
-                has.check_meaning(new, append_dim.as_deref())
+                let (dim, indexed) = (append_dim.as_deref(), Vec::from_iter(indices.keys()));
+                has.check_meaning(new, dim)
+                    .and_then(|()| has.check_complete(new, dim, &indexed))
                     .map_err(|cause| refuse(what, cause))?;
             }
-            let mut later_now = has.later_meanings(new);
+            let (mut later_now, mut keys) = (has.later_meanings(new), Keys::read(records));
             let (schema, mut labels, written) = match &append_dim {
                 Some(dim) => {
-                    let (schema, mut labels, written) =
-                        has.append(new, dim).map_err(|cause| refuse("append to", cause))?;
+                    let key = key.or_else(|| keys.0.remove(dim));
+                    let appended = has.append(new, dim, key, assume_same);
+                    let Appended { schema, mut labels, written, key } =
+                        appended.map_err(|cause| refuse("append to", cause))?;
+                    keys.0.extend(key.map(|key| (dim.clone(), key)));
                     later_now.note_append(has, new, dim, &labels.coords);
                     let extended =
                         labels.coords.iter_mut().filter(|coord| coord.dims.contains(dim));
@@ -160,12 +186,16 @@ impl Addition {
                     (schema, Some(labels), written)
                 }
                 None => {
+                    if let Some(key) = key {
+                        has.declare(key, &mut keys).map_err(|cause| refuse("write to", cause))?;
+                    }
                     let given = indices.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
-                    let written = has.region(new, &given.collect());
+                    let written = has.region(new, &given.collect(), &keys);
                     let written = written.map_err(|cause| refuse("write to", cause))?;
                     // It shares the stored labels, unless their hidden records would be wrong.
-                    let is_shared =
-                        later_now == later && *records == halocline_formats::records(&stored.attrs);
+                    let is_shared = later_now == later
+                        && keys == Keys::read(records)
+                        && *records == halocline_formats::records(&stored.attrs);
                     let mut labels = (!is_shared).then(|| own.clone());
                     if let Some(labels) = &mut labels {
                         record_variable(labels, recorded);
@@ -175,6 +205,7 @@ impl Addition {
             };
             if let Some(labels) = &mut labels {
                 later_now.write(&mut labels.attrs);
+                keys.write(&mut labels.attrs);
             }
             let fitted = Fitted { schema, labels, written };
             let hash = Digest::of_value(&fitted);

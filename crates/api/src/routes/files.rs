@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::{Overwrite, User};
-use halocline_core::{Result, ensure, limits};
+use halocline_core::{Key, Keys, Result, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::{ExportedGrid, Question};
 use halocline_outside::Import;
@@ -62,13 +62,17 @@ fn check_url(url: &str) -> Result<()> {
 async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, Work)> {
     let NewImport { output, mut sources, variable, concat_dim, chunks, append_dim, region, .. } =
         request;
-    let mut onto = None;
+    let (dim, key) = (concat_dim.or_else(|| append_dim.clone()), request.key.map(Key::given));
+    let (mut onto, mut keys) = (None, Keys::default());
     if append_dim.is_some() || region.is_some() {
-        onto = Some(edit::base(api, &output).await?.schema.dtype);
+        let base = edit::base(api, &output).await?;
+        let stored = api.catalog().labels(&base.labels).await?;
+        (onto, keys) = (Some(base.schema.dtype), Keys::read(&edit::records(&base, &stored)?));
     }
     let question = Question {
         variable: variable.clone(),
-        dim: concat_dim.or_else(|| append_dim.clone()),
+        key: key.clone().or_else(|| keys.0.remove(dim.as_ref()?)),
+        dim,
         no_valid_range: request.no_valid_range,
         onto,
         assume_same: request.assume_same,
@@ -95,6 +99,7 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
         region,
         variable: found,
         assume_same: request.assume_same,
+        key,
         overwrite: request.overwrite,
     };
     edit::aim(api, &output, aim, (origin, Work::Create { op, schema, labels })).await

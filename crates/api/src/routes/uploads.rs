@@ -3,7 +3,7 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, Overwrite, User};
 use halocline_core::{
-    Attrs, BrickId, Digest, JobId, Op, Packing, Result, ensure, error, limits, panics,
+    Attrs, BrickId, Digest, JobId, Key, Op, Packing, Result, ensure, error, limits, panics,
 };
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
@@ -47,6 +47,7 @@ pub async fn create_upload(
         region,
         variable,
         assume_same,
+        key,
         overwrite,
         ttl,
     } = upload;
@@ -61,7 +62,8 @@ pub async fn create_upload(
     .await?;
     let labels = Task::Attributes(texts).confirm(&api, async { Ok((labels, hash)) }).await?;
     let prepared = (Origin::Upload, Work::Create { op: Op::Upload, schema, labels });
-    let aim = edit::Aim { append_dim, region, variable, assume_same, overwrite };
+    let key = key.map(Key::given);
+    let aim = edit::Aim { append_dim, region, variable, assume_same, key, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
     let overwrite = Overwrite::asked(overwrite);
     let order = Order { user, request_id, body, output, reuse: false, ttl, overwrite };

@@ -1,23 +1,34 @@
 //! Which coordinates say when an array's cells are.
-//!
-//! Series, appends and region writes all ask here.
 
-use halocline_core::{Coord, Result};
+use halocline_core::{Coord, CoordValues, Result};
 
-use super::{Purpose, counts, counts_time, is_time, text};
+use super::{Date, Position, counts, counts_time, is_time, join::time_units, positions, text};
 use crate::series::gather;
 
 /// Names that mean time even where no attribute says so.
 const TIME_NAMES: [&str; 4] = ["time", "times", "date", "year"];
 
-/// Whether a dimension or a coordinate of this name is a time.
-pub fn is_time_name(name: &str) -> bool {
-    TIME_NAMES.contains(&name.to_lowercase().as_str())
+/// How surely a coordinate gives times, from the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sign {
+    Named,
+    Declared,
+    Dated,
 }
 
-/// The signs that a coordinate gives the cells' own time, the surest first.
-fn signs(coord: &Coord) -> [bool; 3] {
-    [is_declared_time(coord), is_time(&coord.attrs), is_time_name(&coord.name)]
+fn sign(coord: &Coord) -> Option<Sign> {
+    if has_dates(coord) {
+        Some(Sign::Dated)
+    } else if is_declared_time(coord) || is_time(&coord.attrs) {
+        Some(Sign::Declared)
+    } else {
+        is_called_time(coord).then_some(Sign::Named)
+    }
+}
+
+/// Whether a coordinate holds times or durations of any kind.
+pub fn holds_times(coord: &Coord) -> bool {
+    sign(coord).is_some() || counts_time(coord)
 }
 
 /// Whether a coordinate's attributes say that it is the cells' own time.
@@ -26,35 +37,62 @@ pub fn is_declared_time(coord: &Coord) -> bool {
     attr("standard_name") == Some("time") || attr("axis") == Some("T")
 }
 
-fn is_index(coord: &Coord) -> bool {
-    coord.dims == [coord.name.as_str()]
+/// Whether its attributes or its name say so.
+pub fn is_called_time(coord: &Coord) -> bool {
+    is_declared_time(coord) || TIME_NAMES.contains(&coord.name.to_lowercase().as_str())
 }
 
-/// Whether a coordinate holds times. A dimension's own may also hold durations, as a forecast's
-/// steps do.
-pub fn holds_times(coord: &Coord) -> bool {
-    signs(coord).contains(&true) || is_index(coord) && counts_time(coord)
-}
-
-/// The coordinates that order the cells along a dimension: its own, or else the surest of the times
-/// along it. There are several only if they are equally sure.
-pub fn indexes<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
-    match coords.iter().find(|coord| coord.name == dim && coord.dims.len() <= 1) {
-        Some(own) => vec![own],
-        None => times_along(coords, dim),
+/// Whether a coordinate holds dates, as counts from an origin or as text.
+pub fn has_dates(coord: &Coord) -> bool {
+    match &coord.values {
+        CoordValues::Numbers(..) => is_time(&coord.attrs) && time_units(coord).is_ok(),
+        CoordValues::Text(texts) => text_dates(texts).is_some(),
     }
 }
 
-/// The surest of the times along a dimension. When a file was made counts only for want of others.
-pub fn times_along<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
-    let times = coords.iter().filter(|coord| coord.dims == [dim] && holds_times(coord));
-    let own = surest(times.clone().filter(|it| Purpose::of(it) != Purpose::Making));
-    if own.is_empty() { surest(times) } else { own }
+/// Where each text lies in time, if all are dates or blank, as those of WRF's `Times` are.
+pub fn text_dates(texts: &[String]) -> Option<Vec<Option<Position>>> {
+    let read = |text: &String| match text.trim() {
+        "" => Some(None),
+        text => Date::parse(text)?.position().map(Some),
+    };
+    let dates: Vec<_> = texts.iter().map(read).collect::<Option<_>>()?;
+    dates.iter().any(Option::is_some).then_some(dates)
 }
 
-fn surest<'a>(coords: impl Iterator<Item = &'a Coord> + Clone) -> Vec<&'a Coord> {
-    let best = coords.clone().map(signs).max();
-    coords.filter(|coord| Some(signs(coord)) == best).collect()
+/// As [`positions`], and for dates in text too. Only their order is of use.
+pub fn ranks(coord: &Coord, like: &Coord) -> Result<Vec<Position>> {
+    let written = match (&coord.values, &like.values) {
+        (CoordValues::Text(texts), CoordValues::Text(_)) => text_dates(texts),
+        _ => None,
+    };
+    written.and_then(|dates| dates.into_iter().collect()).map_or_else(|| positions(coord, like), Ok)
+}
+
+/// A dimension's own coordinate. In a file that holds one step, it may be a scalar.
+pub fn index<'a>(coords: &'a [Coord], dim: &str) -> Option<&'a Coord> {
+    coords.iter().find(|coord| coord.name == dim && coord.dims.len() <= 1)
+}
+
+/// The surest of the times along a dimension alone. Its own coordinate goes before its equals.
+pub fn clocks<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
+    let own = index(coords, dim);
+    if let Some(own) = own.filter(|own| counts_time(own)) {
+        return vec![own];
+    }
+    let others = coords.iter().filter(|coord| coord.dims == [dim] && coord.name != dim);
+    let mut times = surest_times(own.into_iter().chain(others));
+    if times.first().is_some_and(|first| first.name == dim) {
+        times.truncate(1);
+    }
+    times
+}
+
+/// Those of some coordinates that hold dates, or else those that hold other times.
+pub fn surest_times<'a>(coords: impl Iterator<Item = &'a Coord>) -> Vec<&'a Coord> {
+    let times = Vec::from_iter(coords.filter_map(|coord| Some((sign(coord)?, coord))));
+    let best = times.iter().map(|&(sign, _)| sign).max();
+    times.into_iter().filter(|&(sign, _)| Some(sign) == best).map(|(_, coord)| coord).collect()
 }
 
 /// The values that are not missing.

@@ -94,6 +94,11 @@ impl Meaning {
         self
     }
 
+    /// Whether only `due` has units.
+    pub fn lacks_units_of(&self, due: &Self) -> bool {
+        self.units.is_none() && due.units.is_some()
+    }
+
     /// The hash of a coordinate that was too large to keep.
     pub fn grid_hash(&self, name: &str) -> Option<&str> {
         self.grid_hashes.get(name).map(String::as_str)

@@ -10,7 +10,6 @@ mod marks;
 mod meaning;
 mod periods;
 mod portable;
-mod purpose;
 mod spans;
 mod ticks;
 mod time;
@@ -19,7 +18,10 @@ mod units;
 mod written;
 
 pub use calendar::Calendar;
-pub use clock::{holds_times, indexes, is_declared_time, is_time_name, times_along, without_gaps};
+pub use clock::{
+    clocks, has_dates, holds_times, index, is_called_time, is_declared_time, ranks, surest_times,
+    text_dates, without_gaps,
+};
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
 pub use digits::measurable;
@@ -28,10 +30,9 @@ pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::{portable, shield_missing_times, unshield};
-pub use purpose::{Purpose, is_lead_name, is_record_name, lists_things};
 pub use spans::{Rounding, Span, first_repeat, same_but_for_nanoseconds, spans};
 pub use ticks::Ticks;
-pub use time::{TimeUnits, duration};
+pub use time::{SECOND, TimeUnits, duration};
 pub use timeline::{NOT_A_TIME, Timeline, counts, with_missing_times};
 pub use units::same_unit;
 pub use written::Date;

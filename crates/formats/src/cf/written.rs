@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::LazyLock};
 use regex::{Captures, Regex};
 
 use super::{
-    Calendar,
+    Calendar, Position,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 
@@ -126,6 +126,21 @@ impl Date {
             None => None,
         };
         Some(Self { year: number("year")?, month, day: number("day"), time, length })
+    }
+
+    /// Where it starts among other dates, whose calendar is not known. A bare year may be any number.
+    pub fn position(self) -> Option<Position> {
+        let start = |date: Self| Some(*date.span(Calendar::Gregorian)?.start());
+        match (self.month?, self.day, start(self)) {
+            (.., Some(start)) => Some((start, 0.0)),
+            // Other calendars have these days, which then lie within February's last nanosecond.
+            (2, Some(day @ (29 | 30)), None) => {
+                let march = start(Self { month: Some(3), day: Some(1), time: 0, ..self })?;
+                let within = i128::from(day) * DAY + self.time;
+                Some((march - 1, within as f64 / (32 * DAY) as f64))
+            }
+            _ => None,
+        }
     }
 
     /// Its first and last instants, if the calendar has it.

@@ -1,5 +1,5 @@
 //! What a restored array needs, and other readers of an export must not see: what it remembers of
-//! its sources, its grid, and its attributes that name a variable which is not exported.
+//! its sources, its keys, its grid, and its attributes that name a variable which is not exported.
 //!
 //! A Zarr export keeps the records in its manifest. A NetCDF export keeps them in a gap before its
 //! first variable, which readers pass over and copies leave out. The gap holds them as JSON, then
@@ -18,7 +18,7 @@ const DANGLING: &str = "dangling";
 
 /// The records among an array's attributes.
 pub fn of(attrs: &Attrs) -> Attrs {
-    let names = [Labels::SOURCE_VARIABLE, Labels::LATER_MEANINGS].into_iter();
+    let names = [Labels::SOURCE_VARIABLE, Labels::LATER_MEANINGS, Labels::KEYS].into_iter();
     names.filter_map(|name| Some((name.into(), attrs.get(name)?.clone()))).collect()
 }
 

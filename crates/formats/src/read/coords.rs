@@ -1,6 +1,8 @@
 //! A variable's coordinates and attributes.
 
-use halocline_core::{Coord, CoordValues, DType, Labels, Region, Result, ensure, limits};
+use halocline_core::{
+    Coord, CoordValues, DType, ErrorKind, Labels, Region, Result, ensure, limits,
+};
 use serde_json::Value;
 
 use super::{
@@ -57,7 +59,43 @@ pub fn labels(
         let (name, attrs) = (coord.name().to_owned(), cf::decoded_attrs(&coord.attrs));
         coords.push(Coord { name, dims: coord.dims.clone(), values, attrs });
     }
+    coords.extend(text_clocks(dataset, variable, &coords)?);
+    masked.resize(coords.len(), 0);
     Ok((Labels { attrs, coords }, masked))
+}
+
+/// The dates in text along those of a variable's dimensions that its `coords` give none. WRF's
+/// `Times` and MPAS's `xtime` are such, and nothing lists them as coordinates.
+fn text_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result<Vec<Coord>> {
+    let mut free = room::COORD_BYTES.saturating_sub(coords.iter().map(room::bytes).sum());
+    let mut clocks = Vec::new();
+    for text in &dataset.variables {
+        let (Content::Text, [dim], &[len]) = (&text.content, &text.dims[..], &text.shape[..])
+        else {
+            continue;
+        };
+        let is_wanted = text.group() == of.group()
+            && of.dims.iter().zip(&of.shape).any(|side| side == (dim, &len))
+            && coords.iter().all(|coord| coord.name != text.name())
+            && !cf::clocks(coords, dim).into_iter().any(cf::has_dates);
+        let has_room = len.saturating_mul(size_of::<String>() as u64) <= free
+            && coords.len() + clocks.len() < limits::COORDS;
+        if !(is_wanted && has_room) {
+            continue;
+        }
+        let values = match dataset.file.text(text) {
+            // Text that cannot be decoded is no reason to refuse another variable.
+            Err(cause) if cause.kind == ErrorKind::Invalid => continue,
+            texts => CoordValues::Text(texts.map_err(about(text))?),
+        };
+        let (name, attrs) = (text.name().to_owned(), cf::decoded_attrs(&text.attrs));
+        let clock = Coord { name, dims: text.dims.clone(), values, attrs };
+        if cf::has_dates(&clock) && room::bytes(&clock) <= free {
+            free -= room::bytes(&clock);
+            clocks.push(clock);
+        }
+    }
+    Ok(clocks)
 }
 
 fn count_values(value: &Value) -> usize {

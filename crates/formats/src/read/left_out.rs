@@ -27,7 +27,8 @@ pub fn note(
     kept: &mut Labels,
 ) -> Result<()> {
     let varies = |dim: &String| {
-        joined == Some(dim) || cf::indexes(&kept.coords, dim).into_iter().any(cf::holds_times)
+        let has_clock = || !cf::clocks(&kept.coords, dim).is_empty();
+        joined == Some(dim) || cf::index(&kept.coords, dim).map_or_else(has_clock, cf::holds_times)
     };
     let (mut samples, mut hashes) = (Vec::new(), Vec::new());
     for coord in roles::coordinates(dataset, variable)? {

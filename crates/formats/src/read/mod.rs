@@ -135,8 +135,11 @@ impl Description {
             let (schema, stored_chunks) =
                 schema(&dataset, variable, &decoder).map_err(about(variable))?;
             let (packing, has_range) = (decoder.packing(), decoder.has_range());
-            let (mut labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
-            left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
+            let (mut labels, mut masked_labels) = <(Labels, _)>::default();
+            if !variable.shape.contains(&0) {
+                (labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
+                left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
+            }
             let (pins, absent_chunks) =
                 pin_finished(&watched, (&root, file.as_deref()), &dataset, variable, waivers)?;
             let name = match dataset.file.records(variable) {
@@ -240,9 +243,9 @@ fn schema(
     decoder: &Decoder,
 ) -> Result<(Schema, Option<Vec<u64>>)> {
     let (dims, shape, dtype) = (variable.dims.clone(), &variable.shape, decoder.dtype);
-    // An export may be a scalar, to which its series gives an axis.
-    if dims.is_empty() && dataset.file.records(variable).is_some() {
-        let (region, chunks) = (Region::of_shape(shape), Vec::new());
+    // An export may be a scalar, to which its series gives an axis. A series passes over an empty file.
+    if dims.is_empty() && dataset.file.records(variable).is_some() || shape.contains(&0) {
+        let (region, chunks) = (Region::of_shape(shape), vec![1; shape.len()]);
         return Ok((Schema { dims, dtype, region, chunks, dropped: 0 }, None));
     }
     let mut schema = Schema::new(dims, dtype, shape, vec![1; shape.len()])?;

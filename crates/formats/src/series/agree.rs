@@ -142,13 +142,8 @@ pub fn is_place(coord: &Coord) -> bool {
 
 /// The refusal of cells whose scalar coordinate is not the one that is due.
 pub fn moved(due: &Coord, own: &Coord) -> Error {
-    let value = |coord: &Coord| match &coord.values {
-        CoordValues::Text(names) if coord.dims.is_empty() => {
-            format!("{} = {:?}", coord.name, names[0])
-        }
-        _ if coord.dims.is_empty() => {
-            show(coord, 0).unwrap_or_else(|_| format!("a missing {}", coord.name))
-        }
+    let value = |coord: &Coord| match coord.dims[..] {
+        [] => show(coord, 0).unwrap_or_else(|_| format!("a missing {}", coord.name)),
         _ => format!("other values of {}", coord.name),
     };
     error!(

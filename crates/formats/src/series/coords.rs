@@ -3,20 +3,28 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Attrs, Coord, CoordValues, Labels, Result, Schema, drop_ranges, ensure, error,
+    Attrs, Coord, CoordValues, Key, Keys, Labels, Result, Schema, drop_ranges, ensure, error,
 };
 
 use super::{
-    Header, LaterMeanings, agree,
-    follow::repeats::{Part, Reissue, reissue},
-    order::{self, misfit},
+    Header, LaterMeanings, agree, alike,
+    key::{
+        self,
+        repeats::{self, Part, Repeat},
+    },
+    order::misfit,
     room,
 };
 use crate::cf;
 
 /// The first file's labels, with each coordinate that changes from file to file joined along `dim`.
 /// One that some file lacks describes only part of the array, and is left out.
-pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels> {
+pub fn join(
+    mut labels: Labels,
+    headers: &[Header],
+    dim: &str,
+    key: Option<&Key>,
+) -> Result<Labels> {
     let first = &headers[0];
     let mut coords = Vec::new();
     for mut coord in std::mem::take(&mut labels.coords) {
@@ -60,7 +68,13 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
         let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
         coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
-    check_reissues(headers, &coords, dim)?;
+    if headers.len() > 1
+        && let Some(key) =
+            key.map_or_else(|| key::find(&first.own, &coords, dim), |it| Ok(Some(it.clone())))?
+    {
+        check_key(headers, &coords, dim, &key)?;
+        Keys([(dim.into(), key)].into()).write(&mut labels.attrs);
+    }
     note_incomplete(headers, &coords, &mut labels.attrs);
     later_meanings(headers, &coords).write(&mut labels.attrs);
     labels.coords = coords;
@@ -68,22 +82,27 @@ pub fn join(mut labels: Labels, headers: &[Header], dim: &str) -> Result<Labels>
     Ok(labels)
 }
 
-/// Refuses a file that has another's times again, though its own coordinate on `dim` is new.
-fn check_reissues(headers: &[Header], coords: &[Coord], dim: &str) -> Result<()> {
-    let (axis, later) = (headers[0].schema.axis(dim)?, &LaterMeanings::default());
-    let steps = |header: &Header| header.schema.region.len(axis) as usize;
-    let parts =
-        Vec::from_iter(headers.iter().map(|it| Part { coords: &it.own, steps: steps(it), later }));
-    if parts.len() > 1
-        && let Some(Reissue { parts, label }) = reissue(&parts, coords, dim)?
-    {
-        let [first, second] = parts.map(|part| headers[part].path.display());
-        return Err(error!(
-            Invalid,
-            "{first} and {second} both have {label}; leave one of them out"
-        ));
-    }
-    Ok(())
+/// Refuses files in which two steps have the same key.
+fn check_key(headers: &[Header], coords: &[Coord], dim: &str, key: &Key) -> Result<()> {
+    let later = &LaterMeanings::default();
+    let parts = Vec::from_iter(headers.iter().map(|it| Part {
+        schema: &it.schema,
+        coords: &it.own,
+        later,
+    }));
+    let repeat = repeats::find(&parts, &key::coords(key, coords, dim)?, dim)?;
+    let Some(Repeat { parts, labels }) = repeat else { return Ok(()) };
+    let [first, second] = parts.map(|part| headers[part].path.display());
+    let remedy = key::remedy(coords, dim);
+    ensure!(
+        parts[0] != parts[1],
+        Invalid,
+        "{first} has {labels} twice; if that is right, {remedy}"
+    );
+    Err(error!(
+        Invalid,
+        "{first} and {second} both have {labels}; leave one of them out. If these are other steps, {remedy}"
+    ))
 }
 
 /// Names the files' coordinates that are not among those `kept`, though there was room for them.
@@ -104,7 +123,7 @@ fn later_meanings(headers: &[Header], coords: &[Coord]) -> LaterMeanings {
     headers.iter().for_each(|header| later.note_rounding(&header.own, coords));
     for header in &headers[1..] {
         later.note_variable(header.meaning.clone(), &headers[0].meaning);
-        for (name, meaning) in order::coord_meanings(header) {
+        for (name, meaning) in alike::coord_meanings(header) {
             if let Some(coord) = coords.iter().find(|coord| coord.name == *name) {
                 later.note_coord(meaning, coord);
             }

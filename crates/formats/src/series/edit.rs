@@ -2,13 +2,20 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{Coord, CoordValues, Labels, Region, Result, Schema, ensure, error};
+use halocline_core::{
+    Coord, CoordValues, Key, Keys, Labels, Region, Result, Schema, ensure, error,
+};
 
 use super::{
     LaterMeanings,
     agree::{self, same_values},
     coords::interleave,
-    follow::{self, repeats::Part},
+    follow,
+    key::{
+        self,
+        repeats::{self, Part},
+    },
+    lacking,
     later::Unkept,
     order::show,
     room,
@@ -31,7 +38,19 @@ pub struct Labelled<'a> {
     pub later: &'a LaterMeanings,
 }
 
-impl Labelled<'_> {
+/// An array with new cells after its end.
+pub struct Appended {
+    /// What it is.
+    pub schema: Schema,
+    /// What describes all its cells.
+    pub labels: Labels,
+    /// Where the new cells are in it.
+    pub written: Region,
+    /// The key of the dimension, if it has one.
+    pub key: Option<Key>,
+}
+
+impl<'a> Labelled<'a> {
     /// Refuses new cells that measure something else than the array's do, or at another level or
     /// place. `dim` is the dimension of an append.
     pub fn check_meaning(self, new: Labelled, dim: Option<&str>) -> Result<()> {
@@ -100,12 +119,39 @@ impl Labelled<'_> {
         Ok(())
     }
 
-    fn meaning(self) -> Meaning {
+    pub(super) fn meaning(self) -> Meaning {
         Meaning::of(self.variable, &self.labels.attrs)
     }
 
-    /// The array with `new` after its end on `dim`: its schema and labels, and where `new` is in it.
-    pub fn append(self, new: Labelled, dim: &str) -> Result<(Schema, Labels, Region)> {
+    fn part(self) -> Part<'a> {
+        Part { schema: self.schema, coords: &self.labels.coords, later: self.later }
+    }
+
+    /// Adds to `keys` one that comes without an append, unless some of the array's steps share it.
+    pub fn declare(self, key: Key, keys: &mut Keys) -> Result<()> {
+        if keys.0.values().any(|known| *known == key) {
+            return Ok(());
+        }
+        self.labels.encode(self.schema)?;
+        let coords = &self.labels.coords;
+        let dim = key::dim(&key, coords, self.schema);
+        if let Some(repeat) = repeats::find(&[self.part()], &key::coords(&key, coords, dim)?, dim)?
+        {
+            return Err(follow::refusal(repeat, &key::remedy(coords, dim)));
+        }
+        keys.0.insert(dim.into(), key);
+        Ok(())
+    }
+
+    /// The array with `new` after its end on `dim`, whose key is found if none is known yet. With
+    /// `assume_same`, labels along `dim` that `new` lacks are missing for its steps.
+    pub fn append(
+        self,
+        new: Labelled,
+        dim: &str,
+        key: Option<Key>,
+        assume_same: bool,
+    ) -> Result<Appended> {
         self.check_alike(new)?;
         let labels = new.turned_like(self)?;
         let new = Labelled { labels: &labels, ..new };
@@ -126,6 +172,11 @@ impl Labelled<'_> {
         )?;
 
         let steps = [has[axis], gets[axis]].map(|steps| steps as usize);
+        let times = key::times(&self.labels.coords, dim);
+        let is_needed = |name: &String| match &key {
+            Some(key) => name == dim || key.labels.contains(name),
+            None => name == dim || times.iter().any(|time| time.name == *name),
+        };
         let extend = |coord: &Coord| {
             let name = &coord.name;
             let spread;
@@ -142,6 +193,12 @@ impl Labelled<'_> {
                 Some(more) if more.dims == coord.dims => more.clone(),
                 Some(more) if more.dims.is_empty() && coord.dims == [dim] => {
                     interleave(more.clone(), new.schema, &steps[1..], dim)?
+                }
+                None if !is_needed(name) => {
+                    let refusal = || lacking::refusal(&lacking::coordinate(name));
+                    ensure!(assume_same, Invalid, "the new part does not fit: {}", refusal());
+                    let count = coord.project(new.schema, &new.schema.region)?.cells();
+                    lacking::missing(coord, count as usize)
                 }
                 _ => {
                     return Err(error!(
@@ -164,28 +221,41 @@ impl Labelled<'_> {
         let (lost, kept): (Vec<_>, Vec<_>) = self.labels.coords.iter().partition(is_lost);
         lost.iter().for_each(|coord| room::note_left_out(&mut attrs, &coord.name));
         let coords: Vec<_> = kept.into_iter().map(extend).collect::<Result<_>>()?;
-        let parts = [(self, steps[0]), (new, steps[1])];
-        let parts =
-            parts.map(|(it, steps)| Part { coords: &it.labels.coords, steps, later: it.later });
-        follow::check(&parts, &coords, dim)?;
-        self.later.unkept.check_dates(&Unkept::of(self, new, dim))?;
+        let key = match key {
+            None if !new.is_bare() => key::find(&self.labels.coords, &coords, dim)?,
+            key => key,
+        };
+        follow::check(&[self.part(), new.part()], &coords, dim, key.as_ref())?;
+        if key.is_none() {
+            self.later.unkept.check_dates(&Unkept::of(self, new, dim))?;
+        }
         let mut labels = Labels { attrs, coords };
         room::make_room(&mut labels, dim);
-        Ok((schema, labels, written))
+        Ok(Appended { schema, labels, written, key })
     }
 
     /// The box that `new` replaces. It is found by label on each dimension that `given` leaves out.
-    pub fn region(self, new: Labelled, given: &BTreeMap<String, Range<u64>>) -> Result<Region> {
+    pub fn region(
+        self,
+        new: Labelled,
+        given: &BTreeMap<String, Range<u64>>,
+        keys: &Keys,
+    ) -> Result<Region> {
         self.check_alike(new)?;
         let labels = new.turned_like(self)?;
         let new = Labelled { labels: &labels, ..new };
         given.keys().try_for_each(|dim| self.schema.axis(dim).map(drop))?;
         let place = |(axis, dim): (usize, &String)| {
             let (has, gets) = (self.schema.region.len(axis), new.schema.region.len(axis));
-            let indexes = cf::indexes(&self.labels.coords, dim).into_iter();
-            let mut pairs = indexes.filter_map(|all| Some((all, new.coord(&all.name)?)));
-            let Range { start, end } = match (given.get(dim), pairs.next_back()) {
-                (Some(range), _) => range.clone(),
+            let coords = &self.labels.coords;
+            let indexes =
+                cf::index(coords, dim).map_or_else(|| cf::clocks(coords, dim), |it| vec![it]);
+            let known =
+                given.get(dim).cloned().or_else(|| self.find_by(keys.0.get(dim)?, new, dim));
+            let mut pairs =
+                indexes.into_iter().filter_map(|all| Some((all, new.coord(&all.name)?)));
+            let Range { start, end } = match (known, pairs.next_back()) {
+                (Some(range), _) => range,
                 (None, Some((all, some))) if !same_values(all, some) => {
                     // Of several times, any that tells the steps apart will do.
                     pairs.fold(find(all, some, self.later), |found, (all, some)| {
@@ -220,7 +290,17 @@ impl Labelled<'_> {
         Ok(replaced.region)
     }
 
-    fn coord(&self, name: &str) -> Option<&Coord> {
+    /// Where the new steps stand among the array's, by a key that the user has given.
+    fn find_by(self, key: &Key, new: Labelled, dim: &str) -> Option<Range<u64>> {
+        let mut coords =
+            key::coords(key, &self.labels.coords, dim).ok().filter(|_| key.is_given)?;
+        coords.retain(|it| !it.dims.is_empty() && new.coord(&it.name).is_some());
+        coords.first()?;
+        let rows = repeats::rows(&[self.part(), new.part()], &coords, dim).ok()?;
+        run(&rows[0], &rows[1], Vec::eq)
+    }
+
+    pub(super) fn coord(&self, name: &str) -> Option<&Coord> {
         self.labels.coords.iter().find(|coord| coord.name == name)
     }
 
@@ -249,7 +329,7 @@ impl Labelled<'_> {
     }
 
     /// Its coordinate that stands for one of the array's: by name, or else by `standard_name`.
-    fn counterpart(&self, due: &Coord, array: Labelled) -> Option<&Coord> {
+    pub(super) fn counterpart(&self, due: &Coord, array: Labelled) -> Option<&Coord> {
         self.coord(&due.name).or_else(|| {
             let kind = cf::text(&due.attrs, "standard_name")?;
             let mut unmatched =
@@ -295,14 +375,16 @@ impl Labelled<'_> {
     }
 }
 
+/// Where `some` stands among `all`, if it starts in only one place there.
+fn run<T>(all: &[T], some: &[T], same: impl Fn(&T, &T) -> bool) -> Option<Range<u64>> {
+    let mut starts = (0..all.len()).filter(|&start| same(&all[start], &some[0]));
+    let start = starts.next().filter(|_| starts.next().is_none())?;
+    let mut pairs = all.get(start..start + some.len())?.iter().zip(some);
+    pairs.all(|(due, own)| same(due, own)).then_some(start as u64..(start + some.len()) as u64)
+}
+
 /// Where the values of `some` stand, side by side, among `all`.
 fn find(all: &Coord, some: &Coord, later: &LaterMeanings) -> Result<Range<u64>> {
-    fn run<T>(all: &[T], some: &[T], same: impl Fn(&T, &T) -> bool) -> Option<Range<u64>> {
-        let mut starts = (0..all.len()).filter(|&start| same(&all[start], &some[0]));
-        let start = starts.next().filter(|_| starts.next().is_none())?;
-        let mut pairs = all.get(start..start + some.len())?.iter().zip(some);
-        pairs.all(|(due, own)| same(due, own)).then_some(start as u64..(start + some.len()) as u64)
-    }
     let found = match (&all.values, &some.values) {
         (CoordValues::Text(all), CoordValues::Text(some)) => run(all, some, String::eq),
         _ => {

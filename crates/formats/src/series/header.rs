@@ -6,18 +6,20 @@ use std::{
 };
 
 use halocline_core::{
-    Coord, CoordValues, DType, Digest, Labels, Packing, Result, Schema, drop_ranges, ensure, error,
-    limits,
+    Coord, DType, Digest, Key, Labels, Packing, Result, Schema, drop_ranges, ensure, error, limits,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Series, agree, coords, order, room};
+use super::{
+    Series, agree,
+    alike::{self, GridCoord},
+    coords, order, room,
+};
 use crate::{
     cf::{self, Meaning, Ranges},
     files::{Files, about_file, changed, expand, fault},
     grid,
     integrity::ExportedGrid,
-    numbers::{cast, cells},
     read::{Address, Description, Joined, Waivers},
 };
 
@@ -40,22 +42,16 @@ pub struct Question {
     pub no_valid_range: bool,
     /// The type of the array that the cells are to be written to, if it exists.
     pub onto: Option<DType>,
-    /// Whether the user vouches for files whose names, units or scalar positions differ.
+    /// Whether the user vouches for files whose names, units or coordinates differ or are absent.
     pub assume_same: bool,
+    /// The labels that no two steps may share, or else the only time along the dimension.
+    pub key: Option<Key>,
     /// Whether a file is taken although its writer may not have finished.
     pub allow_unwritten: bool,
     /// Whether an export is taken although it has no hashes.
     pub unverified: bool,
     /// The number of files, which share the room for coordinates. A [`Survey`] sets it.
     pub files: u64,
-}
-
-/// A coordinate that all the files must share, without its values.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct GridCoord {
-    pub name: String,
-    pub hash: Digest,
-    pub meaning: Meaning,
 }
 
 /// What a series must know of one file. It does not grow with the grid.
@@ -128,9 +124,11 @@ impl Survey {
     pub fn of(files: &Arc<dyn Files>, paths: Vec<PathBuf>, mut question: Question) -> Result<Self> {
         ensure!(!paths.is_empty(), Invalid, "name a file to import");
         question.files = paths.len() as u64;
-        if let (None, [first, _, ..]) = (&question.dim, &paths[..]) {
-            let first = question.describe(files, first).map_err(about_file(first))?;
-            question.dim = Some(time_dim(&first)?);
+        if question.dim.is_none() && paths.len() > 1 {
+            let mut all =
+                paths.iter().map(|it| question.describe(files, it).map_err(about_file(it)));
+            let first = all.find(|file| !file.as_ref().is_ok_and(|it| is_empty(&it.schema)));
+            question.dim = first.map(|first| time_dim(&first?)).transpose()?;
         }
         Ok(Self { paths, question })
     }
@@ -141,21 +139,28 @@ impl Survey {
     }
 }
 
-/// The only dimension whose own coordinate has dates, or else the only scalar that has, or else
-/// the only dimension that another coordinate gives dates.
+fn is_empty(schema: &Schema) -> bool {
+    schema.region.shape().contains(&0)
+}
+
+/// The only dimension whose own coordinate has dates, or else the only scalar that has, or the only
+/// dimension that other coordinates give dates.
 fn time_dim(file: &Description) -> Result<String> {
-    let dated = || file.labels.coords.iter().filter(|coord| cf::is_time(&coord.attrs));
+    let is_dated = |it: &&Coord| cf::is_time(&it.attrs) || cf::has_dates(it);
+    let dated = || file.labels.coords.iter().filter(is_dated);
     let indexes = dated().filter(|it| it.dims == [it.name.as_str()]).map(|it| &it.name);
-    // When a file was made is not when its cells are.
-    let is_own = |it: &&Coord| cf::Purpose::of(it) != cf::Purpose::Making;
-    let has_own = dated().any(|it| is_own(&it));
-    let dated = || dated().filter(|it| !has_own || is_own(it));
-    let scalars = dated().filter(|it| it.dims.is_empty()).map(|it| &it.name);
     let mut others: Vec<_> =
         dated().filter(|it| it.dims.len() == 1).map(|it| &it.dims[0]).collect();
     others.dedup();
-    match (&Vec::from_iter(indexes)[..], &Vec::from_iter(scalars)[..], &others[..]) {
-        ([only], ..) | ([], [only], _) | ([], [], [only]) => Ok((*only).clone()),
+    let scalars = Vec::from_iter(dated().filter(|it| it.dims.is_empty()));
+    // Beside other dates, a scalar may be only when the file was made, unless it says what it is.
+    let is_declared = |it: &Coord| {
+        cf::is_declared_time(it)
+            || cf::text(&it.attrs, "standard_name") == Some("forecast_reference_time")
+    };
+    match (&Vec::from_iter(indexes)[..], &scalars[..], &others[..]) {
+        ([only], ..) | ([], [], [only]) => Ok((*only).clone()),
+        ([], [only], others) if others.is_empty() || is_declared(only) => Ok(only.name.clone()),
         _ => Err(error!(
             Invalid,
             "choose the dimension along which the files follow one another, with --concat-dim: {}",
@@ -173,8 +178,7 @@ impl Question {
 
     /// Does [`Survey::finish`] for headers that were read with this question.
     pub fn join(&self, files: &Arc<dyn Files>, headers: Vec<Header>) -> Result<(Series, Labels)> {
-        let Question { dim, assume_same, .. } = self;
-        let headers = order::arrange(headers, dim.as_deref(), *assume_same)?;
+        let (dim, headers) = (&self.dim, self.arrange(headers)?);
         let first = &headers[0];
         let again = self.describe(files, &first.path);
         let again = again.and_then(|again| {
@@ -189,9 +193,27 @@ impl Question {
             drop_ranges(&mut labels.attrs);
         }
         if let Some(dim) = dim {
-            labels = coords::join(labels, &headers, dim)?;
+            labels = coords::join(labels, &headers, dim, self.key.as_ref())?;
         }
         Ok((order::series(headers, dim.as_deref())?, labels))
+    }
+
+    /// The files that have cells, checked and in order.
+    fn arrange(&self, headers: Vec<Header>) -> Result<Vec<Header>> {
+        let (empty, headers): (Vec<_>, Vec<_>) =
+            headers.into_iter().partition(|it| is_empty(&it.schema));
+        if let ([first, others @ ..], []) = (&empty[..], &headers[..]) {
+            let others = if others.is_empty() { "" } else { ", and so are the other files" };
+            let path = first.path.display();
+            return Err(error!(Invalid, "{path} is empty{others}; import a file that has records"));
+        }
+        let (Some(dim), [_, _, ..]) = (&self.dim, &headers[..]) else { return Ok(headers) };
+        alike::check(&headers, dim, self.assume_same)?;
+        let headers = order::arrange(headers, dim, self.key.as_ref())?;
+        if !self.assume_same {
+            alike::check_units(&headers)?;
+        }
+        Ok(headers)
     }
 
     fn describe(&self, files: &Arc<dyn Files>, path: &Path) -> Result<Description> {
@@ -225,16 +247,14 @@ impl Question {
             stored_chunks = stored_chunks.as_deref().map(with_one);
         }
         let mut masked_own = 0;
-        if let Some(dim) = &self.dim {
+        if let Some(dim) = self.dim.as_ref().filter(|_| !is_empty(&schema)) {
             schema.axis(dim)?;
             for (coord, masked) in labels.coords.into_iter().zip(&file.masked_labels) {
                 if coord.dims.is_empty() || coord.dims.contains(dim) {
                     own.push(coord);
                     masked_own += masked;
                 } else {
-                    let hash = hash(&agree::transposed(&coord, &schema, &schema.dims)?);
-                    let meaning = Meaning::of_coord(&coord);
-                    grid.push(GridCoord { name: coord.name, hash, meaning });
+                    grid.push(GridCoord::of(&agree::transposed(&coord, &schema, &schema.dims)?));
                 }
             }
         }
@@ -259,17 +279,4 @@ impl Question {
             state: file.state,
         })
     }
-}
-
-/// A hash of a coordinate's values, whatever their type and the bits of their NaNs.
-fn hash(coord: &Coord) -> Digest {
-    let values = match &coord.values {
-        CoordValues::Text(names) => Digest::of_value(names),
-        CoordValues::Numbers(dtype, bytes) => {
-            let wide = cast(bytes.to_vec(), *dtype, DType::Float64);
-            let plain = cells::<f64>(&wide).map(|x| if x.is_nan() { f64::NAN } else { x + 0.0 });
-            Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>()))
-        }
-    };
-    Digest::of_value(&(&coord.dims, values))
 }

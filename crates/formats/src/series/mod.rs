@@ -5,10 +5,13 @@
 //! state of every file: a reader gives the cells as they were at the survey, or an error.
 
 mod agree;
+mod alike;
 mod coords;
 mod edit;
 mod follow;
 mod header;
+mod key;
+mod lacking;
 mod later;
 mod order;
 mod reader;
@@ -18,7 +21,7 @@ mod source;
 use std::{ops::Range, path::PathBuf};
 
 pub(crate) use agree::gather;
-pub use edit::Labelled;
+pub use edit::{Appended, Labelled};
 use halocline_core::{Digest, Packing, Region, Schema};
 pub use header::{Header, Question, Survey};
 pub use later::LaterMeanings;
@@ -72,7 +75,7 @@ impl Series {
     pub fn fingerprint(&self, region: &Region) -> Digest {
         let members = self.members[self.holders(region)].iter();
         let states: Vec<_> = members.map(|it| (it.address.fingerprint(), &it.span)).collect();
-        Digest::of_value(&(region, self.schema.dtype, self.axis, self.is_stacked, states))
+        Digest::by_names(&(region, self.schema.dtype, self.axis, self.is_stacked, states))
     }
 
     /// The packings of the files that hold some of a region, in order.

@@ -1,12 +1,10 @@
-//! Putting files in order, and refusing those that do not belong together.
+//! Putting files in order, as one array.
 
-use std::collections::BTreeMap;
+use halocline_core::{Coord, CoordValues, Error, Key, Result, Schema, error};
 
-use halocline_core::{Coord, Error, Result, Schema, ensure, error};
-
-use super::{Header, Member, Series, agree, header::GridCoord};
+use super::{Header, Member, Series, key};
 use crate::{
-    cf::{self, Meaning, Position},
+    cf::{self, Position},
     grid,
     numbers::common_type,
 };
@@ -15,8 +13,6 @@ use crate::{
 const OPENING_BYTES: u64 = 4 << 20;
 /// Smaller files are read several at a time.
 const GRAIN_BYTES: u64 = 1 << 20;
-/// The most distinct descriptions of one variable that later files are compared with.
-const DESCRIPTIONS: usize = 64;
 
 /// Blames a file for not fitting with another.
 pub fn misfit<'a>(file: &'a Header, other: &'a Header) -> impl Fn(Error) -> Error + 'a {
@@ -24,148 +20,102 @@ pub fn misfit<'a>(file: &'a Header, other: &'a Header) -> impl Fn(Error) -> Erro
     move |cause| error!(Invalid, "{file} does not fit with {other}: {cause}")
 }
 
-/// The files in the order of their coordinate on `dim`.
-pub fn arrange(headers: Vec<Header>, dim: Option<&str>, assume_same: bool) -> Result<Vec<Header>> {
-    let (Some(dim), [first, _, ..]) = (dim, &headers[..]) else { return Ok(headers) };
-    if !assume_same {
-        check_meanings(&headers)?;
-        check_places(&headers, dim)?;
-    }
-    let mut spans = Vec::new();
-    for header in &headers {
-        check_grid(header, first, dim).map_err(misfit(header, first))?;
-        let positions = index(header, dim).and_then(|own| cf::positions(own, index(first, dim)?));
-        spans.push(positions.map_err(|cause| {
-            error!(Invalid, "cannot order {} by {dim:?}: {cause}", header.path.display())
-        })?);
+/// The files in the order of their steps along `dim`.
+pub fn arrange(headers: Vec<Header>, dim: &str, key: Option<&Key>) -> Result<Vec<Header>> {
+    let order = match (in_sequence(&headers, dim, key), key) {
+        (Err(_), Some(key)) if key.allows_any_order(dim) => by_first_step(&headers, dim, key),
+        (order, _) => order?,
+    };
+    let mut headers = Vec::from_iter(headers.into_iter().map(Some));
+    Ok(order.into_iter().filter_map(|place| headers[place].take()).collect())
+}
+
+/// The order in which one coordinate runs through all the files in one direction.
+fn in_sequence(headers: &[Header], dim: &str, key: Option<&Key>) -> Result<Vec<usize>> {
+    let (mut indexes, mut spans) = (Vec::new(), Vec::new());
+    for header in headers {
+        let blame =
+            |cause| error!(Invalid, "cannot order {} by {dim:?}: {cause}", header.path.display());
+        let own = index(header, dim, key).map_err(blame)?;
+        indexes.push(own);
+        spans.push(cf::ranks(own, indexes[0]).map_err(blame)?);
     }
     let descends = spans.iter().find(|it| it.len() > 1).is_some_and(|it| it[0] > it[1]);
     if descends {
         spans.iter_mut().flatten().for_each(|(whole, part)| (*whole, *part) = (-*whole, -*part));
     }
-    let mut files: Vec<(Vec<Position>, Header)> = spans.into_iter().zip(headers).collect();
-    files.sort_by(|(a, _), (b, _)| a[0].partial_cmp(&b[0]).expect("no position is missing"));
+    let mut order = Vec::from_iter(0..headers.len());
+    order.sort_by(|&a, &b| spans[a][0].partial_cmp(&spans[b][0]).expect("no position is missing"));
 
-    for (i, (positions, header)) in files.iter().enumerate() {
-        let path = header.path.display();
+    let remedy = key::remedy(&headers[0].own, dim);
+    for (rank, &file) in order.iter().enumerate() {
+        let (positions, own, path) = (&spans[file], indexes[file], headers[file].path.display());
         if let Some(at) = positions.windows(2).position(|pair| pair[0] >= pair[1]) {
             let fault = if positions[at] == positions[at + 1] { "twice" } else { "out of order" };
-            return Err(error!(Invalid, "{path} has {} {fault}", label(header, dim, at + 1)?));
+            let label = show(own, at + 1)?;
+            return Err(error!(Invalid, "{path} has {label} {fault}; if that is right, {remedy}"));
         }
-        if let Some((earlier, other)) =
-            files[..i].last().filter(|it| it.0.last() >= positions.first())
-        {
-            let (other, label) = (other.path.display(), label(header, dim, 0)?);
-            let clash = if earlier.contains(&positions[0]) { "both have" } else { "overlap at" };
-            return Err(error!(
-                Invalid,
-                "{other} and {path} {clash} {label}; leave one of them out"
-            ));
-        }
+        let Some(&earlier) = order[..rank].last() else { continue };
+        let (clash, step) = match rounded_repeat(indexes[earlier], own) {
+            _ if spans[earlier].contains(&positions[0]) => ("both have", 0),
+            _ if spans[earlier].last() >= positions.first() => ("overlap at", 0),
+            Some(step) => ("both have", step),
+            None => continue,
+        };
+        let (other, label) = (headers[earlier].path.display(), show(own, step)?);
+        return Err(error!(
+            Invalid,
+            "{other} and {path} {clash} {label}; leave one of them out. If these are other steps, {remedy}"
+        ));
     }
-    let headers: Vec<_> = files.into_iter().map(|(_, header)| header).collect();
-    headers.windows(2).try_for_each(|pair| check_apart(&pair[0], &pair[1], dim))?;
-    Ok(headers)
+    Ok(order)
 }
 
-/// Refuses neighbouring files that share a label which only their rounding tells apart.
-fn check_apart(earlier: &Header, later: &Header, dim: &str) -> Result<()> {
-    let (old, new) = (index(earlier, dim)?, index(later, dim)?);
-    let Some(step) = cf::first_repeat(cf::spans(old, old)?, &cf::spans(new, old)?) else {
-        return Ok(());
+/// A step of `new` that only rounding tells apart from one of `old`.
+fn rounded_repeat(old: &Coord, new: &Coord) -> Option<usize> {
+    cf::first_repeat(cf::spans(old, old).ok()?, &cf::spans(new, old).ok()?)
+}
+
+/// The coordinate that orders a file's cells along the dimension: its own, or else its time.
+fn index<'a>(header: &'a Header, dim: &str, key: Option<&Key>) -> Result<&'a Coord> {
+    let mut times = cf::clocks(&header.own, dim);
+    times.retain(|it| key.is_none_or(|key| key.labels.is_empty() || key.labels.contains(&it.name)));
+    match (cf::index(&header.own, dim), &times[..]) {
+        (Some(only), _) | (None, &[only]) => Ok(only),
+        (None, []) => Err(error!(
+            Invalid,
+            "it has no such coordinate; name the labels that order the files with --key, or give \
+             --key none to join them as they are listed (key in Python and HTTP)"
+        )),
+        (None, several) => Err(key::unclear(several, &header.own, dim)),
+    }
+}
+
+/// The order of the files' first steps: by the dimension's own coordinate, and then by each label
+/// of the key. Files that these do not tell apart stay as they were listed.
+fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
+    let first = |header: &Header, name: &str| {
+        let [own, like] = [header, &headers[0]].map(|it| it.own.iter().find(|it| it.name == name));
+        match (cf::ranks(own?, like?), &own?.values) {
+            (Ok(ranks), _) => Some((ranks[0], String::new())),
+            (_, CoordValues::Text(texts)) => Some((Position::default(), texts[0].clone())),
+            _ => None,
+        }
     };
-    let (other, path, label) = (earlier.path.display(), later.path.display(), show(new, step)?);
-    Err(error!(Invalid, "{other} and {path} both have {label}; leave one of them out"))
-}
-
-/// The coordinate that orders a file's cells along the dimension.
-fn index<'a>(header: &'a Header, dim: &str) -> Result<&'a Coord> {
-    match cf::indexes(&header.own, dim)[..] {
-        [only] => Ok(only),
-        _ => Err(error!(Invalid, "it has no such coordinate")),
-    }
-}
-
-/// One of a file's steps, in its own terms.
-fn label(header: &Header, dim: &str, step: usize) -> Result<String> {
-    show(index(header, dim)?, step)
+    let names = || [dim].into_iter().chain(key.labels.iter().map(String::as_str));
+    let firsts = |header| Vec::from_iter(names().map(|name| first(header, name)));
+    let firsts = Vec::from_iter(headers.iter().map(firsts));
+    let mut order = Vec::from_iter(0..headers.len());
+    order.sort_by(|&a, &b| firsts[a].partial_cmp(&firsts[b]).expect("no position is missing"));
+    order
 }
 
 /// One of a coordinate's values, for a message.
 pub fn show(index: &Coord, step: usize) -> Result<String> {
-    Ok(format!("{} = {}", index.name, cf::label(index, step)?))
-}
-
-fn check_grid(header: &Header, first: &Header, dim: &str) -> Result<()> {
-    let (own, due) = (&header.schema, &first.schema);
-    let (dims, others) = (own.dims.join(", "), due.dims.join(", "));
-    ensure!(own.dims == due.dims, Invalid, "its dimensions are ({dims}), not ({others})");
-    ensure!(header.is_stacked == first.is_stacked, Invalid, "only one has the dimension {dim:?}");
-    for (axis, name) in own.dims.iter().enumerate().filter(|(_, name)| *name != dim) {
-        let (own, due) = (own.region.len(axis), due.region.len(axis));
-        ensure!(own == due, Invalid, "its {name:?} has {own} cells, not {due}");
-    }
-    for GridCoord { name, .. } in header.grid.iter().chain(&first.grid) {
-        let [own, due] = [header, first].map(|of| of.grid.iter().find(|it| it.name == *name));
-        let (Some(own), Some(due)) = (own, due) else {
-            return Err(error!(Invalid, "only one has the coordinate {name:?}"));
-        };
-        ensure!(own.hash == due.hash, Invalid, "its coordinate {name:?} has other values");
-    }
-    Ok(())
-}
-
-/// Refuses files whose variables or coordinates measure different things. A file that says little
-/// agrees with any other, so each is compared with every distinct description before it.
-fn check_meanings(headers: &[Header]) -> Result<()> {
-    let mut variables: Vec<&Header> = Vec::new();
-    let mut coords: BTreeMap<&str, Vec<(Meaning, &Header)>> = BTreeMap::new();
-    for header in headers {
-        if variables.iter().all(|seen| seen.meaning != header.meaning) {
-            for seen in &variables {
-                header.meaning.check_variable(&seen.meaning).map_err(misfit(header, seen))?;
-            }
-            if variables.len() < DESCRIPTIONS {
-                variables.push(header);
-            }
-        }
-        for (name, meaning) in coord_meanings(header) {
-            let earlier = coords.entry(name).or_default();
-            if earlier.iter().all(|(seen, _)| *seen != meaning) {
-                for (seen, file) in earlier.iter() {
-                    meaning.check_coord(name, seen).map_err(misfit(header, file))?;
-                }
-                if earlier.len() < DESCRIPTIONS {
-                    earlier.push((meaning, header));
-                }
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The name and the meaning of each of a file's coordinates.
-pub fn coord_meanings(header: &Header) -> impl Iterator<Item = (&String, Meaning)> {
-    let own = header.own.iter().map(|it| (&it.name, Meaning::of_joined(it)));
-    own.chain(header.grid.iter().map(|it| (&it.name, it.meaning.clone())))
-}
-
-/// Refuses files whose scalar coordinates put them at different levels or places.
-fn check_places(headers: &[Header], dim: &str) -> Result<()> {
-    let mut scalars = BTreeMap::new();
-    for header in headers {
-        for own in header.own.iter().filter(|own| own.dims.is_empty() && own.name != dim) {
-            scalars.entry(&own.name).or_insert((own, header));
-        }
-    }
-    for header in headers {
-        for own in &header.own {
-            if let Some(&(due, file)) = scalars.get(&own.name) {
-                agree::check_may_vary(due, own).map_err(misfit(header, file))?;
-            }
-        }
-    }
-    Ok(())
+    Ok(match &index.values {
+        CoordValues::Text(texts) => format!("{} = {:?}", index.name, texts[step].trim()),
+        CoordValues::Numbers(..) => format!("{} = {}", index.name, cf::label(index, step)?),
+    })
 }
 
 /// Files that are in order, as one array.

@@ -16,7 +16,7 @@ use crate::{
     cf,
     files::{Files, about_file},
     grid,
-    numbers::{cast, common_type},
+    numbers::cast,
     read::{Opened, Stored},
 };
 
@@ -93,13 +93,6 @@ impl Reader {
         let kept = self.open.lock().iter().find(|it| it.0 == index).map(|it| it.1.clone());
         let file =
             kept.map_or_else(|| members[index].address.open(&self.files).map(Arc::new), Ok)?;
-        // An earlier release may have planned the import, and have decoded the file otherwise.
-        ensure!(
-            common_type(schema.dtype, file.dtype()) == Ok(schema.dtype),
-            Conflict,
-            "its cells are {} since the upgrade; start the import again",
-            file.dtype()
-        );
         let cells = file.read(&own);
         let mut open = self.open.lock();
         open.retain(|it| it.0 != index);

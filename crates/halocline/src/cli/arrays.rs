@@ -157,7 +157,11 @@ fn details(array: &ArrayInfo, usage: &ArrayUsage) -> String {
     let record = record.into_iter().chain(optional.into_iter().flatten());
     let attr = |(name, value): (&String, &Value)| [format!("attrs.{name}"), value.to_string()];
     let attrs = array.attrs.iter().flatten().map(attr);
-    table(record.map(|(name, value)| [name.into(), value]).chain(attrs))
+    let keys = array.keys.0.iter().map(|(dim, key)| {
+        let labels = if key.labels.is_empty() { "none".into() } else { key.labels.join(",") };
+        ["key".into(), format!("{labels} (along {dim})")]
+    });
+    table(record.map(|(name, value)| [name.into(), value]).chain(keys).chain(attrs))
 }
 
 /// How an array is made, much as Python would ask: `sst@1.isel(time=5:50).cummax(dim="time")`.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use halocline_core::{Digest, ErrorKind, Region, check_name};
+use halocline_core::{Digest, ErrorKind, Key, Region, check_name};
 use halocline_formats::{ExportedGrid, INCOMPLETE, LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
 
@@ -45,10 +45,14 @@ pub struct Arguments {
     /// Keep the cells outside valid_range, valid_min and valid_max, which otherwise become NaN
     #[arg(long)]
     no_valid_range: bool,
-    /// Join files, or write to an array, although their variables' names, units or levels differ.
-    /// Nothing is converted
+    /// Join files, or write to an array, although their variables' names, units or levels differ,
+    /// or some lack units or coordinates. Nothing is converted
     #[arg(long)]
     assume_same: bool,
+    /// The coordinates in which no two steps may all agree, or none. The array remembers them
+    /// [default: the only time along the dimension]
+    #[arg(long, value_name = "LABEL,...|none", value_delimiter = ',')]
+    key: Option<Vec<String>>,
     /// Take files whose last steps were never written, though their writer may not have finished
     #[arg(long)]
     allow_unwritten: bool,
@@ -136,6 +140,7 @@ impl Arguments {
             region: placing.region.clone(),
             no_valid_range: self.no_valid_range,
             assume_same: self.assume_same,
+            key: self.key,
             allow_unwritten: self.allow_unwritten,
             unverified: self.unverified,
             overwrite: self.overwrite,
@@ -175,21 +180,24 @@ impl Arguments {
         let Self { paths, name, variable, concat_dim, chunks, placing, life, assume_same, .. } =
             self;
         let placing = Placing::from(placing);
-        let mut onto = None;
+        let mut base = None;
         if placing.append_dim.is_some() || placing.region.is_some() {
             // If there is no such array, the upload's refusal says what to do.
-            onto = match client.array(&name, None).await {
+            base = match client.array(&name, None).await {
                 Err(failure) if failure.kind == ErrorKind::NotFound => None,
-                array => Some(array?.schema.dtype),
+                array => Some(array?),
             };
         }
         let dim = concat_dim.or_else(|| placing.append_dim.clone());
+        let stored_key = || base.as_ref()?.keys.0.get(dim.as_ref()?).cloned();
+        let key = self.key.clone().map(Key::given).or_else(stored_key);
         let question = Question {
             variable,
             dim,
             no_valid_range: self.no_valid_range,
-            onto,
+            onto: base.map(|base| base.schema.dtype),
             assume_same,
+            key,
             allow_unwritten: self.allow_unwritten,
             unverified: self.unverified,
             ..Question::default()
@@ -212,13 +220,14 @@ impl Arguments {
             ttl: life.ttl,
             variable,
             assume_same,
+            key: self.key,
             overwrite: self.overwrite,
             ..request
         };
         let files = source.series().fingerprint(&schema.region);
         let import = (
             &name,
-            format!("{placing:?} {:?} {}", request.ttl, request.overwrite),
+            format!("{placing:?} {:?} {} {:?}", request.ttl, request.overwrite, request.key),
             &schema,
             &source.labels,
             files,
@@ -245,8 +254,11 @@ async fn unlabelled_append(
     out: Output,
 ) -> Result<Option<Job>> {
     let dim = earlier.append_dim.as_deref();
-    let labels = client.labels(&client.array(&earlier.output, None).await?).await?;
-    if labels.coords.iter().any(|coord| Some(&*coord.name) == dim) {
+    let array = client.array(&earlier.output, None).await?;
+    let takes_any =
+        dim.and_then(|dim| array.keys.0.get(dim)).is_some_and(|it| it.labels.is_empty());
+    let labels = client.labels(&array).await?;
+    if !takes_any && labels.coords.iter().any(|coord| Some(&*coord.name) == dim) {
         return Ok(None);
     }
     let found = client.import(earlier, Duration::ZERO).await;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use halocline_core::{Attrs, DType, Error, Field, Region, Schema, Step, error};
+use halocline_core::{Attrs, DType, Error, Field, Keys, Region, Schema, Step, error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -104,6 +104,10 @@ pub struct ArrayInfo {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub attrs: Option<Attrs>,
+    /// The key of each dimension that has one. Left out of lists and jobs.
+    #[serde(default, skip_serializing_if = "Keys::is_empty")]
+    #[schema(value_type = Object, example = json!({"obs": {"labels": ["time", "station"], "given": true}}))]
+    pub keys: Keys,
 }
 
 /// Where a version's cells come from.

@@ -32,9 +32,13 @@ pub struct NewImport {
     /// Keeps the cells that lie outside the variable's valid range, which otherwise become NaN.
     #[serde(default)]
     pub no_valid_range: bool,
-    /// Joins cells although their names, units or scalar positions differ. Nothing is converted.
+    /// Joins cells although their names, units or levels differ, or labels are absent.
+    /// Nothing is converted.
     #[serde(default)]
     pub assume_same: bool,
+    /// The coordinates in which no two steps may all agree, or `[]` for none. The array remembers them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<Vec<String>>,
     /// Takes files whose last steps were never written, though their writer may not have finished.
     #[serde(default)]
     pub allow_unwritten: bool,

@@ -191,9 +191,13 @@ pub struct NewUpload {
     pub region: Option<Where>,
     /// The name of the variable that the cells come from. Later writes to the array are held to it.
     pub variable: Option<String>,
-    /// Writes to an array although its names, units or scalar positions differ. Nothing is converted.
+    /// Writes to an array although its names, units or levels differ, or labels are absent.
+    /// Nothing is converted.
     #[serde(default)]
     pub assume_same: bool,
+    /// The coordinates in which no two steps may all agree, or `[]` for none. The array remembers them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<Vec<String>>,
     /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,

@@ -9,7 +9,7 @@ use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cf::{self, ASSUME_SAME, Purpose, Ticks},
+    cf::{self, ASSUME_SAME, SECOND, Ticks},
     numbers::{cast, cells},
     series::{Labelled, agree},
 };
@@ -22,7 +22,7 @@ type Instant = (i64, i64);
 pub struct Unkept {
     /// The hash of each level, place or coordinate of the grid.
     places: BTreeMap<String, String>,
-    /// The earliest and the latest date along each dimension.
+    /// The earliest and the latest date along each dimension, or of each `dim/name` if it has several.
     dates: BTreeMap<String, [Instant; 2]>,
 }
 
@@ -36,10 +36,15 @@ impl Unkept {
                 && own.dims.iter().all(|it| it != dim)
                 && (own.dims == [own.name.as_str()] || own.dims.is_empty() && agree::is_place(own))
         });
-        let dates = ends(coords, dim).filter(|_| cf::indexes(has, dim).is_empty());
+        let is_unlabelled = cf::index(has, dim).is_none() && cf::clocks(has, dim).is_empty();
+        let clocks = if is_unlabelled { cf::clocks(coords, dim) } else { Vec::new() };
+        let name = |time: &Coord| match clocks.len() {
+            1 => dim.to_owned(),
+            _ => format!("{dim}/{}", time.name),
+        };
         Self {
             places: places.map(|own| (own.name.clone(), hash(own))).collect(),
-            dates: dates.map(|ends| (dim.to_owned(), ends)).into_iter().collect(),
+            dates: clocks.iter().filter_map(|time| Some((name(time), ends(time)?))).collect(),
         }
     }
 
@@ -62,12 +67,13 @@ impl Unkept {
 
     /// Refuses a part whose dates reach into those of the earlier ones.
     pub fn check_dates(&self, new: &Self) -> Result<()> {
-        for (dim, [first, last]) in &new.dates {
+        for (name, [first, last]) in &new.dates {
             ensure!(
-                self.dates.get(dim).is_none_or(|[from, to]| last < from || first > to),
+                self.dates.get(name).is_none_or(|[from, to]| last < from || first > to),
                 Invalid,
                 "it already has cells of these dates, so nothing was added; to replace them, give \
-                 their indices on {dim:?} as a region"
+                 their indices as a region. If these are other steps, give --key none \
+                 (key in Python and HTTP)"
             );
         }
         Ok(())
@@ -82,24 +88,22 @@ impl Unkept {
                 self.places.insert(name, hash);
             }
         }
-        for (dim, [first, last]) in new.dates {
-            let [from, to] = self.dates.entry(dim).or_insert([first, last]);
-            (*from, *to) = (first.min(*from), last.max(*to));
+        for (name, [first, last]) in new.dates {
+            if self.dates.len() < limits::COORDS || self.dates.contains_key(&name) {
+                let [from, to] = self.dates.entry(name).or_insert([first, last]);
+                (*from, *to) = (first.min(*from), last.max(*to));
+            }
         }
     }
 }
 
-/// The earliest and the latest of the dates that alone tell the steps along a dimension apart.
-fn ends(coords: &[Coord], dim: &str) -> Option<[Instant; 2]> {
-    let [time] = cf::indexes(coords, dim)[..] else { return None };
-    let tells = |it: &Coord| {
-        let is_own = it.dims == [dim] || it.dims.is_empty() && !agree::is_place(it);
-        is_own
-            && it.name != time.name
-            && matches!(Purpose::of(it), Purpose::Run | Purpose::Identity)
-    };
-    if time.name != dim && (!cf::is_record_name(dim) || coords.iter().any(tells)) {
-        return None;
+/// The earliest and the latest of a coordinate's dates.
+fn ends(time: &Coord) -> Option<[Instant; 2]> {
+    if let CoordValues::Text(texts) = &time.values {
+        let (dates, epoch) = (cf::text_dates(texts)?, cf::Date::parse("1970-01-01")?.position()?);
+        let since = dates.iter().flatten().map(|date| date.0 - epoch.0);
+        let split = |it: i128| (it.div_euclid(SECOND) as i64, it.rem_euclid(SECOND) as i64);
+        return Some([since.clone().min()?, since.max()?].map(split));
     }
     let Ticks { unit, counts, .. } = Ticks::of(&cf::without_gaps(time).ok()?)?;
     let tick = if unit == "nanoseconds" { 1 } else { 1000 };
