@@ -35,7 +35,7 @@ def test_a_file_with_filling_off_and_two_unlimited_dimensions_is_read(
         ("member", {"init": DAY}, "id"),
     ],
 )
-def test_a_part_that_another_coordinate_shows_to_be_new_is_appended(
+def test_a_part_that_another_coordinate_shows_to_be_new_is_appended_with_a_key(
     client: halocline.Client, dim: str, same: dict[str, Any], differing: str
 ) -> None:
     def part(label: int) -> xr.DataArray:
@@ -43,7 +43,9 @@ def test_a_part_that_another_coordinate_shows_to_be_new_is_appended(
         return xr.DataArray(np.ones((1, 2)), dims=(dim, "x"), coords=coords)
 
     client.put(name := fresh(), part(1))
-    assert client.put(name, part(2), append_dim=dim).shape == (2, 2)
+    with pytest.raises(halocline.Invalid, match="--key"):
+        client.put(name, part(2), append_dim=dim)
+    assert client.put(name, part(2), append_dim=dim, key=[*same, differing]).shape == (2, 2)
 
 
 def test_an_export_within_another_store_gains_no_coordinates(
