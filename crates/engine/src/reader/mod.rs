@@ -63,7 +63,7 @@ impl Reader {
         let schema = Arc::new(version.schema.clone());
         let read = |source: Source, run: Run| {
             let schema = schema.clone();
-            async move { source.read_stored(&run, move |tiles| pieces(&schema, tiles)).await? }
+            async move { source.read_stored(&run, false, move |tiles| pieces(&schema, tiles)).await? }
         };
         self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use halocline_core::{ErrorKind, Result, ShardId};
 use halocline_platform::Account;
-use halocline_store::{Brick, Contents, Entry, Inheritance};
+use halocline_store::{Brick, Contents, Entry, Inheritance, Store};
 use parking_lot::Mutex;
 
 use super::copy::write_copy;
@@ -15,7 +15,7 @@ use crate::{
     source::{OpenBrick, Source},
 };
 
-/// Restores bricks for one job, or for one spell of repair. Its methods give the brick's size.
+/// Restores bricks for one job, or for one spell of repair. A number that it gives is a brick's size.
 pub struct Restorer {
     local: LocalNode,
     account: Account,
@@ -44,12 +44,19 @@ impl Restorer {
 
     /// The same for a shard in which damage has been found, so that none of its files is trusted unread.
     pub async fn mend(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
-        if self.local.store.has(into, entry)
-            && let Some(brick) = self.open_sound(into, entry).await
-        {
-            return Ok(brick.stored_bytes());
+        match self.local.store.has(into, entry) && self.check(into, entry).await.is_some() {
+            true => self.restore(source, entry, into).await,
+            false => self.replace(source, entry, into).await,
         }
-        self.replace(source, entry, into).await
+    }
+
+    /// Gives a shard a brick that this node has in another, under a name with the same hash.
+    pub async fn link(&self, from: (Entry, ShardId), entry: Entry, into: ShardId) -> Result<Brick> {
+        let ((held, holder), account) = (from, self.account.clone());
+        assert_eq!(held.hash, entry.hash, "a link does not change a brick's contents");
+        self.local.store.check_has(holder, [&held])?;
+        let link = move |it: &Store| it.link(&it.brick(holder, held, &account)?, into, entry);
+        self.local.store.blocking(link).await
     }
 
     /// Copies an open brick, but for the tiles that it can share with the last of its line.
@@ -60,7 +67,7 @@ impl Restorer {
     }
 
     async fn replace(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
-        let bytes = match self.link(entry, into).await {
+        let bytes = match self.share(entry, into).await {
             Some(bytes) => bytes,
             // Each brick starts at another peer, to spread the sending.
             None => self.fetch(&source.starting_at(entry.hash.0[0].into()), entry, into).await?,
@@ -69,11 +76,10 @@ impl Restorer {
         Ok(bytes)
     }
 
-    async fn link(&self, entry: Entry, into: ShardId) -> Option<u64> {
-        let (held, holder) = self.local.store.holder(entry).filter(|_| self.may_share)?;
-        let brick = self.open_sound(holder, held).await?;
-        let linking = self.local.store.blocking(move |store| store.link(&brick, into, entry));
-        Some(linking.await.ok()?.stored_bytes())
+    async fn share(&self, entry: Entry, into: ShardId) -> Option<u64> {
+        let from @ (held, holder) = self.local.store.holder(entry).filter(|_| self.may_share)?;
+        self.check(holder, held).await?;
+        Some(self.link(from, entry, into).await.ok()?.stored_bytes())
     }
 
     /// If the peers cannot give all of a brick, this node's damaged copy gives what it can. The
@@ -92,7 +98,7 @@ impl Restorer {
     async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
         let latest = self.local.store.latest_in(entry.key.lineage_key);
         let (earlier, holder) = latest.filter(|_| self.may_share)?;
-        let brick = self.open(holder, earlier).await?;
+        let brick = self.open_undamaged(holder, earlier).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {
             return None;
@@ -106,23 +112,22 @@ impl Restorer {
         if tiles.is_empty() {
             return None;
         }
-        Some(Inheritance { brick: self.open_sound(holder, earlier).await?, tiles })
+        self.check(holder, earlier).await?;
+        Some(Inheritance { brick: self.open_undamaged(holder, earlier).await?, tiles })
     }
 
-    async fn open_sound(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
+    /// None unless all of a brick is sound.
+    async fn check(&self, holder: ShardId, entry: Entry) -> Option<()> {
         if !self.sound.lock().contains(&(holder, entry)) {
             self.local.check_brick(holder, entry, &self.account).await.ok()?;
             self.sound.lock().insert((holder, entry));
         }
-        self.open_undamaged(holder, entry).await
+        Some(())
     }
 
     async fn open_undamaged(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
-        self.open(holder, entry).await.filter(|brick| !brick.is_damaged())
-    }
-
-    async fn open(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
         let account = self.account.clone();
-        self.local.store.blocking(move |store| store.brick(holder, entry, &account)).await.ok()
+        let opening = self.local.store.blocking(move |store| store.brick(holder, entry, &account));
+        opening.await.ok().filter(|brick| !brick.is_damaged())
     }
 }

@@ -45,16 +45,6 @@ impl Run {
 }
 
 impl Source {
-    /// Gives a run's tiles to `take`, on a core. They are unchecked, so whoever decodes them must
-    /// check their hashes.
-    pub async fn read_stored<T: Send + 'static>(
-        &self,
-        run: &Run,
-        take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
-    ) -> Result<T> {
-        self.read_once(run, false, take).await
-    }
-
     /// Decodes and checks a run's tiles on a core, and shows each to `see` with its cells. That may
     /// refuse one, and may be shown one twice.
     ///
@@ -73,11 +63,11 @@ impl Source {
             });
             wrong.cloned().map_or(Ok(tiles), Err)
         };
-        if let Ok(tiles) = self.read_once(run, false, check.clone()).await? {
+        if let Ok(tiles) = self.read_stored(run, false, check.clone()).await? {
             return Ok(tiles);
         }
         for turn in 0..self.peers.len().max(1) {
-            match self.starting_at(turn).read_once(run, true, check.clone()).await? {
+            match self.starting_at(turn).read_stored(run, true, check.clone()).await? {
                 Ok(tiles) => return Ok(tiles),
                 Err(wrong) => {
                     let (catalog, peers) = (self.local.catalog.clone(), self.local.peers.clone());
@@ -88,7 +78,9 @@ impl Source {
         Err(error!(Corrupt, "a tile failed its checksum"))
     }
 
-    async fn read_once<T: Send + 'static>(
+    /// Gives a run's tiles to `take`, on a core. Whoever decodes them must check their hashes, even
+    /// if their holder `must_check` them too.
+    pub async fn read_stored<T: Send + 'static>(
         &self,
         run: &Run,
         must_check: bool,

@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     context::Context,
-    makers::{Copier, Maker, Services},
+    makers::{Maker, Services, collect_upload, copy_shard},
     receipts::Receipts,
     shard::{Shortfall, seal},
 };
@@ -32,7 +32,6 @@ use crate::{
 pub struct Run {
     context: Arc<Context>,
     maker: Maker,
-    copier: Copier,
     receipts: Receipts,
     /// The output's bricks in each shard that this node stores, listed when first needed.
     own_bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
@@ -50,7 +49,6 @@ impl Run {
         let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement));
         Ok(Self {
             maker: Maker::new(services, context.clone(), spec)?,
-            copier: Copier::new(context.clone()),
             receipts: Receipts::new(),
             context,
             own_bricks: OnceCell::new(),
@@ -112,9 +110,11 @@ impl Run {
                     self.maker.take_loan(shard.index, loan);
                     self.make_shard(shard).await
                 }
-                ShardTask::Gather(manifest) => self.copier.collect_upload(shard, &manifest).await,
+                ShardTask::Gather(manifest) => {
+                    collect_upload(&self.context, shard, &manifest).await
+                }
                 ShardTask::Copy { sealed, from } => {
-                    self.copier.copy_shard(shard, sealed, &from).await
+                    copy_shard(&self.context, shard, sealed, &from).await
                 }
             };
             local.platform.host.reached("shard.before_receipt");

@@ -3,11 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{
-    BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, ensure, error,
-};
+use halocline_core::{BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, error};
 use halocline_platform::Account;
-use halocline_store::{Brick, Entry, Manifest, Store};
+use halocline_store::{Entry, Manifest};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -165,22 +163,5 @@ impl Sources {
             }
         }
         false
-    }
-
-    /// Gives a shard a brick that this node has, under a name with the same hash.
-    pub async fn link(
-        &self,
-        from: StoredBrick,
-        to: StoredBrick,
-        account: &Account,
-    ) -> Result<Brick> {
-        assert_eq!(from.entry.hash, to.entry.hash, "a link does not change a brick's contents");
-        let is_sound = self.local.store.has(from.shard, from.entry);
-        ensure!(is_sound, Unavailable, "a replica's copy is missing or damaged");
-        let account = account.clone();
-        let link = move |store: &Store| {
-            store.link(&store.brick(from.shard, from.entry, &account)?, to.shard, to.entry)
-        };
-        self.local.store.blocking(link).await
     }
 }

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, task::Poll};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
-    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, ShardId, Table, Tiling, error,
+    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Tiling, error,
 };
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
@@ -39,16 +39,6 @@ impl TileSource for FetchedTiles {
         }
         Poll::Ready(Ok(()))
     }
-}
-
-/// What is wanted of one of a table's bricks.
-struct Wanted {
-    shard: ShardId,
-    manifest: Digest,
-    brick: BrickId,
-    /// The tiles of the whole stored brick, and the part of it that is taken.
-    stored: Tiling,
-    part: Region,
 }
 
 pub struct Tables {
@@ -92,24 +82,34 @@ impl Tables {
         };
         let taken = &taken;
         let get = |brick| async move {
-            let wanted = Wanted::new(table, brick, gather, taken)?;
-            Result::<_>::Ok((brick, self.part(table, wanted, dtype, account).await?))
+            Result::<_>::Ok((
+                brick,
+                self.part(table, brick, (gather, taken), dtype, account).await?,
+            ))
         };
         let bricks: Vec<_> = table.layout.bricks(taken).collect();
         let parts = stream::iter(bricks).map(get).buffer_unordered(AT_ONCE).try_collect().await?;
         Ok(halocline_pass::Table::stored(gather.clone(), dtype, table.layout.clone(), parts))
     }
 
+    /// What a gather has `taken` of one of a table's bricks.
     async fn part(
         &self,
-        table: &Kept,
-        wanted: Wanted,
+        Kept { cells, layout, region, located }: &Kept,
+        brick: BrickId,
+        (gather, taken): (&Gather, &Region),
         dtype: DType,
         account: &Account,
     ) -> Result<TablePart> {
-        let Wanted { shard, manifest, brick, stored, part } = wanted;
-        let (local, tiling) = (&self.context.local, table.layout.tiling(&part));
-        let replicas = local.replicas(&table.located.placement, shard.index);
+        let shard = cells.shard(layout.shard_of(brick));
+        let lacking = || error!(Internal, "the table lacks brick {brick}");
+        let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
+        let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
+        let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
+        let part = whole_groups(gather, &stored, layout.clip(brick, taken).ok_or_else(lacking)?);
+
+        let (local, tiling) = (&self.context.local, layout.tiling(&part));
+        let replicas = local.replicas(&located.placement, shard.index);
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
         let source = Source::new(local, shard, &replicas, account);
         let name = Digest::of_value(&(shard, brick, &part));
@@ -131,22 +131,13 @@ impl Tables {
     }
 }
 
-impl Wanted {
-    fn new(table: &Kept, brick: BrickId, gather: &Gather, taken: &Region) -> Result<Self> {
-        let Kept { cells, layout, region, located } = table;
-        let shard = cells.shard(layout.shard_of(brick));
-        let lacking = || error!(Internal, "the table lacks brick {brick}");
-        let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
-        let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
-        let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
-        let mut part = layout.clip(brick, taken).ok_or_else(lacking)?;
-        // Taking whole tiles of groups makes a year with a leap day and one without want the same part.
-        for (axis, index) in gather.indices.iter().enumerate() {
-            if matches!(index, Index::Lookup { .. }) {
-                let Range { start, end } = stored.touching(&part).0[axis];
-                part.0[axis] = stored.span(axis, start).start..stored.span(axis, end - 1).end;
-            }
+/// Taking whole tiles of groups makes a year with a leap day and one without want the same part.
+fn whole_groups(gather: &Gather, stored: &Tiling, mut part: Region) -> Region {
+    for (axis, index) in gather.indices.iter().enumerate() {
+        if matches!(index, Index::Lookup { .. }) {
+            let Range { start, end } = stored.touching(&part).0[axis];
+            part.0[axis] = stored.span(axis, start).start..stored.span(axis, end - 1).end;
         }
-        Ok(Self { shard, manifest, brick, stored, part })
     }
+    part
 }

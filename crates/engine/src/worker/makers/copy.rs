@@ -1,9 +1,7 @@
 //! Getting a shard by copying bricks that other nodes have made.
 
-use std::sync::Arc;
-
 use futures::{FutureExt, future::try_join_all};
-use halocline_core::{BrickId, Digest, Peer, Result, ShardId};
+use halocline_core::{BrickId, Peer, Result, ShardId};
 use halocline_store::{Manifest, Size};
 
 use crate::{
@@ -21,72 +19,56 @@ const AT_ONCE: usize = 2;
 /// The most that a small job's shard may take on disk to travel in one reply.
 const SMALL_SHARD_BYTES: u64 = 2 << 20;
 
-pub struct Copier {
-    context: Arc<Context>,
+/// Seals a shard of an upload. Any brick that this node lacks comes from the other replicas.
+pub async fn collect_upload(
+    context: &Context,
+    shard: ShardId,
+    manifest: &Manifest,
+) -> Result<Sealed, Shortfall> {
+    let replicas = context.routes.replica_set(shard.index);
+    let from =
+        Source::new(&context.local, shard, replicas.all(), context.resources.output_account());
+    collect(context, shard, manifest, &from).await
 }
 
-impl Copier {
-    pub fn new(context: Arc<Context>) -> Self {
-        Self { context }
-    }
-
-    /// Seals a shard of an upload. Any brick that this node lacks comes from the other replicas.
-    pub async fn collect_upload(
-        &self,
-        shard: ShardId,
-        manifest: &Manifest,
-    ) -> Result<Sealed, Shortfall> {
-        let source = self.source(shard, self.context.routes.replica_set(shard.index).all());
-        self.collect(shard, manifest, &source).await
-    }
-
-    /// Copies a shard from nodes that have sealed it. The receipt repeats theirs, since this node
-    /// has computed nothing.
-    pub async fn copy_shard(
-        &self,
-        shard: ShardId,
-        sealed: Sealed,
-        from: &[Peer],
-    ) -> Result<Sealed, Shortfall> {
-        let source = self.source(shard, from);
-        let is_small = self.context.resources.output_account().priority().is_small();
-        let manifest = if is_small
-            && sealed.stored_bytes <= SMALL_SHARD_BYTES
-            && let Ok(manifest) = self.copy_at_once(shard, sealed.manifest, &source).await
-        {
-            manifest
-        } else {
-            source.manifest(sealed.manifest).await?
-        };
-        self.collect(shard, &manifest, &source).await?;
-        Ok(sealed)
-    }
-
-    fn source(&self, shard: ShardId, from: &[Peer]) -> Source {
-        Source::new(&self.context.local, shard, from, self.context.resources.output_account())
-    }
-
-    async fn copy_at_once(&self, shard: ShardId, hash: Digest, from: &Source) -> Result<Manifest> {
-        let Context { local, restorer, .. } = &*self.context;
+/// Copies a shard from nodes that have sealed it. The receipt repeats theirs, since this node
+/// has computed nothing.
+pub async fn copy_shard(
+    context: &Context,
+    shard: ShardId,
+    sealed: Sealed,
+    from: &[Peer],
+) -> Result<Sealed, Shortfall> {
+    let (hash, account) = (sealed.manifest, context.resources.output_account());
+    let from = Source::new(&context.local, shard, from, account);
+    let at_once = async {
         let (manifest, mut bricks) = from.open_all(hash).await?;
-        bricks.retain(|brick| !local.store.has(shard, brick.entry()));
-        try_join_all(bricks.into_iter().map(|brick| restorer.copy(brick, shard))).await?;
-        Ok(manifest)
-    }
+        bricks.retain(|brick| !context.local.store.has(shard, brick.entry()));
+        try_join_all(bricks.into_iter().map(|brick| context.restorer.copy(brick, shard))).await?;
+        Result::<_>::Ok(manifest)
+    };
+    let is_small = account.priority().is_small() && sealed.stored_bytes <= SMALL_SHARD_BYTES;
+    let manifest = if is_small && let Ok(manifest) = at_once.await {
+        manifest
+    } else {
+        from.manifest(hash).await?
+    };
+    collect(context, shard, &manifest, &from).await?;
+    Ok(sealed)
+}
 
-    async fn collect(
-        &self,
-        shard: ShardId,
-        manifest: &Manifest,
-        from: &Source,
-    ) -> Result<Sealed, Shortfall> {
-        let Context { restorer, progress, .. } = &*self.context;
-        let copy = |brick: BrickId| async move {
-            let (entry, _phase) = (manifest.entry(brick)?, progress.enter(brick, Phase::Copying));
-            let stored = restorer.restore(from, entry, shard).await?;
-            Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
-        };
-        let bricks = manifest.0.keys().copied().collect();
-        seal(&self.context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
-    }
+async fn collect(
+    context: &Context,
+    shard: ShardId,
+    manifest: &Manifest,
+    from: &Source,
+) -> Result<Sealed, Shortfall> {
+    let copy = |brick: BrickId| async move {
+        let (entry, _phase) =
+            (manifest.entry(brick)?, context.progress.enter(brick, Phase::Copying));
+        let stored = context.restorer.restore(from, entry, shard).await?;
+        Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
+    };
+    let bricks = manifest.0.keys().copied().collect();
+    seal(context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
 }

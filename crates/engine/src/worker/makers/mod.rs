@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use halocline_core::{BrickId, Digest, Op, Result, ShardId, error};
 
-pub use self::copy::Copier;
+pub use self::copy::{collect_upload, copy_shard};
 use self::{
     formula::FormulaMaker, generate::GenerateMaker, import::ImportMaker, patch::PatchMaker,
 };
@@ -53,7 +53,7 @@ enum Kind {
     Generate(GenerateMaker),
     Import(Box<ImportMaker>),
     Patch(Box<PatchMaker>),
-    /// A client sends the bricks, and the run only [collects](Copier::collect_upload) them.
+    /// A client sends the bricks, and the run only [collects](collect_upload) them.
     Upload,
 }
 

@@ -146,13 +146,12 @@ impl PatchMaker {
 
     /// Gives a shard a brick under the same name, and gives its size.
     async fn adopt(&self, brick: Ingredient, into: ShardId) -> Result<(Entry, u64)> {
-        let Context { sources, restorer, resources, .. } = &*self.context;
-        let Ingredient { source, entry, sound_in } = brick;
-        let Some(from) = sound_in else {
-            return Ok((entry, restorer.restore(&source, entry, into).await?));
+        let (Ingredient { source, entry, sound_in }, restorer) = (brick, &self.context.restorer);
+        let bytes = match sound_in {
+            Some(shard) => restorer.link((entry, shard), entry, into).await?.stored_bytes(),
+            None => restorer.restore(&source, entry, into).await?,
         };
-        let [from, to] = [from, into].map(|shard| StoredBrick { shard, entry });
-        Ok((entry, sources.link(from, to, resources.output_account()).await?.stored_bytes()))
+        Ok((entry, bytes))
     }
 
     async fn new_brick(&self, brick: BrickId) -> Result<Ingredient> {

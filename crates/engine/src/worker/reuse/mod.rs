@@ -68,16 +68,14 @@ impl Reuse {
 
     /// Links an earlier brick with the same cache key into a shard. None if there is no sound one.
     pub async fn link(&self, shard: ShardId, key: Key) -> Option<Placed> {
-        let Context { local, sources, resources, .. } = &*self.context;
+        let Context { local, restorer, .. } = &*self.context;
         let (found, from) = local.store.find(key.cache_key)?;
         let earlier = StoredBrick { shard: from, entry: found };
         if !self.approves(earlier).await {
             return None;
         }
         let entry = Entry { key, ..found };
-        let linking =
-            sources.link(earlier, StoredBrick { shard, entry }, resources.output_account());
-        let brick = linking.await.ok()?;
+        let brick = restorer.link((found, from), entry, shard).await.ok()?;
         let total_hashes = brick.contents().total_hashes.clone();
         Some(Placed { entry, size: Size::linked(brick.stored_bytes()), total_hashes })
     }
