@@ -13,8 +13,7 @@ Replacing the earlier file at once was considered. A try that arrives late would
 
 **Test.** `test_resent_parts.py`.
 
-**Still open.** An upload is admitted on an estimate, as every job is. So cells that do not compress take more than its room until the commit refuses them
-(`test_open_bounds.py`). Admitting it by its plain size would refuse sound uploads. Each node counts replaced parts by itself, and forgets them when it
+**Still open.** Each node counts replaced parts by itself, and forgets them when it
 restarts. They then stay until their version goes.
 
 **Cost.** None, unless a part is sent again with other cells.

@@ -6,12 +6,10 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import halocline
 from conftest import Cluster, started
-from support import fresh
 from test_bounds import peak_mib
 from test_http import Http
 
@@ -46,18 +44,6 @@ def test_a_job_fails_once_its_node_has_twice_been_killed_for_its_memory(tmp_path
             cluster.run("up", "--dir", cluster.dir)
         http = Http(cluster.file["url"], cluster.file["token"])
         assert http.ok("GET", f"/v1/jobs/{number}?wait=3")["state"] == "failed"
-
-
-@pytest.mark.xfail(reason="an upload's true size is checked only at its commit", strict=True)
-def test_an_open_upload_stays_within_the_quota(cluster: Cluster, client: halocline.Client) -> None:
-    user, name = fresh(), fresh()
-    http = Http(cluster.file["url"], client.create_token(user))
-    client.set_quota(user, 21_000)
-    array = {"dims": ["y", "x"], "shape": [100, 100], "dtype": "uint32"}
-    job = http.ok("POST", "/v1/uploads", array | {"request_id": name, "output": name})["job"]["id"]
-    status, _ = http("PUT", f"/v1/uploads/{job}/parts/0", np.random.default_rng(0).bytes(40_000))
-    http.ok("POST", f"/v1/jobs/{job}/cancel")
-    assert status == 507
 
 
 @pytest.mark.xfail(reason="the peak varies, and is within 5% of the bound", strict=False)

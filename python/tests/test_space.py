@@ -116,6 +116,29 @@ def test_a_quota_refuses_a_job_and_says_what_to_free(ann: Client, client: Client
     assert_same((source + 1).submit(fresh()).result().read(), 1 - NOISE + 1)
 
 
+def test_an_open_upload_stays_within_the_quota(cluster: Cluster, client: Client, who: str) -> None:
+    http, name = Http(cluster.file["url"], client.create_token(who)), fresh()
+    client.set_quota(who, 21_000)
+    array = {"dims": ["y", "x"], "shape": [100, 100], "dtype": "uint32"}
+    job = http.ok("POST", "/v1/uploads", array | {"request_id": name, "output": name})["job"]["id"]
+    part, cells = f"/v1/uploads/{job}/parts/0", np.random.default_rng(0).bytes(40_000)
+    assert http("PUT", part, cells)[0] == 507
+    assert not list(cluster.dir.glob(f"node*/shards/{job}.*/*"))
+
+    client.set_quota(who, 50_000)
+    http.ok("POST", f"/v1/uploads/{job}/finish", {"hashes": [http.ok("PUT", part, cells)["hash"]]})
+    assert_same(client[name].read(), np.frombuffer(cells, "<u4").reshape(100, 100))
+
+
+def test_an_upload_is_judged_by_all_its_parts(ann: Client, client: Client, who: str) -> None:
+    cells = np.random.default_rng(0).integers(1 << 32, size=(256, 32, 32), dtype="u4")
+    client.set_quota(who, cells.nbytes * 6 // 10)
+    with pytest.raises(Full, match="compresses less than expected"):
+        ann.put(fresh(), cells, DIMS)
+    cells[128:] = 0
+    assert_same(ann.put(fresh(), cells, DIMS).read(), cells)
+
+
 def test_an_output_far_above_its_estimate_fails_and_is_reused_once_there_is_room(
     ann: Client, client: Client, who: str
 ) -> None:

@@ -1,6 +1,6 @@
 //! Calls about the owners, expiry and space of names, and about the state of this node's disk.
 
-use halocline_core::{JobId, Result};
+use halocline_core::{BrickId, JobId, Result};
 
 use super::Catalog;
 use crate::{
@@ -30,6 +30,11 @@ impl Catalog {
     /// What [`Act::Prune`] would drop.
     pub async fn rehearse(&self, user: &User, pruning: Pruning) -> Result<Pruned> {
         self.read(read::Rehearse { user: user.clone(), pruning }).await
+    }
+
+    /// Counts a part of an upload against its user's quota. The error is `Full` if it does not fit.
+    pub async fn count_part(&self, job: JobId, part: BrickId, bytes: u64) -> Result<()> {
+        self.write(change::CountPart { job, part, bytes }).await
     }
 
     /// The cluster's space, and each user's.

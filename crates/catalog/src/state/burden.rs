@@ -41,6 +41,10 @@ impl State {
                 Ok(job) if job.state == JobState::Running => Burden::Needed,
                 outcome => Burden::Answered(outcome.map(|job| job.clone().into())),
             },
+            Change::CountPart(part) => match part.new_total(self) {
+                Ok(Some(_)) => Burden::Optional,
+                outcome => Burden::Answered(outcome.map(|_| Applied::Done)),
+            },
             Change::Act(act) => self.burden_of_act(act),
             Change::Access(access) if self.access.revokes(access) => Burden::Needed,
             Change::Access(AccessChange::Share(_)) => Burden::Reading,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use halocline_core::{Digest, Error, JobId, NodeId, Peer, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub(crate) use super::room::CountPart;
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
 use crate::{
     Acted, DesiredState, Disks, Job, NodeInfo, Outcome, ReplicaSetId, Stats, Submission, User,
@@ -65,6 +66,7 @@ changes! {
     PutLabels(PutLabels),
     Submit(Submit),
     Refuse(Refuse),
+    CountPart(CountPart),
     Assign(Assign),
     Finish(Finish),
     Dispute(Dispute),

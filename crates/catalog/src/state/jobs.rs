@@ -8,7 +8,10 @@ use halocline_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, room::Reservation};
+use super::{
+    State,
+    room::{Parts, Reservation},
+};
 use crate::{Directives, Disks, Input, Job, JobState, LabelsRef, Stats, Submission, User};
 
 const MOST_RUNNING: usize = halocline_core::limits::RUNNING_JOBS;
@@ -18,6 +21,8 @@ pub(super) struct Running {
     pub since_ms: u64,
     holder: Option<Holder>,
     pub reservation: Reservation,
+    #[serde(default)]
+    pub parts: Parts,
 }
 
 /// A job's coordinator, in the incarnation in which it got the job. It is stored as a pair.
@@ -133,7 +138,8 @@ impl State {
         let holder = (!submission.is_upload()).then_some(coordinator);
         self.labels.hold(&submission.pieces());
         self.submissions.insert(submission.request(), id);
-        self.running.insert(id, Running { since_ms: self.clock_ms, holder, reservation });
+        let (since_ms, parts) = (self.clock_ms, Parts::default());
+        self.running.insert(id, Running { since_ms, holder, reservation, parts });
         let job = Arc::new(Job {
             id,
             submission,

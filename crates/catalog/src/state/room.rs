@@ -4,9 +4,11 @@
 //! size is held against the quota, with some slack, when it comes to commit.
 
 mod estimate;
+mod parts;
 
 use bytesize::ByteSize;
 use halocline_core::{Result, ensure, error, is_unnamed};
+pub(crate) use parts::{CountPart, Parts};
 use serde::{Deserialize, Serialize};
 
 use super::{State, jobs::Purpose};

@@ -29,6 +29,13 @@ pub struct Arrival {
     encoded_tiles: Vec<EncodedCells>,
 }
 
+impl Arrival {
+    /// What its tiles will take on a disk.
+    pub fn encoded_bytes(&self) -> u64 {
+        self.encoded_tiles.iter().map(|tile| tile.encoded.len() as u64).sum()
+    }
+}
+
 /// The parts that this node is handing to their replicas.
 #[derive(Default)]
 pub struct Arrivals(Mutex<BTreeMap<(ShardId, Digest), Weak<Arrival>>>);

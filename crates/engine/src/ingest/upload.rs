@@ -139,6 +139,9 @@ impl Ingest {
         let account = errand(user_number(&job.submission.user));
         let cells = (schema.dtype, layout.tiling(&region));
         let arrival = Arc::new(self.receive((part, body), cells.clone(), &account).await?);
+        if !job.submission.is_admin {
+            self.local.catalog.count_part(job.id, part, arrival.encoded_bytes()).await?;
+        }
         let key = Key::in_lineage(job.submission.lineage(0), part);
         let entry = Entry { key, hash: arrival.contents.hash() };
         self.arrivals.offer(shard, entry, &arrival);

@@ -1,13 +1,13 @@
 //! Accounts, quotas and the disks. A job of the fixtures writes 400 bytes a stage, uncompressed.
 
-use halocline_core::{ErrorKind::*, Op, Program, Region, Result, unnamed};
+use halocline_core::{BrickId, ErrorKind::*, Op, Program, Region, Result, unnamed};
 
 use super::{Applied, State, by, failure, kind};
 use crate::{
     Account, Act, Disks, FIRST_USER as ADMIN, Input, Job, Outcome, Pruning, Scope, Submission, Ttl,
     Verdict, Version,
     state::change,
-    tests::fixtures::{commit, committed, creation, derivation, user},
+    tests::fixtures::{commit, committed, creation, derivation, upload, user},
 };
 
 const HOME: &[[u64; 3]] = &[[1, 2, 3]];
@@ -209,4 +209,30 @@ fn check_totals(state: &State) {
     );
     assert_eq!(state.expiring.len(), names.iter().flat_map(|it| it.expires_in_ms).count());
     assert!(state.versions.values().all(|stored| !stored.numbers.is_empty()));
+}
+
+#[test]
+fn open_uploads_share_a_quota_by_their_true_sizes_and_a_repeated_part_counts_once() {
+    let mut state = State::with_users();
+    state.limit("ann", 500);
+    let [one, other] = ["x", "y"].map(|name| state.start(upload(name, name)).unwrap().id);
+    // Each was promised 200 bytes, and the quota has 50 of slack.
+    let parts = [
+        (one, 0, 150, None, 400),
+        (one, 1, 150, None, 500),
+        (one, 1, 150, None, 500),
+        (one, 2, 51, Some(Full), 500),
+        (one, 2, 50, None, 550),
+        (other, 0, 200, None, 550),
+        (other, 0, 201, Some(Full), 550),
+    ];
+    for (job, part, bytes, refusal, reserved) in parts {
+        let outcome = state.run(change::CountPart { job, part: BrickId(part), bytes });
+        assert_eq!((kind(outcome), state.reserved_by("ann")), (refusal, reserved));
+    }
+    state.run(change::Cancel { job: one, user: user("ann") }).unwrap();
+    for job in [one, other] {
+        state.run(change::CountPart { job, part: BrickId(0), bytes: 201 }).unwrap();
+    }
+    assert_eq!(state.reserved_by("ann"), 201);
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use halocline_core::{Digest, JobId, NodeId, Peer, Placement, Result, error};
+use halocline_core::{BrickId, Digest, JobId, NodeId, Peer, Placement, Result, error};
 
 use crate::{
     Act, DesiredState, Disks, Dispute, Input, NodeInfo, NodeTime, Outcome, Overwrite, Pruning,
@@ -43,6 +43,7 @@ impl History {
         let version = history.run_jobs();
         history.share(&version);
         history.act_on_names();
+        history.begin_upload();
         history.move_data(&version);
         history.dispute_and_restore(&version);
         history
@@ -185,6 +186,13 @@ impl History {
             self.run(change::Act { request_id: number.to_string(), user: user("admin"), act });
         }
         self.run(Change::Tidy(Retention { version_ms: 1 << 30, work_ms: 1 << 30 }));
+    }
+
+    /// Its user has a quota, so its parts are counted.
+    fn begin_upload(&mut self) {
+        let input = Input::Fresh(placement());
+        let job = self.submit(Submission { user: "bob".into(), input, ..upload("open", "salt") });
+        self.run(change::CountPart { job, part: BrickId(0), bytes: 300 });
     }
 
     fn set_desired_state(&mut self, id: u64, desired_state: DesiredState) {

@@ -1,0 +1,69 @@
+//! Holding an open upload to its user's quota.
+//!
+//! It is admitted on an estimate, and may stay open for a day. So each part's true size is counted
+//! before any node stores it. The leader logs nothing for a user who has no quota.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use halocline_core::{BrickId, JobId, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::with_slack;
+use crate::state::{State, Write};
+
+/// The sizes of the parts that an upload has been sent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Parts {
+    /// The largest try of each.
+    bytes: BTreeMap<BrickId, u64>,
+    total_bytes: u64,
+}
+
+/// Counts a part of an upload, whose reservation grows once its parts have passed the estimate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CountPart {
+    pub job: JobId,
+    pub part: BrickId,
+    pub bytes: u64,
+}
+
+impl CountPart {
+    /// What the upload takes with this part, unless there is nothing to record.
+    pub fn new_total(&self, state: &State) -> Result<Option<u64>> {
+        let Self { job, part, bytes } = self;
+        let Some(running) = state.running.get(job) else { return Ok(None) };
+        let submission = &state.jobs[job].submission;
+        let (user, counted) = (&submission.user, running.parts.bytes.get(part).unwrap_or(&0));
+        let quota = state.quota(user).filter(|_| !submission.is_admin && bytes > counted);
+        let Some(quota) = quota else { return Ok(None) };
+
+        let total = running.parts.total_bytes + (bytes - counted);
+        let promised = running.reservation.bytes;
+        let taken = state.account(user).bytes.saturating_add(state.reserved_by(user) - promised);
+        ensure!(
+            total <= promised || taken.saturating_add(total) <= with_slack(quota),
+            Full,
+            "upload {job} compresses less than expected: it takes {} so far, and {user:?} has {} \
+             left for it of a quota of {}; {}",
+            ByteSize(total),
+            ByteSize(quota.saturating_sub(taken)),
+            ByteSize(quota),
+            state.advice(user)
+        );
+        Ok(Some(total))
+    }
+}
+
+impl Write for CountPart {
+    type Reply = ();
+
+    fn apply(self, state: &mut State, _: u64) -> Result<()> {
+        let Some(total) = self.new_total(state)? else { return Ok(()) };
+        let running = state.running.get_mut(&self.job).expect("only a running job has a total");
+        running.parts.bytes.insert(self.part, self.bytes);
+        running.parts.total_bytes = total;
+        running.reservation.bytes = running.reservation.bytes.max(total);
+        Ok(())
+    }
+}
