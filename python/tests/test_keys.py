@@ -84,6 +84,14 @@ def test_the_date_of_a_reissue_does_not_become_the_key(
         site.client.put(name, issue(8), append_dim="record")
 
 
+@pytest.mark.parametrize("units", ["day as %Y%m%d.%f", "YYYYMMDD", "months since 2000-01-01"])
+def test_times_that_are_not_counted_in_days_are_a_key_too(site: Importer, units: str) -> None:
+    part = xr.DataArray([1.0], {"tag": ("record", [20200101], {"units": units})}, "record")
+    site.client.put(name := fresh(), part)
+    with pytest.raises(halocline.Invalid, match="already has tag"):
+        site.client.put(name, part, append_dim="record")
+
+
 def test_a_key_must_be_true_of_the_array(site: Importer) -> None:
     wrong: list[tuple[Any, str]] = [
         ("time", "several of its own steps"),

@@ -2,7 +2,10 @@
 
 use halocline_core::{Coord, CoordValues, Result};
 
-use super::{Date, Position, counts, counts_time, is_time, join::time_units, positions, text};
+use super::{
+    Date, Position, counts, counts_time, digits::has_digit_dates, is_time, join::time_units,
+    positions, text,
+};
 use crate::series::gather;
 
 /// Names that mean time even where no attribute says so.
@@ -19,7 +22,7 @@ enum Sign {
 fn sign(coord: &Coord) -> Option<Sign> {
     if has_dates(coord) {
         Some(Sign::Dated)
-    } else if is_declared_time(coord) || is_time(&coord.attrs) {
+    } else if is_declared_time(coord) || is_time(&coord.attrs) || has_digit_dates(coord) {
         Some(Sign::Declared)
     } else {
         is_called_time(coord).then_some(Sign::Named)

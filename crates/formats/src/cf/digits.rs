@@ -38,6 +38,11 @@ pub fn measurable(coord: &Coord) -> Result<Coord> {
     Ok(Coord { values: CoordValues::Numbers(DType::Float64, places.into()), ..coord.clone() })
 }
 
+/// Whether a coordinate's units say that it holds such dates.
+pub fn has_digit_dates(coord: &Coord) -> bool {
+    text(&coord.attrs, "units").and_then(layout).is_some()
+}
+
 /// The digits that some units give a date, as in `yyyymmdd`, if there are more than a year's.
 fn layout(units: &str) -> Option<String> {
     let units = units.to_lowercase().replace("%y", "yyyy").replace("%m", "mm").replace("%d", "dd");
