@@ -25,10 +25,14 @@ greets a sealed one takes it too. `resume` gives most voters a new [lineage](his
 | A sealed node that comes late | Asks the leader, which lets in the first folder to claim each node | Joining any resumed cluster | Old machines would take the places of new ones that were down |
 | | | Never joining | A node that was merely off would have to copy all its data again |
 | Running jobs, tokens and numbers | All kept | Assuming the worst, as a restore does | A sealed log lacks nothing |
-| A copied folder of `up` | Goes on with no seal | Needing one | It holds every node, and clients name it by its path. `up` refuses it while the original has its ports |
+| A copied folder of `up` | Goes on with no seal | Needing one | It holds every node, and clients name it by its path. `up` refuses it while the original has any of its ports |
 
 The first guard against full disks treated the seal as an entry that can wait for room. But the log's room is set aside in advance, so the entry could have
 committed while no voter could write its identity, and a sealed cluster can purge nothing. The leader now looks at the voters' free space.
+
+At first `up` checked only the ports of the nodes that it was to start. With `--only`, two nodes of an original and three of its copy then formed one cluster,
+and the original lacked two confirmed commits when it next ran alone. `up` now asks each stopped node's port for its authority's certificate, and refuses if that
+is the cluster's own. Requiring every port to be free would have been simpler, but one unrelated program could then keep all the nodes from starting.
 
 With 300 simulated nodes, `seal` took 0.3 s of virtual time, and `resume` at new addresses 4.7 s.
 

@@ -13,6 +13,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
+from test_impostors import impostor
 
 
 class Machine:
@@ -119,3 +120,36 @@ def test_a_copy_of_a_local_cluster_starts_only_while_the_original_is_stopped(
     finally:
         original.run("down", check=False)
         copy.run("down", check=False)
+
+
+def test_nodes_from_two_copies_of_a_local_cluster_never_run_together(
+    own_cluster: Cluster, tmp_path: Path
+) -> None:
+    own_cluster.run("down")
+    copy = Cluster(shutil.copytree(own_cluster.dir, tmp_path / "copy"))
+    try:
+        for first, second in [(own_cluster, copy), (copy, own_cluster)]:
+            first.run("up", "--only", 0)
+            assert "another copy" in second.run("up", "--only", 1, check=False).stderr
+            first.run("up", "--only", 1)
+            first.run("down")
+    finally:
+        copy.run("down", check=False)
+
+
+def test_neither_a_stranger_nor_a_node_started_by_hand_counts_as_a_copy(
+    own_cluster: Cluster,
+) -> None:
+    binary, node = own_cluster.run("down").args[0], own_cluster.file["nodes"][0]
+    with impostor(node["url"]):
+        own_cluster.run("up", "--only", 1)
+    words = [binary, "node", "--dir", node["dir"], "--secrets", own_cluster.dir / "secrets"]
+    words += ["--listen", node["url"].removeprefix("http://")]
+    with subprocess.Popen(words, stderr=subprocess.DEVNULL) as by_hand:
+        try:
+            own_cluster.run("up", "--only", 2)
+            # The catalog cannot answer without the node that was started by hand.
+            own_cluster.run("ls")
+            own_cluster.run("up", "--only", 3)
+        finally:
+            by_hand.kill()

@@ -338,6 +338,12 @@ pub enum Probe {
     Ready(String),
 }
 
+/// Whether what answers at a URL names the same authority as a token does. The token is not sent.
+pub async fn is_node_of(token: &str, url: &str, limit: Duration) -> bool {
+    let Ok(url) = url.parse() else { return false };
+    trust::Connections::new(token).to(&url, limit).await.is_ok()
+}
+
 /// Asks a node on this machine how it stands. No token is sent.
 pub async fn probe(url: &str, limit: Duration) -> Probe {
     let request = trust::unverified(true).get(format!("{url}/v1/health")).timeout(limit);

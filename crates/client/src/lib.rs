@@ -36,7 +36,7 @@ mod trust;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use call::Call;
-pub use call::{Probe, probe};
+pub use call::{Probe, is_node_of, probe};
 pub use cluster::{Cluster, Node};
 pub use edit::{Placing, retry_conflicts};
 pub use encode::Cells;

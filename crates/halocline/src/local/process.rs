@@ -64,8 +64,12 @@ impl Process {
     /// Its pid, if it is running or paused.
     pub fn pid(&self) -> Option<u32> {
         let file = File::open(self.dir.with_extension("pid")).ok()?;
-        let is_held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
-        is_held.then(|| io::read_to_string(file).ok()?.trim().parse().ok())?
+        is_locked(&file).then(|| io::read_to_string(file).ok()?.trim().parse().ok())?
+    }
+
+    /// Whether a node runs on its data, even one that was started by hand and so has no pid file.
+    pub fn is_folder_in_use(&self) -> bool {
+        File::open(&self.dir).is_ok_and(|folder| is_locked(&folder))
     }
 
     /// Sends a signal, unless it has exited.
@@ -93,4 +97,8 @@ impl Process {
         let mut lines = tail.lines().rev().filter(|line| !line.is_empty() && !is_trace(line));
         lines.next().unwrap_or("its log is empty").trim_start_matches("error: ").to_owned()
     }
+}
+
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
 }

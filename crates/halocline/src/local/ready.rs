@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use halocline_core::ErrorKind;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, Node, process::Process};
-use crate::client::{Client, Probe, probe};
+use crate::client::{Client, Probe, is_node_of, probe};
 
 /// How long the cluster may go without one more node becoming ready.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -36,6 +36,24 @@ pub(super) async fn running(dir: &Path, nodes: &[Node]) -> Vec<bool> {
         process.pid().is_some()
     };
     stream::iter(0..nodes.len()).map(runs).buffered(256).collect().await
+}
+
+/// Fails if a stopped node's port is held by its twin, from another copy of the cluster's folder.
+/// Nodes from both would form one cluster, and neither folder would then have all its commits.
+pub(super) async fn check_no_twins(dir: &Path, nodes: &[Node], token: &str) -> Result<()> {
+    let check = |index: usize| async move {
+        let (process, url) = (Process::new(dir, index), &nodes[index].url);
+        let has_twin = process.pid().is_none()
+            && is_node_of(token, url, PROBE).await
+            && !process.is_folder_in_use();
+        ensure!(
+            !has_twin,
+            "node {index} is running at {url}, from another copy of this folder; \
+             stop that copy first, with `halocline down --dir` and its path"
+        );
+        Ok(())
+    };
+    stream::iter(0..nodes.len()).map(check).buffered(256).try_collect().await
 }
 
 /// Waits until the started nodes reach the goal. Fails as soon as one of them exits, unless it has

@@ -81,6 +81,7 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     for &index in &starting {
         ports::check_free(&addresses[index], index).await?;
     }
+    ready::check_no_twins(&dir, &known, &token).await?;
     remembered.write(&dir)?;
     adopt_copy(&dir, count)?;
     // A lone node whose folder was erased has no cluster to join.
