@@ -74,6 +74,7 @@ impl Archive {
             output: "sst".into(),
             sources: vec![self.url("*.day")],
             concat_dim: Some("time".into()),
+            overwrite: true,
             ..NewImport::default()
         };
         let (idle, node) =
