@@ -66,6 +66,13 @@ def test_a_dead_link_in_a_store_is_not_taken_as_missing(
     assert "leads nowhere" in files.refusal(f"{reader}{path}/v")
 
 
+@pytest.mark.parametrize("reader", READERS)
+def test_attributes_behind_a_dead_link_are_missed(files: Importer, reader: str) -> None:
+    (attrs := (path := store(files, 2)) / "v/.zattrs").unlink()
+    attrs.symlink_to("../annex/attrs")
+    assert "leads nowhere" in files.refusal(f"{reader}{path}")
+
+
 def test_a_coordinate_that_has_lost_its_metadata_is_missed(files: Importer) -> None:
     (store_path := store(files, 2)).joinpath("time/.zarray").unlink()
     assert 'coordinate "time"' in files.refusal(store_path)

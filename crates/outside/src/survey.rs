@@ -3,13 +3,16 @@
 //! A node that lacks a nested mount sees an empty folder, and would leave its files out without a
 //! word. So three nodes expand each pattern, and a file counts if any of them finds it.
 
-use std::{collections::HashSet, path::PathBuf};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures::{StreamExt, join};
 use halocline_core::{Result, ensure};
 use halocline_engine::Engine;
-use halocline_formats::{Question, Survey, files::is_pattern};
+use halocline_formats::{
+    Question, Survey,
+    files::{Listing, is_pattern},
+};
 
 use crate::{
     Gateway,
@@ -38,13 +41,13 @@ impl Gateway {
         self.blocking(move |gateway| Survey::of(&gateway.files(), merge(lists)?, question)).await
     }
 
-    /// The paths that this node finds, compressed.
+    /// What this node finds, compressed.
     pub(crate) async fn list(&self, sources: Vec<PathBuf>) -> Result<Bytes> {
         let listing = self.blocking(move |gateway| {
-            let paths = Survey::list(&*gateway.files(), &sources)?;
-            let odd = paths.iter().find(|path| path.to_str().is_none());
+            let found = Listing::of(&*gateway.files(), &sources)?;
+            let odd = found.paths.iter().find(|path| path.to_str().is_none());
             ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
-            Ok(compress(&paths)?.into())
+            Ok(compress(&found)?.into())
         });
         listing.await
     }
@@ -55,12 +58,6 @@ fn merge(lists: Vec<Result<Bytes>>) -> Result<Vec<PathBuf>> {
     if let Some(Err(cause)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
         return Err(cause.clone());
     }
-    let mut all = Vec::new();
-    for list in lists.into_iter().flatten() {
-        let mut paths: Vec<PathBuf> = decompress(&list)?;
-        let known: HashSet<_> = all.iter().collect();
-        paths.retain(|path| !known.contains(path));
-        all.extend(paths);
-    }
-    Ok(all)
+    let listings = lists.iter().flatten().map(|list| decompress(list));
+    Listing::merge(&listings.collect::<Result<Vec<_>>>()?)
 }

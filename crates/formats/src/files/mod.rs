@@ -15,8 +15,7 @@ use bytes::Bytes;
 use halocline_core::{Error, ErrorKind};
 pub use local::{LocalFile, LocalFiles, if_there};
 pub use panics::is_parsing;
-pub(crate) use pattern::expand;
-pub use pattern::is_pattern;
+pub use pattern::{Listing, is_pattern};
 pub(crate) use pinned::{Pinned, Pins};
 
 /// The most files in one Zarr array. It also ends a walk round a loop of links.
@@ -130,16 +129,20 @@ pub fn walk(files: &(impl Files + ?Sized), folder: &Path) -> io::Result<Vec<(Pat
             let too_many = || io::Error::other(format!("it has over {WALK_FILES} files"));
             room = room.checked_sub(1).ok_or_else(too_many)?;
             let path = folder.join(&name);
-            let is_chunk = || name.to_string_lossy().chars().all(|it| "c.0123456789".contains(it));
             match kind {
                 Kind::File => found.extend(files.open(&path)?.map(|file| (path, file.stamp()))),
                 Kind::Folder => unseen.push(path),
-                Kind::Lost if is_chunk() => return Err(lost(&path)),
+                Kind::Lost if is_of_an_array(&name.to_string_lossy()) => return Err(lost(&path)),
                 Kind::Lost | Kind::OddKey => {}
             }
         }
     }
     Ok(found)
+}
+
+/// Whether a name is that of a Zarr array's chunks or attributes, which may be absent.
+fn is_of_an_array(name: &str) -> bool {
+    name == ".zattrs" || name.chars().all(|it| "c.0123456789".contains(it))
 }
 
 /// The error for storage that is failing or out of reach, through no fault of the request.

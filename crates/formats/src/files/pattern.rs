@@ -1,9 +1,14 @@
 //! Patterns such as `oisst/*/*.nc`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeSet, HashSet},
+    path::{Path, PathBuf},
+};
 
 use glob::{MatchOptions, Pattern};
-use halocline_core::{Result, ensure, error, limits};
+use halocline_core::{Error, Result, ensure, error, limits};
+use serde::{Deserialize, Serialize};
 
 use super::{Entry, Files, Kind, about_file, check_path, fault, lost};
 
@@ -19,8 +24,57 @@ pub fn is_pattern(path: &Path) -> bool {
     path.to_str().is_some_and(|text| text.contains(['*', '?', '[']))
 }
 
+/// What one machine finds of some paths or patterns.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Listing {
+    /// The files.
+    pub paths: Vec<PathBuf>,
+    /// The links and folders that it could not enter, which may hide more, and why.
+    blocked: Vec<(String, Error)>,
+}
+
+impl Listing {
+    /// Looks for the files that some paths or patterns name.
+    pub fn of(files: &dyn Files, sources: &[PathBuf]) -> Result<Self> {
+        let (mut listing, most) = (Self::default(), limits::IMPORT_FILES);
+        for source in sources {
+            listing.paths.extend(expand(files, source, &mut listing.blocked)?);
+            ensure!(listing.paths.len() <= most, Invalid, "one import reads at most {most} files");
+        }
+        Ok(listing)
+    }
+
+    /// Every file that any machine has found. A place that one could not enter is refused, unless
+    /// another has found files in it.
+    pub fn merge(listings: &[Self]) -> Result<Vec<PathBuf>> {
+        let mut all = Vec::new();
+        for (index, Self { paths, blocked }) in listings.iter().enumerate() {
+            let others = listings[..index].iter().chain(&listings[index + 1..]);
+            let found = LazyCell::new(|| BTreeSet::from_iter(others.flat_map(|it| &it.paths)));
+            for (place, cause) in blocked {
+                let place = PathBuf::from(place);
+                if !found
+                    .range::<PathBuf, _>(&place..)
+                    .next()
+                    .is_some_and(|it| it.starts_with(&place))
+                {
+                    return Err(cause.clone());
+                }
+            }
+            let known: HashSet<_> = all.iter().collect();
+            let new: Vec<_> = paths.iter().filter(|path| !known.contains(path)).cloned().collect();
+            all.extend(new);
+        }
+        Ok(all)
+    }
+}
+
 /// The paths that a pattern matches, sorted. A path that exists is never taken for a pattern.
-pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
+fn expand(
+    files: &dyn Files,
+    pattern: &Path,
+    blocked: &mut Vec<(String, Error)>,
+) -> Result<Vec<PathBuf>> {
     check_path(pattern).map_err(|cause| fault(&cause))?;
     let exists = || {
         files.open(pattern).is_ok_and(|file| file.is_some())
@@ -41,10 +95,14 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
     while let Some((folder, parts)) = unseen.pop() {
         let Some((part, rest)) = parts.split_first() else { continue };
         let unlisted = |cause| about_file(&folder)(fault(&cause));
+        let entries = files.list(&folder).unwrap_or_else(|cause| {
+            blocked.push((folder.display().to_string(), unlisted(cause)));
+            Vec::new()
+        });
         let is_deep = part.as_str() == "**";
-        unseen.extend(is_deep.then(|| (folder.clone(), rest)));
+        unseen.extend((is_deep && !entries.is_empty()).then(|| (folder.clone(), rest)));
         let rest = if is_deep { parts } else { rest };
-        for Entry { name, kind } in files.list(&folder).map_err(unlisted)? {
+        for Entry { name, kind } in entries {
             let (path, name) = (folder.join(&name), name.to_string_lossy());
             let is_match =
                 if is_deep { !name.starts_with('.') } else { part.matches_with(&name, OPTIONS) };
@@ -58,7 +116,8 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
                 Kind::Lost => {
                     let advice = "mend it, or give patterns that leave it out";
                     let cause = lost(&path);
-                    return Err(error!(Invalid, "{cause}, so {shown} may miss files; {advice}"));
+                    let refusal = error!(Invalid, "{cause}, so {shown} may miss files; {advice}");
+                    blocked.push((path.display().to_string(), refusal));
                 }
                 Kind::Folder => unseen.push((path, rest)),
                 Kind::File => {}
@@ -66,9 +125,13 @@ pub fn expand(files: &dyn Files, pattern: &Path) -> Result<Vec<PathBuf>> {
         }
         let most = limits::IMPORT_FILES;
         listed += 1;
-        ensure!(found.len() + listed <= most, Invalid, "{shown} reaches over {most} files");
+        ensure!(
+            found.len() + blocked.len() + listed <= most,
+            Invalid,
+            "{shown} reaches over {most} files"
+        );
     }
-    ensure!(!found.is_empty(), Invalid, "no file matches {shown}");
+    ensure!(!found.is_empty() || !blocked.is_empty(), Invalid, "no file matches {shown}");
     found.sort();
     Ok(found)
 }
@@ -87,4 +150,30 @@ fn check_unmatched(folder: &Path, keys: &[String], parts: &[Pattern]) -> Result<
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
+    use super::*;
+    use crate::files::LocalFiles;
+
+    #[test]
+    fn a_dead_link_is_excused_only_by_a_machine_that_can_follow_it() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().join(path);
+        let look = || Listing::of(&LocalFiles, &[at("sea/*/a.nc")]).unwrap();
+        for folder in ["sea/jan", "unmounted"] {
+            fs::create_dir_all(at(folder)).unwrap();
+            fs::write(at(folder).join("a.nc"), "").unwrap();
+        }
+        let unaware = look();
+        symlink(at("disk"), at("sea/feb")).unwrap();
+        let blocked = look();
+        fs::rename(at("unmounted"), at("disk")).unwrap();
+        let all = [unaware, blocked, look()];
+        assert!(Listing::merge(&all[..2]).unwrap_err().message.contains("feb is a link"));
+        assert_eq!(Listing::merge(&all).unwrap(), [at("sea/jan/a.nc"), at("sea/feb/a.nc")]);
+    }
 }

@@ -219,10 +219,12 @@ impl File for Netcdf4 {
         }
         let (cells, shape) = (&self.cells[&variable.path], &variable.shape);
         let mut gaps = hdf5_gaps::find(&self.hdf5, cells, shape, search.reads)?;
-        // Room that the last step shares with earlier ones may have been stored for their sake.
+        // Room that the last step shares with earlier ones may have been stored for their sake. But
+        // a dataset that can grow is as long as it is only because its last step was written.
+        let grows = cells.max_dims().is_some_and(|most| most[0] == u64::MAX);
         let is_shared =
             cells.chunks().is_none_or(|it| !(shape[0] - 1).is_multiple_of(it[0].into()));
-        if !gaps.lacks_end && is_shared && unwritten::is_fill_unnamed(variable, dtype) {
+        if !gaps.lacks_end && is_shared && !grows && unwritten::is_fill_unnamed(variable, dtype) {
             let stored = self.numbers(variable, dtype)?;
             gaps.lacks_end = unwritten::ends_in_fill(&stored, variable, dtype)?;
         }

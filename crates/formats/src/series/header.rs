@@ -6,7 +6,7 @@ use std::{
 };
 
 use halocline_core::{
-    Coord, DType, Digest, Key, Labels, Packing, Result, Schema, drop_ranges, ensure, error, limits,
+    Coord, DType, Digest, Key, Labels, Packing, Result, Schema, drop_ranges, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     cf::{self, Meaning, Ranges},
-    files::{Files, about_file, changed, expand, fault},
+    files::{Files, about_file, changed, fault},
     grid,
     integrity::ExportedGrid,
     read::{Address, Description, Joined, Waivers},
@@ -110,17 +110,7 @@ impl Header {
 }
 
 impl Survey {
-    /// Finds the files that some paths or patterns name.
-    pub fn list(files: &dyn Files, sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
-        let (mut paths, most) = (Vec::new(), limits::IMPORT_FILES);
-        for source in sources {
-            paths.extend(expand(files, source)?);
-            ensure!(paths.len() <= most, Invalid, "one import reads at most {most} files");
-        }
-        Ok(paths)
-    }
-
-    /// The survey of the files that [`Self::list`] has found.
+    /// The survey of the files that a [`Listing`](crate::files::Listing) has found.
     pub fn of(files: &Arc<dyn Files>, paths: Vec<PathBuf>, mut question: Question) -> Result<Self> {
         ensure!(!paths.is_empty(), Invalid, "name a file to import");
         question.files = paths.len() as u64;

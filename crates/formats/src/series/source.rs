@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{Header, Pass, Question, Reader, Series, Survey};
-use crate::files::{Files, LocalFiles};
+use crate::files::{Files, Listing, LocalFiles};
 
 /// For each read. Memory lets a client have only a few bricks in hand, too few to use its cores.
 const THREADS: u64 = 4;
@@ -45,7 +45,8 @@ impl Source {
         seen: impl Fn(usize) + Sync,
     ) -> Result<Self> {
         let files: Arc<dyn Files> = Arc::new(LocalFiles);
-        let survey = Survey::of(&files, Survey::list(&*files, sources)?, question)?;
+        let paths = Listing::merge(&[Listing::of(&*files, sources)?])?;
+        let survey = Survey::of(&files, paths, question)?;
         let headers = survey.paths.par_iter().map(|path| survey.question.ask(&files, path));
         let headers = headers.inspect(|_| seen(survey.paths.len())).collect::<Result<Vec<_>>>()?;
         let absent_chunks = Header::absent_chunks(&headers);
