@@ -14,3 +14,5 @@ a bucket, so `a_file_that_an_earlier_release_pinned_opens_until_it_changes` cove
 
 **Cost.** Such an import keeps the labels and the type that its release gave it, and one of 0.1.0 applies no valid range. It fails, and asks to be started again,
 if a file now decodes to a type that the array cannot hold.
+
+**Later.** Release 0.4.0 deleted this fix. Such an import has passed none of the [checks for unfinished files](../unfinished-files.md), so it fails and asks to be started again.

@@ -18,4 +18,4 @@ NetCDF header would be zeroed along with the cells.
 restore.
 
 **What has no fix.** A manifest of 0.2.0 binds nothing outside its own folder. So tonight's cells with last night's folder of times are, byte for byte, the sound
-export of an array with those cells and those times. Any reader that refused the one would refuse the other. `test_lookalikes.py` shows that they are equal.
+export of an array with those cells and those times. Any reader that refused the one would refuse the other. So both now [need `--unverified`](../unfinished-files.md).

@@ -17,6 +17,5 @@ FUSE, where each mount may number files in its own way. A file is synced as it i
 still imports.
 
 **What has no fix.** A NetCDF-3 file that is half written and synced is, byte for byte, the file that its writer would leave by closing it then. The same holds
-for a Zarr store between two chunks. Both are sound files with missing cells, and must import. `test_lookalikes.py` shows that they are equal, and
-`test_open_files.py` keeps the refusal that cannot be had. The writer may be on another machine, so its descriptors are no help. Where an unfinished write does
-leave a trace, it is refused: see [drafts of chunks](draft-of-a-chunk.md) and [uncounted records](import-dropped-steps.md).
+for a Zarr store between two chunks. The writer may be on another machine, so its descriptors are no help. We concluded that both must import, and
+later chose to [refuse both](../unfinished-files.md).

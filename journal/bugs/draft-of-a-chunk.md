@@ -12,3 +12,5 @@ chunk's last index in Zarr v2, so there any absent chunk of that row counts.
 **Tests.** `test_lost_parts.py`.
 
 **Cost.** The folder of each coordinate is listed.
+
+**Later.** These guesses from names and sizes gave way to [one rule and an option](../unfinished-files.md).

@@ -17,3 +17,5 @@ So the rest must be a whole number of records, of 1 KiB or more.
 **Tests.** `test_lost_parts.py`.
 
 **Cost.** A store that was shortened on purpose must be consolidated again. A dead link with a name such as `latest` stops a pattern that would enter it.
+
+**Later.** These guesses from names and sizes gave way to [one rule and an option](../unfinished-files.md).
