@@ -20,9 +20,9 @@ use tokio::{
 };
 
 use crate::{
-    Config, DesiredState, Directives, Holdings, Inquiry, Job, LabelsRef, Listing, Located, Member,
-    Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE, User, Verdict,
-    Version,
+    Attempts, Config, DesiredState, Directives, Holdings, Inquiry, Job, LabelsRef, Listing,
+    Located, Member, Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE,
+    User, Verdict, Version,
     node::LocalNode,
     state::{Step, Write, change},
     timeouts,
@@ -246,6 +246,11 @@ impl Catalog {
     /// Makes a node a job's coordinator, if `fence` is still the job's fence.
     pub async fn hand_over(&self, job: JobId, fence: u64, node: NodeId) -> Result<Job> {
         self.write(change::Assign { job, fence, node }).await.map(Arc::unwrap_or_clone)
+    }
+
+    /// Records how a job's budget stands, if `fence` is still its fence.
+    pub async fn record_attempts(&self, job: JobId, fence: u64, attempts: Attempts) -> Result<()> {
+        self.write(change::RecordAttempts { job, fence, attempts }).await
     }
 
     /// Commits or fails a job, if `fence` is still its fence.

@@ -7,7 +7,7 @@ use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 
 use crate::{
     Engine, Probe,
-    crosscheck::forward_question,
+    crosscheck::{forward_ping, forward_question},
     source::serve,
     timeouts,
     wire::{BATCH_BYTES, Call, Message},
@@ -54,6 +54,9 @@ impl Engine {
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
+            Message::ForwardPing(call) => {
+                reply(call, |call| forward_ping(&self.local.peers, call.node).map(Ok)).await
+            }
             Message::ForwardQuestion(call) => {
                 reply(call, |call| forward_question(&self.local.peers, call)).await
             }

@@ -61,10 +61,14 @@ pub const REPORT_HOLD: Duration = millis(300);
 pub const STAFFING_PERIOD: Duration = millis(100);
 /// A task that has failed is tried again after this long.
 pub const TASK_RETRY: Duration = seconds(1);
-/// Once nothing but retries has happened for this long, a stage starts no more, and fails with the last.
+/// Once nothing but retries has happened for this long, an attempt starts no more, and ends with the last.
 pub const STAGE_STUCK: Duration = seconds(8);
 /// The same in a job that has lost some of an earlier stage, where some tasks are bound to fail.
 pub const SALVAGE_STUCK: Duration = seconds(2);
+/// An attempt that finishes no brick for this long is over, although its tasks are still under way.
+pub const STAGE_HUNG: Duration = seconds(3600);
+/// The longest pause between the catalog's records of the progress of a job that has had a setback.
+pub const PROGRESS_RECORD: Duration = seconds(30);
 /// How long the catalog must have been up before a replica's absence can fail a job.
 pub const REJOIN: Duration = seconds(6);
 /// How long another worker's request waits for this node's own assignment to arrive.

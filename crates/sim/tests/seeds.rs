@@ -24,9 +24,3 @@ fn a_seed_decides_every_message() {
     assert_eq!(first, [100, 101, 102, 103].map(run));
     assert_ne!(first[0].trace, first[1].trace);
 }
-
-#[test]
-#[should_panic(expected = "a job's end never came")]
-fn open_a_job_ends_while_its_coordinator_reaches_only_some_nodes() {
-    run(1616);
-}

@@ -66,7 +66,9 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
             loads.iter_mut().min_by_key(|(id, load)| (Some(**id) == last, **load))?;
         *load += 1;
         tracing::info!(job = %job.id, %node, "handing a job to a new coordinator");
-        Some(Change::from(change::Assign { job: job.id, fence: job.fence, node }))
+        let assign = change::Assign { job: job.id, fence: job.fence, node };
+        let gave_notice = last.is_some_and(|last| liveness.health(last).is_stopping);
+        Some(if gave_notice { assign.into() } else { change::Rescue(assign).into() })
     };
     orphans.into_iter().filter_map(hand_on).collect()
 }

@@ -24,6 +24,8 @@ const GREETINGS_A_TICK: usize = 32;
 pub(super) struct Health {
     /// Its last heartbeat to this leader.
     pub heartbeat: Option<Heartbeat>,
+    /// Whether it has said since then that it is about to stop.
+    pub is_stopping: bool,
     pub silence: Duration,
     /// Its silence since it last ran steadily, less any that the leader may have been to blame for.
     pub lost: Duration,
@@ -63,7 +65,10 @@ impl Liveness {
             self.silent.insert(node);
             return;
         }
-        if heartbeat.shutdown && self.nodes.contains_key(&node) {
+        if heartbeat.shutdown
+            && let Some(health) = self.nodes.get_mut(&node)
+        {
+            health.is_stopping = true;
             self.silent.insert(node);
         }
         if heartbeat.gets_no_replies || heartbeat.shutdown {
@@ -76,6 +81,7 @@ impl Liveness {
             health.lost = health.lost.saturating_sub(health.silence);
         }
         (health.heartbeat, health.silence) = (Some(heartbeat), Duration::ZERO);
+        health.is_stopping = false;
         if heartbeat.seated {
             health.absence = Duration::ZERO;
         }

@@ -7,7 +7,7 @@ use halocline_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LabelsRef, Scrutiny, Ttl, User, Version};
+use crate::{Attempts, LabelsRef, Scrutiny, Ttl, User, Version};
 
 /// Where a job's cells come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +210,9 @@ pub struct Job {
     /// What it knows about nodes that miscalculate.
     #[serde(default)]
     pub scrutiny: Scrutiny,
+    /// How much of its budget it has spent without making progress.
+    #[serde(default)]
+    pub attempts: Attempts,
     /// Whether it is running, or how it ended.
     pub state: JobState,
     /// What it cost. Filled in when it ends.

@@ -2,6 +2,7 @@
 
 mod abridge;
 mod access;
+mod attempts;
 mod holdings;
 mod jobs;
 mod listing;
@@ -16,6 +17,7 @@ mod timing;
 mod versions;
 
 pub use access::*;
+pub use attempts::*;
 pub(crate) use holdings::PAGE_SHARDS;
 pub use jobs::*;
 pub use listing::*;

@@ -58,6 +58,8 @@ impl State {
             | Change::Filled(_)
             | Change::Damaged(_)
             | Change::Assign(_)
+            | Change::Rescue(_)
+            | Change::RecordAttempts(_)
             | Change::Finish(_)
             | Change::Dispute(_)
             | Change::NameSuspects(_)

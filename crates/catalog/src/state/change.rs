@@ -9,8 +9,11 @@ use bytes::Bytes;
 use halocline_core::{Digest, Error, JobId, NodeId, Peer, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub(crate) use super::room::CountPart;
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
+pub(crate) use super::{
+    attempts::{RecordAttempts, Rescue},
+    room::CountPart,
+};
 use crate::{
     Acted, DesiredState, Disks, Job, NodeInfo, Outcome, ReplicaSetId, Stats, Submission, User,
     Verdict,
@@ -68,6 +71,8 @@ changes! {
     Refuse(Refuse),
     CountPart(CountPart),
     Assign(Assign),
+    Rescue(Rescue),
+    RecordAttempts(RecordAttempts),
     Finish(Finish),
     Dispute(Dispute),
     NameSuspects(NameSuspects),

@@ -148,6 +148,7 @@ impl State {
             coordinator: holder.map(|holder| self.peer(holder.node)),
             fence: 1,
             scrutiny: self.scrutiny(),
+            attempts: Default::default(),
             state: JobState::Running,
             stats: Stats::default(),
         });

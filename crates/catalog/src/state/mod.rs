@@ -10,6 +10,7 @@
 mod access;
 mod acts;
 mod archives;
+mod attempts;
 mod backlog;
 mod burden;
 mod census;

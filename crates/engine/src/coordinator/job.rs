@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use halocline_catalog::{
-    Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Stats, Verdict,
+    Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Setback, Stats, Verdict,
 };
 use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, StageId, error};
 use halocline_platform::{Account, Priority, Share};
@@ -13,26 +13,19 @@ use tokio::time::{Instant, sleep};
 use super::{
     FanOut,
     arrays::{Arrays, StageSetup},
+    budget::Budget,
     costs::{Costs, chunks_of},
     observers::Observers,
-    participants::Participants,
+    roll::Roll,
     shards,
     stage::{StageDriver, StageOutcome},
-    tally::{Finished, Halt, Unfinished},
+    tally::{Finished, Halt, Patience, Prospect, Stuck},
 };
 use crate::{
     local::{LocalNode, insist, user_number},
     timeouts,
     wire::{Policy, RunId},
 };
-
-/// A job whose fence has reached this is not passed on to another coordinator again.
-const MOST_COORDINATORS: u64 = 16;
-/// How often one coordinator may go back to a job's first stage.
-const MOST_STARTS_OVER: usize = 16;
-/// How often a stuck stage is run again for a replica that owes a vote and keeps failing. A disk
-/// that fails only now and then passes its test, so its node never comes to count as lost.
-const MOST_WAITS_FOR_VOTES: u32 = 8;
 
 /// What the node that took a request has in hand, and a successor would not.
 pub struct InitialState {
@@ -52,18 +45,28 @@ pub enum Ending {
     TakenOver,
 }
 
+/// How a stuck job is tried again.
+enum Remedy {
+    /// By running the same stage, whose workers keep what they have done.
+    Repeat,
+    /// From its first stage, with these sources.
+    StartOver(Arrays),
+    /// Under another coordinator.
+    Resign,
+}
+
 /// Drives one job under one fence.
 pub struct JobDriver {
     local: LocalNode,
     job: Job,
     initial: InitialState,
     arrays: Arrays,
-    participants: Participants,
+    roll: Roll,
+    budget: Budget,
     observers: Observers,
     costs: Costs,
-    /// The stage that was stuck, each time that the job went back to its first.
-    stuck_stages: Vec<u32>,
-    waits_for_votes: u32,
+    /// The furthest stage from which the job has gone back to its first.
+    started_over_from: u32,
     /// Why an earlier stage lacks some shards. The job goes on only to finish what does not need them.
     failure: Option<Error>,
 }
@@ -73,15 +76,15 @@ impl JobDriver {
         let user = user_number(&job.submission.user);
         let share = Share { user, job: job.id.0, priority: Priority::LargeAwaited };
         Self {
+            roll: Roll::new(job.fence),
+            budget: Budget::new(local.catalog.clone(), &job),
             local,
             job,
             initial,
             arrays: Arrays::default(),
-            participants: Participants::default(),
             observers,
             costs: Costs::new(Account::new(share)),
-            stuck_stages: Vec::new(),
-            waits_for_votes: 0,
+            started_over_from: 0,
             failure: None,
         }
     }
@@ -135,7 +138,7 @@ impl JobDriver {
         }
         match outcome.result {
             Ok(shards) if index < self.last_stage() => {
-                self.participants.forget_cut_off();
+                self.roll.forget_unless(|_| false);
                 self.arrays.add_stage(&self.job.submission, stage, shards);
                 ControlFlow::Continue(index + 1)
             }
@@ -144,14 +147,7 @@ impl JobDriver {
                 // No balance was drawn of the stage that lacks shards.
                 Some(error) => ControlFlow::Break(self.fail(error, None).await),
             },
-            Err(Halt::Stuck { error, finished, unfinished }) => {
-                if self.failure.is_none()
-                    && let Some(next) = self.retry(run, &error).await
-                {
-                    return next;
-                }
-                self.salvage(stage, error, finished, unfinished).await
-            }
+            Err(Halt::Stuck(stuck)) => self.retry(stage, *stuck).await,
             Err(Halt::Tied(_)) => {
                 unreachable!("the catalog ends the attempt in which there is a tie")
             }
@@ -159,19 +155,15 @@ impl JobDriver {
     }
 
     async fn drive(&mut self, run: RunId, setup: StageSetup) -> StageOutcome {
-        let plans = shards::plan(
-            &setup.spec,
-            &self.arrays,
-            self.catalog().copies(),
-            self.participants.cut_off(),
-            self.initial.uploaded.as_ref(),
-        );
-        let patience =
+        let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
+        let plans = shards::plan(&setup, &self.arrays, copies, uploaded);
+        let for_retries =
             if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
-        let Self { local, job, participants, observers, costs, .. } = self;
-        StageDriver::new(local, job, participants, observers, costs)
-            .run(run, setup, plans, patience)
-            .await
+        // The work may only be long, so this doubles with each attempt that has been spent.
+        let for_silence = timeouts::STAGE_STUCK * 2u32.saturating_pow(self.budget.spent());
+        let Self { local, job, roll, budget, observers, costs, .. } = self;
+        let driver = StageDriver { local, job, budget, observers, costs };
+        driver.run(run, setup, plans, roll, Patience { for_retries, for_silence }).await
     }
 
     /// Tells the catalog that replicas disagreed. It continues if the job may go on as it is.
@@ -219,8 +211,12 @@ impl JobDriver {
             Verdict::Stale(nodes) => {
                 for holder in shards.values().flat_map(|shard| &shard.holders) {
                     if nodes.contains(&holder.peer.id) {
-                        self.participants.note_refused(holder.receipt);
+                        self.roll.note_refused(holder.receipt);
                     }
+                }
+                if !self.budget.spend(Setback::Stuck).await {
+                    let error = error!(Unavailable, "nodes keep restarting before the commit");
+                    return ControlFlow::Break(self.fail(error, None).await);
                 }
                 sleep(timeouts::JOB_POLL / 2).await;
                 ControlFlow::Continue(())
@@ -228,72 +224,77 @@ impl JobDriver {
         }
     }
 
-    /// Decides whether a stage that could not make some bricks gets another chance. If so, it
-    /// continues with the stage to try next.
-    async fn retry(&mut self, run: RunId, error: &Error) -> Option<ControlFlow<Ending, u32>> {
-        let index = run.stage.index;
-        if error.is_retryable() && self.participants.find_cut_off(&self.local, run).await {
-            return Some(ControlFlow::Continue(index));
+    /// Gives a stuck stage another attempt, if one may help and the job can afford it. It continues
+    /// with the stage to run next.
+    async fn retry(&mut self, stage: StageId, stuck: Stuck) -> ControlFlow<Ending, u32> {
+        let setback =
+            if stuck.prospect == Prospect::Deadly { Setback::Deaths } else { Setback::Stuck };
+        let remedy = match self.remedy(stage.index, &stuck).await {
+            Some(remedy) if self.budget.spend(setback).await => remedy,
+            _ => return self.salvage(stage, stuck).await,
+        };
+        tracing::warn!(job = %self.job.id, "trying the job again: {}", stuck.error);
+        match remedy {
+            Remedy::Repeat => ControlFlow::Continue(stage.index),
+            Remedy::StartOver(sources) => {
+                self.arrays = sources;
+                self.started_over_from = self.started_over_from.max(stage.index);
+                ControlFlow::Continue(0)
+            }
+            Remedy::Resign => ControlFlow::Break(self.resign().await),
         }
-        // Whatever one replica says of its own copy, an absent one may have a good one.
+    }
+
+    async fn remedy(
+        &mut self,
+        stage: u32,
+        Stuck { error, prospect, .. }: &Stuck,
+    ) -> Option<Remedy> {
+        if self.failure.is_some() || !error.is_retryable() {
+            return None;
+        }
+        if *prospect == Prospect::Deadly {
+            return Some(Remedy::Repeat);
+        }
+        let has_found_losses = self.roll.probe_silent(&self.local).await;
+        if self.roll.has_unconfirmed_silence(self.catalog().leads()) {
+            return Some(Remedy::Resign);
+        }
+        if has_found_losses || *prospect == Prospect::Busy {
+            return Some(Remedy::Repeat);
+        }
         if !may_be_loss(error) {
             return None;
         }
         // A replica that has restarted takes no assignment until the catalog has let it rejoin.
-        if self.catalog().steady_for() < timeouts::REJOIN {
-            return Some(ControlFlow::Continue(index));
+        if *prospect == Prospect::Mending || self.catalog().steady_for() < timeouts::REJOIN {
+            return Some(Remedy::Repeat);
         }
-        let may_be_out_of_reach = self.participants.may_be_out_of_reach(&self.local);
-        if may_be_out_of_reach && self.job.fence < MOST_COORDINATORS {
-            return Some(ControlFlow::Break(self.resign().await));
+        // Nobody repairs an earlier stage's output, so the job may have to compute that again.
+        let has_lost_work = self.arrays.has_stage_on(|node| !self.roll.verdict(node).answers());
+        if !has_lost_work && stage <= self.started_over_from {
+            return None;
         }
-        if self.participants.is_vote_owed() && self.waits_for_votes < MOST_WAITS_FOR_VOTES {
-            self.waits_for_votes += 1;
-            return Some(ControlFlow::Continue(index));
-        }
-        (index > 0 && self.prepare_to_start_over(index).await).then_some(ControlFlow::Continue(0))
+        let sources = Arrays::of_sources(self.catalog(), &self.job.submission, None).await.ok()?;
+        let has_lost_source = sources.has_shard_only_on(|node| !self.catalog().hears(node));
+        (!has_lost_source).then_some(Remedy::StartOver(sources))
     }
 
     /// Gives up on some of a stage's shards. Later stages still make all that does not need those, so
     /// that the job fails with only the chunks that do, and a resubmit reuses the rest.
-    async fn salvage(
-        &mut self,
-        id: StageId,
-        error: Error,
-        finished: BTreeMap<u32, Finished>,
-        unfinished: Unfinished,
-    ) -> ControlFlow<Ending, u32> {
+    async fn salvage(&mut self, id: StageId, stuck: Stuck) -> ControlFlow<Ending, u32> {
         let (job, index) = (&self.job.submission, id.index as usize);
         let (stage, cause) =
-            (&job.program.stages[index], self.failure.get_or_insert(error.clone()).clone());
+            (&job.program.stages[index], self.failure.get_or_insert(stuck.error.clone()).clone());
         if id.index == self.last_stage() {
-            let bricks = unfinished.bricks(job.layout_of(index), &stage.output);
+            let bricks = stuck.bricks(job.layout_of(index), &stage.output);
             return ControlFlow::Break(self.fail(cause, Some(bricks)).await);
         }
-        if finished.is_empty() || stage.formula().is_none() || !may_be_loss(&error) {
+        if stuck.finished.is_empty() || stage.formula().is_none() || !may_be_loss(&stuck.error) {
             return ControlFlow::Break(self.fail(cause, None).await);
         }
-        self.arrays.add_stage(job, id, finished);
+        self.arrays.add_stage(job, id, stuck.finished);
         ControlFlow::Continue(id.index + 1)
-    }
-
-    /// Nobody repairs an earlier stage's output, so the job may have to compute that again. It says
-    /// whether that could help, and if so forgets those stages. It does the first time that a stage is
-    /// stuck, and whenever it has lost a node that holds one. Nothing helps if a source is lost.
-    async fn prepare_to_start_over(&mut self, stuck: u32) -> bool {
-        let has_lost_work = self.arrays.has_stage_on(|node| self.participants.is_absent(node));
-        let may_help = has_lost_work || !self.stuck_stages.contains(&stuck);
-        if !may_help || self.stuck_stages.len() >= MOST_STARTS_OVER {
-            return false;
-        }
-        self.stuck_stages.push(stuck);
-        match Arrays::of_sources(self.catalog(), &self.job.submission, None).await {
-            Ok(sources) if !sources.has_shard_only_on(|node| !self.catalog().hears(node)) => {
-                self.arrays = sources;
-                true
-            }
-            _ => false,
-        }
     }
 
     /// Passes the job to any other live node, which starts again from the first stage.
@@ -345,7 +346,7 @@ impl JobDriver {
         let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
         let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
         if !was_quick || has_leftovers || !matches!(job.state, JobState::Committed(_)) {
-            FanOut::new(self.local).release(&self.participants.assigned(), job.id, has_leftovers);
+            FanOut::new(self.local).release(&self.roll.peers(), job.id, has_leftovers);
         }
         self.observers.set_ended(job);
     }

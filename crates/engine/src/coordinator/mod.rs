@@ -7,6 +7,7 @@
 //! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
+//! | Judge each worker, and count the job's attempts | [`roll`], [`budget`] |
 //! | Tell clients how the job stands | [`observers`], [`watch`], [`inspect`] |
 //!
 //! The coordinator holds nothing that matters: the job is in the catalog, and the work is on the
@@ -14,6 +15,7 @@
 //! they have already done.
 
 mod arrays;
+mod budget;
 mod costs;
 mod edit;
 mod fan_out;
@@ -21,8 +23,8 @@ mod inspect;
 mod job;
 mod observers;
 mod pace;
-mod participants;
 mod place;
+mod roll;
 mod shards;
 mod stage;
 mod submit;

@@ -1,38 +1,37 @@
-//! Deciding who computes each shard of a stage, which is a separate matter from who stores it.
+//! Who has each shard's source, who votes on the shard, and who is to keep it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use halocline_core::{NodeId, Op, Peer, ReplicaSet};
+use halocline_core::{Op, Peer};
 use halocline_store::Manifest;
 
-use super::arrays::Arrays;
-use crate::wire::{Loan, ShardTask, Spec};
+use super::arrays::{Arrays, StageSetup};
+use crate::wire::{Loan, ShardTask};
 
 /// How one shard of a stage's output is to be made.
 pub struct ShardPlan {
-    pub index: u32,
-    /// The nodes that should store it.
-    pub replicas: ReplicaSet,
-    /// The nodes that are given the task at the start.
-    pub makers: Vec<Peer>,
-    /// The nodes that several others have failed to reach. They owe no vote if they are down or fail.
-    pub cut_off: BTreeSet<NodeId>,
+    /// Every node that may have its source. Unless it has heirs, it is best kept on the first of them.
+    pub sources: Vec<Peer>,
+    /// The nodes that are given `task` at the start.
+    pub voters: Vec<Peer>,
     pub task: ShardTask,
-    /// For any other node whose vote is needed.
+    /// Where any node that is asked for a vote later finds the source.
     pub loan: Loan,
+    /// The nodes that its source is moving to, if it is. If a shard always stayed where it was
+    /// computed, no move would catch up with a client that writes each version on the last.
+    pub heirs: Vec<Peer>,
 }
 
-/// Plans every shard. Each member of its replica set makes its own copy, because a member has the
+/// Plans every shard. The members of its replica set are its voters, because a member has the
 /// source on its disk, and the network is slower than disks and cores.
 ///
 /// `uploaded` has the manifests of an upload, whose bricks are already on their replicas.
 pub fn plan(
-    spec: &Spec,
+    StageSetup { spec, heirs, .. }: &StageSetup,
     arrays: &Arrays,
     copies: u32,
-    cut_off: &BTreeSet<NodeId>,
     uploaded: Option<&BTreeMap<u32, Manifest>>,
-) -> Vec<ShardPlan> {
+) -> BTreeMap<u32, ShardPlan> {
     let plan = |index: u32| {
         let task = match (&spec.stage.op, uploaded.and_then(|all| all.get(&index))) {
             (Op::Formula(_) | Op::Patch { .. }, _) => ShardTask::Compute,
@@ -41,13 +40,12 @@ pub fn plan(
         };
         let replicas = spec.placement.replica_set(index, copies);
         ShardPlan {
-            index,
-            makers: replicas.members().to_vec(),
-            replicas,
-            cut_off: cut_off.clone(),
+            sources: replicas.all().to_vec(),
+            voters: replicas.members().to_vec(),
             task,
             loan: arrays.loan(spec, index),
+            heirs: heirs.replicas(index),
         }
     };
-    spec.layout.shards(&spec.stage.output).into_iter().map(plan).collect()
+    spec.layout.shards(&spec.stage.output).into_iter().map(|index| (index, plan(index))).collect()
 }

@@ -11,19 +11,20 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use halocline_catalog::{Job, Receipt};
+use halocline_catalog::Job;
 use halocline_core::{Counter, NodeId, Peer};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{
     FanOut,
     arrays::{Manifests, StageSetup},
+    budget::Budget,
     costs::Costs,
     fan_out::setup_bytes,
     observers::{Look, Observers},
-    participants::Participants,
+    roll::{Roll, Verdict},
     shards::ShardPlan,
-    tally::{Finished, Halt, Tally},
+    tally::{Finished, Halt, Patience, Tally},
 };
 use crate::{
     chart::{Chart, Shown},
@@ -48,11 +49,11 @@ pub struct StageOutcome {
 
 /// The parts of a job's driver that a stage uses.
 pub struct StageDriver<'a> {
-    local: &'a LocalNode,
-    job: &'a Job,
-    participants: &'a mut Participants,
-    observers: &'a mut Observers,
-    costs: &'a mut Costs,
+    pub local: &'a LocalNode,
+    pub job: &'a Job,
+    pub budget: &'a mut Budget,
+    pub observers: &'a mut Observers,
+    pub costs: &'a mut Costs,
 }
 
 /// A stage that is running.
@@ -61,7 +62,7 @@ struct Polling<'a> {
     run: RunId,
     /// The stage's [`Spec`](crate::wire::Spec), serialised once for all workers.
     spec: Bytes,
-    tally: Tally,
+    tally: Tally<'a>,
     polls: BTreeMap<NodeId, Poll>,
     /// One for each fan-out group that has assignments open.
     in_flight: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
@@ -91,26 +92,15 @@ struct Answer {
 }
 
 impl<'a> StageDriver<'a> {
-    pub fn new(
-        local: &'a LocalNode,
-        job: &'a Job,
-        participants: &'a mut Participants,
-        observers: &'a mut Observers,
-        costs: &'a mut Costs,
-    ) -> Self {
-        Self { local, job, participants, observers, costs }
-    }
-
-    /// Runs a stage until each of its shards is synced on enough live nodes, or cannot be. It gives
-    /// up once nothing but retries has happened for as long as its `patience`.
+    /// Makes one attempt at a stage, until each shard is synced on enough live nodes, or it is stuck.
     pub async fn run(
         self,
         run: RunId,
-        setup: StageSetup,
-        plans: Vec<ShardPlan>,
-        patience: Duration,
+        StageSetup { spec, manifests, .. }: StageSetup,
+        plans: BTreeMap<u32, ShardPlan>,
+        roll: &'a mut Roll,
+        patience: Patience,
     ) -> StageOutcome {
-        let StageSetup { spec, manifests, heirs } = setup;
         self.observers.set_progress(Progress {
             stage: run.stage.index,
             stages: self.job.submission.program.stages.len() as u32,
@@ -119,30 +109,21 @@ impl<'a> StageDriver<'a> {
         });
         self.costs.times.begin(run);
         let copies = self.local.catalog.copies() as usize;
-        let last_attempt = (self.job.fence, self.participants.tasks_given());
+        roll.forget_unless(|verdict| verdict == Verdict::Unreachable);
         let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {
             driver: self,
             run,
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
-            tally: Tally::new(
-                copies,
-                members,
-                suspects,
-                last_attempt,
-                plans,
-                patience,
-                Instant::now(),
-            ),
+            tally: Tally::new(roll, copies, members, suspects, plans, patience, Instant::now()),
             polls: manifests.into_iter().map(poll).collect(),
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
         };
-        polling.tally.name_heirs(&heirs);
         let result = polling.until_finished(spec.placement.nodes()).await;
         let Polling { driver, tally, .. } = polling;
-        driver.participants.note_end_of_stage(&tally);
+        driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
         let has_dissent_over_totals = tally.has_dissent_over_totals();
         StageOutcome { result, outvoted: tally.outvoted(), has_dissent_over_totals }
@@ -166,7 +147,7 @@ impl Polling<'_> {
                 biased;
                 _ = ticks.tick() => {
                     self.publish_progress();
-                    self.tally.reinforce(local.catalog.members(), Instant::now())?
+                    self.tally.tick(local.catalog.members(), Instant::now())?
                 }
                 Some(answers) = self.in_flight.next() => self.hear_group(answers)?,
                 Some(look) = self.driver.observers.next_look() => {
@@ -190,7 +171,8 @@ impl Polling<'_> {
         }
     }
 
-    fn publish_progress(&self) {
+    fn publish_progress(&mut self) {
+        self.driver.budget.note_progress(self.run, self.tally.headway());
         let progress = self.driver.observers.progress();
         let bricks_done = self.tally.bricks_done().min(progress.bricks_total);
         self.driver.observers.set_progress(Progress { bricks_done, ..progress });
@@ -201,7 +183,7 @@ impl Polling<'_> {
         let StageDriver { local, job, observers, costs, .. } = &mut self.driver;
         let chart = (wants_chart && observers.is_watched()).then(|| {
             let index = self.run.stage.index as usize;
-            let live = self.polls.keys().filter(|&&node| !self.tally.is_down(node));
+            let live = self.polls.keys().filter(|&&node| self.tally.answers(node));
             let reports = live.filter_map(|&node| costs.reports.get(&(self.run, node)));
             let phases = reports.flat_map(|report| report.phases.iter().copied());
             let shown = Shown::of(
@@ -227,15 +209,14 @@ impl Polling<'_> {
                 group.push(peer);
             }
         }
-        let (members, now) = (self.driver.local.catalog.members(), Instant::now());
-        let reinforce = |peer: &Peer| self.tally.reinforce_around(peer.id, &members, now);
-        let with_new_tasks: BTreeSet<_> = group.iter().flat_map(reinforce).collect();
+        let with_new_tasks: BTreeSet<_> =
+            group.iter().flat_map(|peer| self.tally.staff_around(peer.id)).collect();
         group.retain(|peer| !with_new_tasks.contains(peer));
 
         // A node that seems down leaves its group. It must not hold up the others, and it may only
         // be cut off from their forwarder.
         let (down, up): (Vec<_>, Vec<_>) =
-            group.into_iter().partition(|peer| self.tally.is_down(peer.id));
+            group.into_iter().partition(|peer| !self.tally.answers(peer.id));
         for peer in down {
             self.assign(vec![peer], 2 * timeouts::STAFFING_PERIOD);
         }
@@ -249,7 +230,7 @@ impl Polling<'_> {
     }
 
     fn hear(&mut self, peer: &Peer, heard: Heard) -> Result<(), Halt> {
-        let StageDriver { local, participants, costs, .. } = &mut self.driver;
+        let StageDriver { local, costs, .. } = &mut self.driver;
         let poll = self.polls.entry(peer.id).or_default();
         poll.awaits_setup = false;
         match heard {
@@ -258,8 +239,6 @@ impl Polling<'_> {
                 poll.seen = Some(report.revision);
                 poll.is_done = !report.is_busy();
                 local.platform.host.reached("job.report_heard");
-                let receipt = Receipt { node: peer.id, incarnation: report.incarnation };
-                self.tally.set_void(peer.id, participants.is_refused(receipt));
                 let result = self.tally.report(peer.id, &report, Instant::now());
                 costs.reports.insert((self.run, peer.id), *report);
                 result?;
@@ -290,7 +269,7 @@ impl Polling<'_> {
             // A node that seems down answers at once to show that it is not. So does one that has
             // finished, or it would delay the receipts of the rest of its group.
             let must_answer_at_once =
-                self.tally.is_down(peer.id) || (is_group_busy && poll.is_done);
+                !self.tally.answers(peer.id) || (is_group_busy && poll.is_done);
             let setup = || Setup { spec: Bytes::new(), manifests: poll.manifests.clone() };
             let assignment = Assignment {
                 run: self.run,
@@ -301,7 +280,6 @@ impl Polling<'_> {
                 is_watched: self.driver.observers.is_watched(),
             };
             poll.awaits_setup = setup_bytes(&assignment, &self.spec) > LONG_SETUP_BYTES;
-            self.driver.participants.note_assigned(&peer);
             pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
             assignments.push((peer, assignment));
         }

@@ -9,7 +9,8 @@
 //! taken as it is made and stays with it, so a value that changes after the vote is noticed too.
 
 mod canvass;
-mod reach;
+mod checkers;
+mod probe;
 pub mod vote;
 
 use std::{
@@ -21,12 +22,12 @@ use std::{
 };
 
 pub use canvass::{Canvass, Outcome, Panel};
+use checkers::Checkers;
 use futures::TryFutureExt;
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
-use reach::Checkers;
-pub use reach::{CONFIRMATIONS, forward_question, go_betweens};
+pub use probe::{Reach, forward_ping, forward_question, probe};
 use tokio::{task::JoinHandle, time::sleep};
 
 use crate::{

@@ -14,7 +14,7 @@ use halocline_platform::Spent;
 use halocline_store::Manifest;
 use serde::{Deserialize, Serialize};
 
-use super::Policy;
+use super::{Policy, Vote};
 use crate::chart::{Chart, Phase};
 
 /// One try at one stage. A job is tried again only after some nodes have disagreed.
@@ -83,7 +83,7 @@ pub struct SourceShard {
 pub type Loan = BTreeMap<Stored, SourceShard>;
 
 /// The coordinator's fence, then a count. A higher number starts a failed task again.
-pub type AttemptNumber = (u64, u64);
+pub type TaskNumber = (u64, u64);
 
 /// How a node is to come by a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +100,24 @@ pub enum ShardTask {
     Copy { sealed: Sealed, from: Vec<Peer> },
 }
 
+impl ShardTask {
+    /// Whether the node works the shard out for itself.
+    pub fn gives_vote(&self) -> bool {
+        matches!(self, Self::Compute | Self::Borrow(_) | Self::Generate)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        matches!(self, Self::Copy { .. })
+    }
+}
+
+/// All that a shard's voters must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    pub manifest: Digest,
+    pub balance: u128,
+}
+
 /// A shard that is whole and synced on some node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
@@ -112,8 +130,12 @@ pub struct Sealed {
     /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
     pub reused: Vec<BrickId>,
     pub redone: Vec<Region>,
-    /// See [`Vote::rests_on_kept_work`](super::Vote::rests_on_kept_work).
-    pub rests_on_kept_work: bool,
+}
+
+impl Sealed {
+    pub fn outline(&self) -> Outline {
+        Outline { manifest: self.manifest, balance: self.balance }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,10 +150,15 @@ pub enum TaskState {
 pub struct Report {
     pub revision: u64,
     pub incarnation: u64,
-    pub tasks: BTreeMap<u32, (AttemptNumber, TaskState)>,
+    pub tasks: BTreeMap<u32, (TaskNumber, TaskState)>,
+    /// What it found for each shard that it has worked out itself. A copy is no vote.
+    pub votes: BTreeMap<u32, Vote<Outline>>,
     /// The shards that it has failed to make because its copy of their source is damaged or missing.
     pub lost_sources: BTreeSet<u32>,
+    /// The output's bricks that it has made.
     pub bricks_done: u64,
+    /// The bricks that it has made or copied, plus those of which it has made a total or a boundary.
+    pub headway: u64,
     pub counts: Counters,
     pub longest_wait: Duration,
     /// The time from its first assignment until it first had nothing left to do.

@@ -78,7 +78,7 @@ calls! {
     Control Assignment {
         run: RunId,
         setup: Option<Setup>,
-        tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>,
+        tasks: BTreeMap<u32, (TaskNumber, ShardTask)>,
         /// The last [`Report::revision`] heard.
         seen: Option<u64>,
         hold: Duration,
@@ -118,6 +118,9 @@ calls! {
         /// For a spare witness, which may know nothing of the run.
         loan: Option<Setup>,
     } -> Opinion;
+
+    /// Has a node ping another that the caller cannot reach. None if it cannot either.
+    Control ForwardPing { node: Peer } -> Option<()>;
 
     /// Has a node put a question to a witness that the caller cannot reach. None if it cannot either.
     Bulk ForwardQuestion { question: GetOpinion, witness: Peer } -> Option<Opinion>;

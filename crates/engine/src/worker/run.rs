@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Phase, timeouts,
-    wire::{AttemptNumber, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskState},
+    wire::{Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber, TaskState, Vote},
 };
 
 pub struct Run {
@@ -91,8 +91,8 @@ impl Run {
         work.await
     }
 
-    /// Starts each task that is new, or that failed under a lower attempt number.
-    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>) {
+    /// Starts each task that is new, or must be done again.
+    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
         self.assigned.notify_one();
         for (shard, task) in self.context.progress.accept(tasks) {
             let performing = self.clone().perform(self.context.id.stage.shard(shard), task);
@@ -143,7 +143,10 @@ impl Run {
         self.maker.order(&mut bricks, at_once);
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
-        Ok(Sealed { rests_on_kept_work: self.maker.rests_on_kept_work(&sealed), ..sealed })
+        let rests_on_kept_work = self.maker.rests_on_kept_work(&sealed);
+        let vote = Vote { value: sealed.outline(), rests_on_kept_work };
+        self.context.progress.note_vote(shard.index, vote);
+        Ok(sealed)
     }
 
     async fn list_bricks(

@@ -6,7 +6,7 @@ use halocline_platform::Activity;
 use halocline_store::Manifest;
 
 use super::context::{Context, Made, Origin};
-use crate::wire::Sealed;
+use crate::{Phase, wire::Sealed};
 
 /// Why a shard could not be sealed.
 pub struct Shortfall {
@@ -38,6 +38,7 @@ pub async fn seal<'a>(
     while let Some((brick, made)) = results.next().await {
         match made {
             Ok(made) => {
+                context.progress.note_finished(brick, Phase::Done);
                 manifest.0.insert(brick, made.entry);
                 add(&mut sealed, brick, made);
             }

@@ -3,6 +3,7 @@
 mod crashes;
 mod crowds;
 mod disks;
+mod endings;
 mod half_dead;
 mod imports;
 mod layouts;

@@ -1,4 +1,4 @@
-//! Work that takes far longer than any timeout, on nodes that are all sound.
+//! Work that takes far longer than any timeout.
 
 use std::sync::{
     Arc,
@@ -7,12 +7,18 @@ use std::sync::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use halocline_catalog::JobState;
 use halocline_engine::Engine;
 use halocline_platform::{Channel, Handler};
 use halocline_sim::{Cluster, Setup};
 use serde_json::json;
+use tokio::sync::Mutex;
 
-use crate::{SECOND, committed, play};
+use crate::{
+    SECOND, chain, committed,
+    endings::{coordinator, record},
+    play,
+};
 
 /// Holds back a node's totals, carries and halos while the flag is set.
 struct Laborious(Engine, Arc<AtomicBool>);
@@ -29,14 +35,19 @@ impl Handler for Laborious {
     }
 }
 
-#[test]
-fn a_job_commits_although_its_totals_take_a_quarter_of_an_hour() {
+/// A cluster, and the flag that makes all its nodes [`Laborious`].
+fn laborious(setup: Setup) -> (Cluster, Arc<AtomicBool>) {
     let is_busy = Arc::new(AtomicBool::new(false));
     let flag = is_busy.clone();
     let wrap = move |engine| Arc::new(Laborious(engine, flag.clone())) as Arc<dyn Handler>;
+    (Cluster::with_handler(setup, wrap), is_busy)
+}
+
+#[test]
+fn a_job_commits_although_its_totals_take_a_quarter_of_an_hour() {
     let mut setup = Setup { nodes: 5, ..Setup::new(0) };
     setup.settings.brick_bytes = Some(1024);
-    let cluster = Cluster::with_handler(setup, wrap);
+    let (cluster, is_busy) = laborious(setup);
     play(&cluster, async |client, source| {
         is_busy.store(true, Relaxed);
         let sum = json!([{"op": "sum", "dims": ["time"]}]);
@@ -46,5 +57,81 @@ fn a_job_commits_although_its_totals_take_a_quarter_of_an_hour() {
         let (_, ended) = committed(client, job.clone()).await;
         assert_eq!(ended.fence, job.fence, "one coordinator saw it through");
         assert!(ended.ended_ms.unwrap() - ended.submitted_ms > 890_000);
+    });
+}
+
+#[test]
+fn a_job_that_finishes_no_brick_outlasts_rolling_restarts_and_two_losses() {
+    let (cluster, is_busy) = laborious(Setup { dead_after: 600 * SECOND, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        is_busy.store(true, Relaxed);
+        let job = client.derive(&source, &chain(), "b").await.unwrap();
+        let current = async || {
+            cluster.sleep(5 * SECOND).await;
+            coordinator(&cluster, &record(&cluster, job.id).await)
+        };
+        // In a large cluster a job may be handed to the next node to be stopped, time after time.
+        for _ in 0..10 {
+            let node = current().await;
+            let stopping = cluster.ask(node, async |engine| {
+                engine.catalog().prepare_to_stop().await;
+                Ok(())
+            });
+            stopping.await.unwrap();
+            cluster.boot(node);
+        }
+        for node in 0..7 {
+            cluster.sleep(5 * SECOND).await;
+            cluster.boot(node);
+        }
+        let mut lost = Vec::new();
+        for _ in 0..2 {
+            let node = current().await;
+            cluster.machines[node].crash();
+            lost.push(node);
+        }
+        cluster.sleep(30 * SECOND).await;
+        is_busy.store(false, Relaxed);
+        assert!(committed(client, job).await.1.fence > 13);
+        lost.into_iter().for_each(|node| cluster.boot(node));
+    });
+}
+
+/// Takes a quarter of a second over each carry or halo, one at a time, while the flag is set.
+struct Plodding(Engine, Arc<AtomicBool>, Arc<Mutex<()>>);
+
+impl Handler for Plodding {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let (reply, is_slow, turns) =
+            (self.0.handle(channel, request), self.1.clone(), self.2.clone());
+        Box::pin(async move {
+            if channel == Channel::Bulk {
+                let _turn = turns.lock().await;
+                tokio::time::sleep(u32::from(is_slow.load(Relaxed)) * SECOND / 4).await;
+            }
+            reply.await
+        })
+    }
+}
+
+#[test]
+fn a_job_that_makes_progress_outlasts_any_number_of_coordinators() {
+    let is_slow = Arc::new(AtomicBool::new(false));
+    let flag = is_slow.clone();
+    let wrap = move |it| Arc::new(Plodding(it, flag.clone(), Arc::default())) as Arc<dyn Handler>;
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(64);
+    let cluster = Cluster::with_handler(setup, wrap);
+    play(&cluster, async |client, source| {
+        is_slow.store(true, Relaxed);
+        let mut job = client.derive(&source, &chain(), "b").await.unwrap();
+        for _ in 0..10 {
+            assert_eq!(job.state, JobState::Running);
+            cluster.boot(coordinator(&cluster, &job));
+            cluster.sleep(5 * SECOND).await;
+            job = record(&cluster, job.id).await;
+        }
+        is_slow.store(false, Relaxed);
+        assert!(committed(client, job).await.1.fence > 10);
     });
 }

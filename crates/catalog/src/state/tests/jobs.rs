@@ -6,7 +6,7 @@ use halocline_core::{
 
 use super::{FIRST_NODE, State, kind};
 use crate::{
-    Input, JobState, Submission, Verdict,
+    Attempts, Input, JobState, Milestone, Submission, Verdict,
     state::{HISTORY, change},
     tests::fixtures::{commit, committed, creation, derivation, ended, upload, user},
 };
@@ -88,6 +88,24 @@ fn a_handover_fences_the_last_coordinator_and_cannot_be_replayed() {
     }
     assert_eq!(state.directives(NodeId(2)).unwrap().jobs, [(job.id, job.fence + 1)].into());
     assert_eq!(state.commit_on(&job, &[[1, 2, 3]]), Verdict::Fenced);
+}
+
+#[test]
+fn a_job_fails_with_the_sixth_coordinator_that_it_loses_since_its_last_progress() {
+    let mut state = State::with_nodes(3);
+    let job = state.start(creation("r", "a")).unwrap().id;
+    let progress = Attempts { furthest: Milestone { bricks: 1, ..Milestone::default() }, spent: 0 };
+    for fence in 1..=11 {
+        assert_eq!(state.job(job).unwrap().state, JobState::Running);
+        // The first five records are fenced, and only the sixth is news.
+        let attempts = change::RecordAttempts { job, fence: fence.max(6), attempts: progress };
+        state.run(attempts).unwrap();
+        for _ in 0..2 {
+            state.run(change::Rescue(change::Assign { job, fence, node: NodeId(2) })).unwrap();
+        }
+    }
+    assert!(matches!(state.job(job).unwrap().state, JobState::Failed { .. }));
+    assert!(state.directives(NodeId(2)).unwrap().jobs.is_empty());
 }
 
 #[test]

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use halocline_core::{BrickId, Digest, JobId, NodeId, Peer, Placement, Result, error};
 
 use crate::{
-    Act, DesiredState, Disks, Dispute, Input, NodeInfo, NodeTime, Outcome, Overwrite, Pruning,
-    Receipt, Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats, Submission, Timing, Ttl,
-    Version,
+    Act, Attempts, DesiredState, Disks, Dispute, Input, Milestone, NodeInfo, NodeTime, Outcome,
+    Overwrite, Pruning, Receipt, Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats,
+    Submission, Timing, Ttl, Version,
     state::{AccessChange, Applied, Change, Command, Retention, State, Step, change},
     tests::fixtures::{commit, creation, derivation, upload, user},
 };
@@ -146,7 +146,10 @@ impl History {
         let error = error!(Invalid, "there is no such dimension");
         let refusal = change::Refuse { user: "ann".into(), request_id: "refused".into(), error };
         self.try_run(refusal).unwrap_err();
-        self.submit(derivation("running", &edited, "other"));
+        let job = self.submit(derivation("running", &edited, "other"));
+        let attempts = Attempts { furthest: Milestone { start: 0, stage: 1, bricks: 2 }, spent: 1 };
+        self.run(change::RecordAttempts { job, fence: 1, attempts });
+        self.run(change::Rescue(change::Assign { job, fence: 1, node: NodeId(2) }));
         edited
     }
 

@@ -1,13 +1,21 @@
-//! The bookkeeping of one stage: who is working on which shard, and who has finished it.
+//! The bookkeeping of one attempt at a stage. It does no I/O, and is given the time.
 //!
-//! It does no I/O, and is given the time. [`ballot`] compares the replicas' results, and
-//! [`reinforce`] finds other nodes for a shard that is short of receipts.
+//! A shard needs *votes*, which settle what it is, and *receipts*, which show that enough nodes have
+//! synced it. A node that computes it gives both, and one that copies it gives only a receipt.
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | [`votes`] | What each shard is |
+//! | [`receipts`] | Which nodes hold it, and whether it is finished |
+//! | [`staffing`] | Whom to ask when it is short of votes or holders |
+//! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
-mod ballot;
-mod heirs;
-mod reinforce;
+mod headway;
+mod receipts;
+mod staffing;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,332 +23,230 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::{Member, Receipt};
-use halocline_core::{BrickId, Counter, Error, Layout, NodeId, Peer, Region, ReplicaSet};
+use halocline_catalog::Member;
+use halocline_core::{BrickId, Error, NodeId, Peer};
 use tokio::time::Instant;
 
-use self::ballot::Outline;
-use super::shards::ShardPlan;
+use self::headway::Headway;
+pub use self::{
+    headway::{Patience, Prospect, Stuck},
+    receipts::Finished,
+};
+use super::{roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{AttemptNumber, Loan, Report, Sealed, ShardTask, Suspects, TaskState},
+    wire::{Outline, Report, ShardTask, Suspects, TaskNumber, TaskState},
 };
 
-/// A shard with all its receipts.
-pub struct Finished {
-    pub sealed: Sealed,
-    /// One for each copy.
-    pub holders: Vec<Holder>,
-}
-
-/// A node that has synced a shard.
-pub struct Holder {
-    pub peer: Peer,
-    pub receipt: Receipt,
-}
-
-/// Why a run must stop.
+/// Why an attempt at a stage ends without finishing it.
 pub enum Halt {
     /// Nodes computed different values, and there is no majority to say which is right.
     Tied(String),
-    /// Some shards cannot be finished.
-    Stuck { error: Error, finished: BTreeMap<u32, Finished>, unfinished: Unfinished },
-}
-
-/// The shards that are short of receipts. Each has its unfinished bricks, unless all of them are.
-pub struct Unfinished(BTreeMap<u32, Option<Vec<BrickId>>>);
-
-impl Unfinished {
-    /// The unfinished bricks of a stage that makes these cells.
-    pub fn bricks(self, layout: &Layout, output: &Region) -> Vec<BrickId> {
-        let mut all = layout.deal(output);
-        let of_shard = |(shard, known): (u32, Option<_>)| known.or_else(|| all.remove(&shard));
-        self.0.into_iter().filter_map(of_shard).flatten().collect()
-    }
+    Stuck(Box<Stuck>),
 }
 
 /// One node's work on one shard.
-struct Attempt {
-    attempt_number: AttemptNumber,
-    task: ShardTask,
+struct Task {
+    number: TaskNumber,
+    order: ShardTask,
     state: TaskState,
+    /// When it was given, or last failed.
     since: Instant,
-    /// How it last failed at this kind of task.
+    /// How the node last failed at the shard, and with which bricks.
     failure: Option<(Error, Vec<BrickId>)>,
+    /// See [`Report::lost_sources`].
+    lacks_source: bool,
+}
+
+impl Task {
+    fn is_working(&self) -> bool {
+        self.state == TaskState::Working
+    }
+
+    fn has_failed(&self) -> bool {
+        matches!(self.state, TaskState::Failed { .. })
+    }
 }
 
 struct Shard {
-    replicas: ReplicaSet,
-    /// See [`ShardPlan::cut_off`].
-    cut_off: BTreeSet<NodeId>,
-    first_task: ShardTask,
-    loan: Loan,
-    attempts: BTreeMap<NodeId, Attempt>,
-    /// What each node that computed it found, and the result of that vote.
+    plan: ShardPlan,
+    tasks: BTreeMap<NodeId, Task>,
     ballot: Ballot<Outline>,
     decision: Decision<Outline>,
-    /// How long the quickest replica took.
+    /// How long the quickest node took.
     quickest: Option<Duration>,
-    heirs: heirs::Heirs,
 }
 
-/// What the coordinator knows of one worker.
-struct WorkerState {
-    peer: Peer,
-    is_down: bool,
-    /// Whether the catalog's leader has lost touch with it.
-    is_missed: bool,
-    /// When it last answered after a silence.
-    returned: Option<Instant>,
-    /// The catalog has refused its receipts. Others can still copy from it.
-    is_void: bool,
-    incarnation: u64,
-    shards: BTreeSet<u32>,
-    /// See [`Report::lost_sources`].
-    lost_sources: BTreeSet<u32>,
-    copies_asked: u32,
-    bricks_done: u64,
-    bytes_written: u64,
-    /// When it last finished a brick.
-    progressed: Option<Instant>,
-}
-
-pub struct Tally {
+pub struct Tally<'a> {
+    roll: &'a mut Roll,
     copies: usize,
     members: Arc<Vec<Member>>,
     suspects: Suspects,
-    attempt_number: AttemptNumber,
     shards: BTreeMap<u32, Shard>,
-    /// The shards that are short of receipts from live nodes.
+    /// The shards that are not finished.
     open: BTreeSet<u32>,
-    nodes: BTreeMap<NodeId, WorkerState>,
-    /// See [`STAGE_STUCK`](crate::timeouts::STAGE_STUCK).
-    patience: Duration,
+    /// The shards at which each node has a task.
+    shards_of: BTreeMap<NodeId, BTreeSet<u32>>,
+    /// How many tasks each node has been given since the start.
+    further_tasks: BTreeMap<NodeId, u64>,
+    headway: Headway,
     has_short_vote: bool,
     started: Instant,
-    last_progress: Instant,
+    now: Instant,
 }
 
-impl Tally {
-    /// Gives each shard's task to its makers. New attempts are numbered on from `attempt_number`.
+impl<'a> Tally<'a> {
+    /// Gives each shard's task to its voters.
     pub fn new(
+        roll: &'a mut Roll,
         copies: usize,
         members: Arc<Vec<Member>>,
         suspects: Suspects,
-        attempt_number: AttemptNumber,
-        plans: Vec<ShardPlan>,
-        patience: Duration,
+        plans: BTreeMap<u32, ShardPlan>,
+        patience: Patience,
         now: Instant,
     ) -> Self {
         let mut tally = Self {
+            roll,
             copies,
             members,
             suspects,
-            attempt_number,
             shards: BTreeMap::new(),
-            open: BTreeSet::new(),
-            nodes: BTreeMap::new(),
-            patience,
+            open: plans.keys().copied().collect(),
+            shards_of: BTreeMap::new(),
+            further_tasks: BTreeMap::new(),
+            headway: Headway::new(patience, now),
             has_short_vote: false,
             started: now,
-            last_progress: now,
+            now,
         };
-        for ShardPlan { index, replicas, makers, cut_off, task, loan } in plans {
-            let shard = Shard {
-                replicas,
-                cut_off,
-                first_task: task.clone(),
-                loan,
-                attempts: BTreeMap::new(),
-                ballot: Ballot::default(),
-                decision: Decision::Pending,
-                quickest: None,
-                heirs: <_>::default(),
-            };
+        for (index, plan) in plans {
+            let (voters, order) = (plan.voters.clone(), plan.task.clone());
+            let (tasks, ballot, quickest) = Default::default();
+            let shard = Shard { plan, tasks, ballot, decision: Decision::Pending, quickest };
             tally.shards.insert(index, shard);
-            tally.open.insert(index);
-            for maker in &makers {
-                tally.assign(index, maker, task.clone(), now);
-            }
+            voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
         }
         tally
     }
 
-    /// Notes a node, and what is already known of it.
-    pub fn meet(&mut self, peer: &Peer, is_down: bool) {
-        self.node(peer).is_down = is_down;
-    }
-
-    fn node(&mut self, peer: &Peer) -> &mut WorkerState {
-        self.nodes.entry(peer.id).or_insert_with(|| WorkerState {
-            peer: peer.clone(),
-            is_down: false,
-            is_missed: false,
-            returned: None,
-            is_void: false,
-            incarnation: 0,
-            shards: BTreeSet::new(),
-            lost_sources: BTreeSet::new(),
-            copies_asked: 0,
-            bricks_done: 0,
-            bytes_written: 0,
-            progressed: None,
-        })
+    /// Notes one of the stage's workers, which may have no task and only serve the others.
+    pub fn meet(&mut self, peer: &Peer, is_silent: bool) {
+        self.roll.add(peer);
+        if is_silent {
+            self.roll.note_silence(peer.id, self.now);
+        }
     }
 
     fn shard(&mut self, index: u32) -> &mut Shard {
         self.shards.get_mut(&index).expect("the shard is the stage's")
     }
 
-    fn assign(&mut self, index: u32, peer: &Peer, task: ShardTask, now: Instant) {
-        self.attempt_number.1 += 1;
-        let (attempt_number, node) = (self.attempt_number, self.node(peer));
-        node.shards.insert(index);
-        node.copies_asked +=
-            u32::from(matches!(task, ShardTask::Copy { .. } | ShardTask::Borrow(_)));
-        let attempts = &mut self.shard(index).attempts;
-        let earlier =
-            attempts.remove(&peer.id).filter(|earlier| is_copy(&earlier.task) == is_copy(&task));
-        let failure = earlier.and_then(|earlier| earlier.failure);
-        attempts.insert(
-            peer.id,
-            Attempt { attempt_number, task, state: TaskState::Working, since: now, failure },
-        );
+    fn shards_of(&self, node: NodeId) -> Vec<u32> {
+        self.shards_of.get(&node).into_iter().flatten().copied().collect()
     }
 
-    pub fn is_down(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|node| node.is_down)
+    fn open_shards(&self) -> impl Iterator<Item = &Shard> {
+        self.open.iter().map(|index| &self.shards[index])
     }
 
-    /// Whether it has been down at any time since the run last made progress.
-    pub fn has_been_absent(&self, node: NodeId) -> bool {
-        let node = self.nodes.get(&node);
-        node.is_some_and(|node| node.is_down || node.returned > Some(self.last_progress))
+    /// The tasks of the nodes that answer.
+    fn live<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = (NodeId, &'s Task)> {
+        shard.tasks.iter().map(|(&node, task)| (node, task)).filter(|(node, _)| self.answers(*node))
     }
 
-    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (AttemptNumber, ShardTask)> {
-        let attempts = self.nodes[&node]
-            .shards
-            .iter()
-            .map(|index| (*index, &self.shards[index].attempts[&node]));
-        attempts
-            .map(|(index, attempt)| (index, (attempt.attempt_number, attempt.task.clone())))
-            .collect()
+    pub fn answers(&self, node: NodeId) -> bool {
+        self.roll.verdict(node).answers()
     }
 
-    pub fn tasks_given(&self) -> u64 {
-        self.attempt_number.1
+    fn assign(&mut self, index: u32, peer: &Peer, order: ShardTask) {
+        self.roll.add(peer);
+        self.shards_of.entry(peer.id).or_default().insert(index);
+        let (number, state, since) = (self.roll.next_task_number(), TaskState::Working, self.now);
+        let tasks = &mut self.shard(index).tasks;
+        let (failure, lacks_source) =
+            tasks.remove(&peer.id).map(|it| (it.failure, it.lacks_source)).unwrap_or_default();
+        tasks.insert(peer.id, Task { number, order, state, since, failure, lacks_source });
     }
 
-    pub fn bricks_done(&self) -> u64 {
-        self.nodes.values().map(|node| node.bricks_done).sum::<u64>() / self.copies as u64
+    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
+        let task = |index| {
+            let Task { number, order, .. } = &self.shards[&index].tasks[&node];
+            (index, (*number, order.clone()))
+        };
+        self.shards_of(node).into_iter().map(task).collect()
     }
 
-    /// The copies that were asked for in place of a replica's own.
-    pub fn substitutes(&self) -> u64 {
-        self.nodes.values().map(|node| u64::from(node.copies_asked)).sum()
-    }
-
-    /// A report replaces all that the node said before, so receipts always cite its present incarnation.
-    pub fn report(&mut self, id: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
-        let node = self.nodes.get_mut(&id).expect("the node had an assignment");
-        let bytes_written = report.counts.get(Counter::BytesWritten);
-        if (report.bricks_done, bytes_written) != (node.bricks_done, node.bytes_written) {
-            (self.last_progress, node.progressed) = (now, Some(now));
-        }
-        if node.is_down {
-            node.returned = Some(now);
-        }
-        (node.is_down, node.incarnation) = (false, report.incarnation);
-        (node.bricks_done, node.bytes_written) = (report.bricks_done, bytes_written);
-        node.lost_sources.clone_from(&report.lost_sources);
-        let (elapsed, mut refusal) = (now - self.started, None);
-        for index in node.shards.clone() {
+    /// A report replaces all the node's earlier receipts, so they always cite its present incarnation.
+    pub fn report(&mut self, node: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
+        self.now = now;
+        let has_restarted = self.roll.note_answer(node, report.incarnation, now);
+        self.headway.note(node, report, has_restarted, now);
+        let mut refusal = None;
+        for index in self.shards_of(node) {
             let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
-            let attempt =
-                shard.attempts.get_mut(&id).expect("the node has an attempt at its shard");
-            let state = report
-                .tasks
-                .get(&index)
-                .filter(|(attempt_number, _)| *attempt_number >= attempt.attempt_number);
+            let task = shard.tasks.get_mut(&node).expect("the node has a task at its shard");
+            let state = report.tasks.get(&index).filter(|(number, _)| *number >= task.number);
             let state = state.map_or(TaskState::Working, |(_, state)| state.clone());
             match &state {
-                TaskState::Sealed(sealed) => {
-                    shard.quickest.get_or_insert(elapsed);
-                    if !is_copy(&attempt.task) {
-                        shard.ballot.cast(id, Outline::vote(sealed), &self.suspects);
-                    }
-                }
+                TaskState::Sealed(_) => _ = shard.quickest.get_or_insert(now - self.started),
                 TaskState::Failed { error, .. } if !error.is_retryable() => {
                     refusal = Some(error.clone())
                 }
-                TaskState::Failed { error, unfinished } if attempt.state != state => {
-                    tracing::warn!(node = %id, shard = index, error = error.message, "a task failed");
-                    (attempt.failure, attempt.since) =
-                        (Some((error.clone(), unfinished.clone())), now);
+                TaskState::Failed { error, unfinished } if task.state != state => {
+                    tracing::warn!(%node, shard = index, error = error.message, "a task failed");
+                    (task.failure, task.since) = (Some((error.clone(), unfinished.clone())), now);
                 }
                 _ => {}
             }
-            attempt.state = state;
-            self.count_votes(index);
+            (task.state, task.lacks_source) = (state, report.lost_sources.contains(&index));
+            if let Some(&vote) = report.votes.get(&index) {
+                shard.ballot.cast(node, vote, &self.suspects);
+            }
+            self.count(index);
         }
-        refusal.map_or(Ok(()), |error| Err(self.stuck(error)))
+        refusal.map_or(Ok(()), |error| Err(self.stuck(error, Prospect::Failed)))
     }
 
-    /// Says whether the receipts in a node's next report would be refused.
-    pub fn set_void(&mut self, id: NodeId, is_void: bool) {
-        self.nodes.entry(id).and_modify(|node| node.is_void = is_void);
-    }
-
-    /// The node has lost its memory of the run, and with it its receipts.
-    pub fn forget(&mut self, id: NodeId) {
-        for index in self.nodes[&id].shards.clone() {
-            self.shard(index)
-                .attempts
-                .entry(id)
-                .and_modify(|attempt| attempt.state = TaskState::Working);
-            self.recount(index);
+    /// The node has lost its memory of the run, and with it its receipts. Its votes stand.
+    pub fn forget(&mut self, node: NodeId) {
+        for index in self.shards_of(node) {
+            self.shard(index).tasks.entry(node).and_modify(|task| task.state = TaskState::Working);
+            self.count_receipts(index);
         }
     }
 
-    /// The node is not answering, so its receipts do not count until it does.
-    pub fn lose(&mut self, id: NodeId) {
-        self.nodes.entry(id).and_modify(|node| node.is_down = true);
-        self.nodes[&id].shards.clone().into_iter().for_each(|index| self.recount(index));
+    /// The node is not answering, so its receipts do not count until it does. Its votes stand.
+    pub fn lose(&mut self, node: NodeId) {
+        self.roll.note_silence(node, self.now);
+        self.shards_of(node).into_iter().for_each(|index| self.count_receipts(index));
     }
 
-    fn live(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Attempt)> {
-        self.shards[&index]
-            .attempts
-            .iter()
-            .map(|(id, attempt)| (&self.nodes[id], attempt))
-            .filter(|(node, _)| !node.is_down)
+    /// Lets time pass, and takes in the catalog's view. Gives the nodes whose tasks have changed.
+    pub fn tick(
+        &mut self,
+        members: Arc<Vec<Member>>,
+        now: Instant,
+    ) -> Result<BTreeSet<Peer>, Halt> {
+        self.roll.note_members(&members, now);
+        (self.members, self.now) = (members, now);
+        self.open.clone().into_iter().for_each(|index| self.count(index));
+        self.note_first_tries();
+        let changed = self.staff(self.open.clone());
+        self.check_headway().map(|()| changed)
     }
 
-    /// The live nodes that have the shard as its replicas agreed it to be.
-    fn holders(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Sealed)> {
-        let decision = self.shards[&index].decision;
-        let sealed = self.live(index).filter_map(|(node, attempt)| Some((node, attempt.sealed()?)));
-        sealed.filter(move |(_, sealed)| decision == Decision::Agreed(Outline::of(sealed)))
+    /// Staffs one node's shards, so that news of it is acted on before the next tick.
+    pub fn staff_around(&mut self, node: NodeId) -> BTreeSet<Peer> {
+        self.staff(self.shards_of.get(&node).map(|its| its & &self.open).unwrap_or_default())
     }
 
-    /// The holders that count towards a commit.
-    fn receipts(&self, index: u32) -> impl Iterator<Item = (&WorkerState, &Sealed)> {
-        self.holders(index).filter(|(node, _)| !node.is_void)
+    fn count(&mut self, index: u32) {
+        self.count_votes(index);
+        self.count_receipts(index);
     }
 
-    fn recount(&mut self, index: u32) {
-        // The other shards of a run with a tie go on, since their votes may show who is wrong.
-        let is_tied = self.shards[&index].decision == Decision::Tied;
-        let awaits_heir = self.shards[&index].heirs.is_any_awaited();
-        if !is_tied && (awaits_heir || self.receipts(index).count() < self.copies) {
-            self.open.insert(index)
-        } else {
-            self.open.remove(&index)
-        };
-    }
-
-    /// Every shard with its receipts, once all have enough.
+    /// Every shard with its receipts, once all are finished.
     pub fn finished(&self) -> Result<Option<BTreeMap<u32, Finished>>, Halt> {
         if !self.open.is_empty() {
             return Ok(None);
@@ -354,50 +260,4 @@ impl Tally {
             )),
         }
     }
-
-    fn finished_so_far(&self) -> BTreeMap<u32, Finished> {
-        let finish = |(&index, shard): (&u32, &Shard)| {
-            let mut holders: Vec<_> = self.receipts(index).collect();
-            // A replica that caught up keeps its place, so that no new group is needed.
-            holders.sort_by_key(|(node, _)| {
-                shard
-                    .replicas
-                    .all()
-                    .iter()
-                    .position(|replica| *replica == node.peer)
-                    .unwrap_or(usize::MAX)
-            });
-            self.prefer_heirs(index, &mut holders);
-            let sealed =
-                holders.iter().map(|(_, sealed)| *sealed).max_by_key(|sealed| sealed.reused.len());
-            let holder = |(node, _): &(&WorkerState, _)| Holder {
-                peer: node.peer.clone(),
-                receipt: Receipt { node: node.peer.id, incarnation: node.incarnation },
-            };
-            let finished = Finished {
-                sealed: sealed.expect("it has holders").clone(),
-                holders: holders[..self.copies].iter().map(holder).collect(),
-            };
-            (index, finished)
-        };
-        let has_receipts = |(index, _): &(&u32, _)| self.receipts(**index).count() >= self.copies;
-        self.shards.iter().filter(has_receipts).map(finish).collect()
-    }
-}
-
-impl Attempt {
-    fn is_working(&self) -> bool {
-        self.state == TaskState::Working
-    }
-
-    fn sealed(&self) -> Option<&Sealed> {
-        match &self.state {
-            TaskState::Sealed(sealed) => Some(sealed),
-            TaskState::Working | TaskState::Failed { .. } => None,
-        }
-    }
-}
-
-fn is_copy(task: &ShardTask) -> bool {
-    matches!(task, ShardTask::Copy { .. })
 }

@@ -1,10 +1,13 @@
 //! One shard whose replicas are nodes 0, 1 and 2, in a cluster of five.
 
 use halocline_catalog::Member;
-use halocline_core::{Digest, error};
+use halocline_core::{Counter, Digest, error};
 
 use super::*;
-use crate::timeouts::{SLOW_TASK, STAGE_STUCK, TASK_RETRY};
+use crate::{
+    timeouts::{SLOW_TASK, STAGE_HUNG, STAGE_STUCK, TASK_RETRY},
+    wire::{Loan, Sealed, Vote},
+};
 
 fn peer(id: u64) -> Peer {
     Peer { id: NodeId(id), addr: format!("n{id}:1") }
@@ -22,21 +25,24 @@ fn members(missed: &[u64]) -> Arc<Vec<Member>> {
     Arc::new((0..5).map(member).collect())
 }
 
-fn tally(start: Instant) -> Tally {
-    let makers: Vec<_> = (0..3).map(peer).collect();
-    let replicas = ReplicaSet::of_members(makers.clone());
-    let plan = ShardPlan {
-        index: 0,
-        replicas,
-        makers,
-        cut_off: BTreeSet::new(),
-        task: ShardTask::Compute,
-        loan: Loan::new(),
-    };
-    Tally::new(3, members(&[]), Suspects::new(), (1, 0), vec![plan], STAGE_STUCK, start)
+fn tally(start: Instant) -> Tally<'static> {
+    let (voters, task) = (Vec::from_iter((0..3).map(peer)), ShardTask::Compute);
+    let plan =
+        ShardPlan { sources: voters.clone(), voters, task, loan: Loan::new(), heirs: Vec::new() };
+    let patience = Patience { for_retries: STAGE_STUCK, for_silence: STAGE_STUCK };
+    let roll = Box::leak(Box::new(Roll::new(1)));
+    Tally::new(roll, 3, members(&[]), Suspects::new(), [(0, plan)].into(), patience, start)
 }
 
-impl Tally {
+fn sealed(cells: &str) -> Sealed {
+    Sealed { manifest: Digest::of(cells.as_bytes()), ..Sealed::default() }
+}
+
+fn failed() -> TaskState {
+    TaskState::Failed { error: error!(Unavailable, "down"), unfinished: Vec::new() }
+}
+
+impl Tally<'_> {
     fn hear(&mut self, id: u64, state: TaskState) {
         self.hear_in(Report::default(), id, state);
     }
@@ -47,19 +53,29 @@ impl Tally {
     }
 
     fn hear_in(&mut self, report: Report, id: u64, state: TaskState) {
-        let (attempt_number, _) = self.tasks(NodeId(id))[&0];
-        let report = Report { tasks: [(0, (attempt_number, state))].into(), ..report };
+        let (number, _) = self.tasks(NodeId(id))[&0];
+        let report = Report { tasks: [(0, (number, state))].into(), ..report };
         assert!(self.report(NodeId(id), &report, self.started).is_ok());
     }
 
     fn seal(&mut self, id: u64, cells: &str) {
-        let sealed = Sealed { manifest: Digest::of(cells.as_bytes()), ..Sealed::default() };
-        self.hear(id, TaskState::Sealed(sealed));
+        let (sealed, (_, order)) = (sealed(cells), &self.tasks(NodeId(id))[&0]);
+        let vote = order.gives_vote().then(|| (0, Vote::fresh(sealed.outline())));
+        let report = Report { votes: vote.into_iter().collect(), ..Report::default() };
+        self.hear_in(report, id, TaskState::Sealed(sealed));
+    }
+
+    /// How the attempt ends, if it is over by then.
+    fn end(&mut self, after: Duration) -> Option<Prospect> {
+        match self.tick(members(&[]), self.started + after).err()? {
+            Halt::Stuck(stuck) => Some(stuck.prospect),
+            Halt::Tied(what) => panic!("{what}"),
+        }
     }
 
     /// The nodes that are given a new task.
     fn staffed(&mut self, missed: &[u64], after: Duration) -> Vec<u64> {
-        let changed = self.reinforce(members(missed), self.started + after).ok().unwrap();
+        let changed = self.tick(members(missed), self.started + after).ok().unwrap();
         changed.iter().map(|peer| peer.id.0).collect()
     }
 
@@ -154,45 +170,93 @@ fn a_lost_source_excuses_a_vote_once_no_other_node_can_give_it() {
 }
 
 #[test]
-fn a_replica_that_answers_and_fails_is_excused_if_others_cannot_reach_it() {
-    let mut tally = tally(Instant::now());
-    tally.seal(0, "unconfirmed");
-    for id in [1, 2] {
-        let error = error!(Unavailable, "no other node answers");
-        tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
-    }
-    for id in [1, 2].map(NodeId) {
-        assert!(!tally.is_agreed() && tally.has_failed_to_vote(id));
-        tally.shard(0).cut_off.insert(id);
-        tally.staffed(&[], Duration::ZERO);
-    }
-    assert!(tally.is_agreed());
-}
-
-#[test]
 fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "unconfirmed");
-    tally.attempt_number.0 = 9;
     [1, 2].into_iter().for_each(|id| tally.lose(NodeId(id)));
-    tally.staffed(&[], 2 * SLOW_TASK);
+    assert_eq!(tally.staffed(&[], 2 * SLOW_TASK), [3, 4]);
     assert!(!tally.is_agreed());
-    tally.shard(0).cut_off = [NodeId(1), NodeId(2)].into();
-    tally.staffed(&[], 2 * SLOW_TASK);
-    assert!(tally.is_agreed());
+}
+
+#[test]
+fn a_copy_that_an_earlier_coordinator_asked_for_is_no_vote() {
+    let mut tally = tally(Instant::now());
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    tally.hear(2, TaskState::Sealed(sealed("right")));
+    assert_eq!(tally.staffed(&[], Duration::ZERO), [2]);
+    assert!(!tally.is_agreed());
+    tally.seal(2, "right");
+    assert_eq!(tally.holders_at_end(), Some(vec![0, 1, 2]));
+}
+
+#[test]
+fn a_vote_stands_without_its_receipt() {
+    let mut tally = tally(Instant::now());
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    let votes = [(0, Vote::fresh(sealed("right").outline()))].into();
+    tally.hear_in(Report { votes, ..Report::default() }, 2, failed());
+    assert!(tally.is_agreed() && !tally.has_short_vote() && tally.holders_at_end().is_none());
+    assert_eq!(tally.staffed(&[], Duration::ZERO), [2]);
+    assert!(tally.tasks(NodeId(2))[&0].1.is_copy());
 }
 
 #[test]
 fn a_stage_outlasts_a_long_retry_and_fails_with_it() {
     let mut tally = tally(Instant::now());
-    let failed =
-        || TaskState::Failed { error: error!(Unavailable, "down"), unfinished: Vec::new() };
     (0..3).for_each(|id| tally.hear(id, failed()));
-    let [retried] = tally.staffed(&[], TASK_RETRY)[..] else { panic!() };
-    assert!(tally.staffed(&[], 100 * STAGE_STUCK).is_empty());
-    tally.hear(retried, failed());
-    let end = tally.reinforce(members(&[]), tally.started + 101 * STAGE_STUCK);
-    assert!(matches!(end, Err(Halt::Stuck { .. })));
+    assert_eq!(tally.staffed(&[], TASK_RETRY), [0, 1, 2]);
+    for id in 0..3 {
+        assert!(tally.staffed(&[], 100 * STAGE_STUCK).is_empty());
+        tally.hear(id, failed());
+    }
+    assert_eq!(tally.end(101 * STAGE_STUCK), Some(Prospect::Failed));
+}
+
+#[test]
+fn retries_go_on_for_new_bricks_and_not_for_bytes_written() {
+    for finishes_bricks in [false, true] {
+        let mut tally = tally(Instant::now());
+        let ends = |round: u32| {
+            for id in 0..3 {
+                let (number, _) = tally.tasks(NodeId(id))[&0];
+                let report = Report {
+                    tasks: [(0, (number, failed()))].into(),
+                    counts: [(Counter::BytesWritten, round.into())].into_iter().collect(),
+                    headway: if finishes_bricks { round.into() } else { 0 },
+                    ..Report::default()
+                };
+                let now = tally.started + round * TASK_RETRY;
+                assert!(tally.report(NodeId(id), &report, now).is_ok());
+            }
+            tally.end(round * TASK_RETRY).is_some()
+        };
+        assert_ne!((0..20).any(ends), finishes_bricks);
+    }
+}
+
+#[test]
+fn first_tries_are_not_awaited_for_ever_and_only_briefly_beside_a_silent_node() {
+    let mut tally = tally(Instant::now());
+    assert_eq!(tally.end(STAGE_HUNG), None);
+    assert_eq!(tally.end(2 * STAGE_HUNG), Some(Prospect::Busy));
+
+    let mut tally = self::tally(Instant::now());
+    tally.lose(NodeId(2));
+    assert_eq!(tally.end(STAGE_STUCK), None);
+    assert_eq!(tally.end(2 * STAGE_STUCK), Some(Prospect::Busy));
+}
+
+#[test]
+fn work_is_deadly_once_three_nodes_have_each_restarted_twice_with_no_new_brick() {
+    let mut tally = tally(Instant::now());
+    for (id, last) in [(0, 9), (1, 9), (2, 2)] {
+        for incarnation in 0..=last {
+            assert_eq!(tally.end(Duration::ZERO), None);
+            let report = Report { incarnation, headway: (id == 0).into(), ..Report::default() };
+            assert!(tally.report(NodeId(id), &report, tally.started).is_ok());
+        }
+    }
+    assert_eq!(tally.end(Duration::ZERO), Some(Prospect::Deadly));
 }
 
 #[test]
@@ -219,16 +283,18 @@ fn a_node_that_has_forgotten_the_run_has_no_receipt() {
 }
 
 #[test]
-fn a_replica_that_returns_too_late_to_make_progress_has_been_absent() {
-    let (start, replica) = (Instant::now(), NodeId(1));
-    let mut tally = tally(start);
-    tally.lose(replica);
-    assert!(tally.report(replica, &Report::default(), start + STAGE_STUCK).is_ok());
-    assert!(!tally.is_down(replica) && tally.has_been_absent(replica));
-
-    let progress = Report { bricks_done: 1, ..Report::default() };
-    assert!(tally.report(replica, &progress, start + 2 * STAGE_STUCK).is_ok());
-    assert!(!tally.has_been_absent(replica));
+fn a_replica_that_returns_too_late_to_make_progress_earns_another_attempt() {
+    for (headway, prospect) in [(0, Prospect::Mending), (1, Prospect::Failed)] {
+        let (mut tally, replica) = (tally(Instant::now()), NodeId(1));
+        (0..3).for_each(|id| tally.hear(id, failed()));
+        tally.staffed(&[], Duration::ZERO);
+        (0..3).for_each(|id| tally.hear(id, failed()));
+        tally.lose(replica);
+        let tasks = [(0, (tally.tasks(replica)[&0].0, failed()))].into();
+        let report = Report { tasks, headway, ..Report::default() };
+        assert!(tally.report(replica, &report, tally.started + STAGE_STUCK).is_ok());
+        assert_eq!(tally.end(3 * STAGE_STUCK), Some(prospect));
+    }
 }
 
 #[test]
@@ -238,11 +304,11 @@ fn heirs_never_put_all_the_copies_in_one_rack() {
         let mut racked = members(missed).to_vec();
         racked.iter_mut().zip("aabab".chars()).for_each(|(it, rack)| it.rack = Some(rack.into()));
         let (mut tally, racked) = (tally(Instant::now()), Arc::new(racked));
-        tally.name_heirs(&[(0, [peer(1), peer(3)])].into_iter().collect());
+        tally.shard(0).plan.heirs = vec![peer(1), peer(3)];
         missed.iter().for_each(|&id| tally.lose(NodeId(id)));
         (0..3).filter(|id| !missed.contains(id)).for_each(|id| tally.seal(id, "right"));
         for _ in 0..3 {
-            let asked = tally.reinforce(racked.clone(), tally.started).ok().unwrap();
+            let asked = tally.tick(racked.clone(), tally.started).ok().unwrap();
             asked.iter().for_each(|peer| tally.seal(peer.id.0, "right"));
         }
         assert_eq!(tally.holders_at_end(), Some(vec![1, 3, if is_down { 4 } else { 2 }]));

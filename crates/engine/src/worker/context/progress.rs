@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     chart::{Phase, Shown},
-    wire::{AttemptNumber, Report, ShardTask, TaskState},
+    wire::{Outline, Report, ShardTask, TaskNumber, TaskState, Vote},
     worker::plan::StagePlan,
 };
 
@@ -54,6 +54,8 @@ pub struct RunProgress {
     made: Mutex<BTreeMap<BrickId, Made>>,
     /// A brick may be in several phases at once, since its summary is made apart from its output.
     under_way: Mutex<BTreeSet<(BrickId, Phase)>>,
+    /// See [`Report::headway`].
+    finished: Mutex<BTreeSet<(BrickId, Phase)>>,
     stopwatch: Stopwatch,
     started: Instant,
 }
@@ -78,28 +80,32 @@ impl RunProgress {
             news: watch::Sender::default(),
             made: Mutex::default(),
             under_way: Mutex::default(),
+            finished: Mutex::default(),
             stopwatch,
             started: Instant::now(),
         }
     }
 
     /// Notes an assignment, and gives the tasks in it that must be started: those that are new, and
-    /// those that failed under a lower attempt number.
-    pub fn accept(
-        &self,
-        tasks: BTreeMap<u32, (AttemptNumber, ShardTask)>,
-    ) -> Vec<(u32, ShardTask)> {
+    /// those that failed under a lower number, or gave only a copy where a vote is now wanted.
+    pub fn accept(&self, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) -> Vec<(u32, ShardTask)> {
         let mut to_start = Vec::new();
         self.news.send_if_modified(|news| {
-            for (shard, (attempt, task)) in tasks {
+            for (shard, (number, task)) in tasks {
+                let owes_vote = task.gives_vote() && !news.votes.contains_key(&shard);
+                let suffices = |state: &TaskState| match state {
+                    TaskState::Working => true,
+                    TaskState::Sealed(_) => !owes_vote,
+                    TaskState::Failed { .. } => false,
+                };
                 match news.tasks.get_mut(&shard) {
-                    Some((known, _)) if *known >= attempt => {}
-                    Some((known, TaskState::Working | TaskState::Sealed(_))) => {
-                        *known = attempt;
+                    Some((known, _)) if *known >= number => {}
+                    Some((known, state)) if suffices(state) => {
+                        *known = number;
                         news.revision += 1;
                     }
-                    Some((_, TaskState::Failed { .. })) | None => {
-                        news.tasks.insert(shard, (attempt, TaskState::Working));
+                    _ => {
+                        news.tasks.insert(shard, (number, TaskState::Working));
                         to_start.push((shard, task));
                     }
                 }
@@ -131,6 +137,14 @@ impl RunProgress {
         });
     }
 
+    /// See [`Report::votes`]. It is reported with the end of the shard's task.
+    pub fn note_vote(&self, shard: u32, vote: Vote<Outline>) {
+        self.news.send_if_modified(|news| {
+            news.votes.insert(shard, vote);
+            false
+        });
+    }
+
     /// See [`Report::lost_sources`]. It is reported with the end of the shard's task.
     pub fn note_lost_source(&self, shard: u32) {
         self.news.send_if_modified(|news| {
@@ -153,7 +167,9 @@ impl RunProgress {
     /// The report, without its counts, phases and incarnation.
     pub fn report(&self) -> Report {
         let news = self.news.borrow().clone();
-        Report { bricks_done: self.made.lock().len() as u64, spent: self.stopwatch.spent(), ..news }
+        let bricks_done = self.made.lock().len() as u64;
+        let headway = self.finished.lock().len() as u64;
+        Report { bricks_done, headway, spent: self.stopwatch.spent(), ..news }
     }
 
     /// Notes how long a brick waited for its carries and halos.
@@ -177,6 +193,11 @@ impl RunProgress {
     pub fn note_made(&self, brick: BrickId, made: Made) {
         let earlier = self.made.lock().insert(brick, made);
         assert!(earlier.is_none(), "a run makes each brick once");
+    }
+
+    /// Notes that a brick has come to the end of a phase. Only the first time counts.
+    pub fn note_finished(&self, brick: BrickId, phase: Phase) {
+        self.finished.lock().insert((brick, phase));
     }
 
     pub fn enter(&self, brick: BrickId, phase: Phase) -> InPhase<'_> {
@@ -214,7 +235,7 @@ mod tests {
     use crate::wire::Sealed;
 
     #[tokio::test]
-    async fn a_task_starts_again_only_if_it_failed_and_its_attempt_number_has_risen() {
+    async fn a_task_starts_again_only_if_it_fell_short_and_its_number_has_risen() {
         let progress = RunProgress::new(Stopwatch::new(1));
         let starts = |count| progress.accept([(7, ((1, count), ShardTask::Compute))].into()).len();
         assert_eq!([starts(1), starts(1), starts(2)], [1, 0, 0]);
@@ -225,8 +246,12 @@ mod tests {
         assert_eq!([starts(2), starts(3)], [0, 1]);
 
         progress.end_task(7, TaskState::Sealed(Sealed::default()));
-        assert_eq!(starts(4), 0);
-        assert_eq!(progress.report().tasks[&7], ((1, 4), TaskState::Sealed(Sealed::default())));
+        assert_eq!([starts(3), starts(4)], [0, 1], "a copy is no vote");
+
+        progress.note_vote(7, Vote::fresh(Sealed::default().outline()));
+        progress.end_task(7, TaskState::Sealed(Sealed::default()));
+        assert_eq!(starts(5), 0);
+        assert_eq!(progress.report().tasks[&7], ((1, 5), TaskState::Sealed(Sealed::default())));
         assert!(!progress.is_busy());
     }
 }

@@ -35,5 +35,6 @@ pub async fn summarise<S: Send + 'static>(
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
+    context.progress.note_finished(brick, Phase::Summarising);
     Ok(state)
 }

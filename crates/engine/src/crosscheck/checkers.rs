@@ -1,26 +1,16 @@
 //! Getting a witness's opinion, or learning that it cannot give one.
-//!
-//! A node's own failure to reach a witness proves nothing, since it may be the one that is cut
-//! off. It then asks through other nodes, its *go-betweens*. A witness that it cannot reach is given
-//! up only when the catalog's leader has missed it too, or two go-betweens cannot reach it either.
 
 use std::pin::pin;
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use halocline_catalog::Catalog;
+use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
 
-use super::{Claim, CrossCheck, Panel};
+use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
-    local::Peers,
     timeouts,
-    wire::{ForwardQuestion, GetOpinion, Opinion, Ping, Vote},
+    wire::{ForwardQuestion, GetOpinion, Opinion, Vote},
 };
 
-/// With the node itself, this many that cannot reach a witness are more than the two that may fail.
-pub const CONFIRMATIONS: usize = 2;
-/// Enough go-betweens for those, even if two have failed.
-const GO_BETWEENS: usize = CONFIRMATIONS + 2;
 /// Two spare witnesses settle any dispute, and two more may have failed.
 const SPARES: usize = 4;
 
@@ -83,36 +73,10 @@ impl Checkers<'_> {
     /// The same through go-betweens. None if they neither get an opinion nor confirm a loss.
     async fn hear_indirectly(&self, call: &ForwardQuestion) -> Option<Option<Opinion>> {
         let CrossCheck { catalog, peers, account, .. } = self.crosscheck;
-        let go_betweens = go_betweens(catalog, std::slice::from_ref(&call.witness));
-        let mut answers = FuturesUnordered::from_iter(
-            go_betweens.iter().map(|it| peers.call(it, call, Some(account))),
-        );
-        let mut confirmations = 0;
-        while confirmations < CONFIRMATIONS {
-            match answers.next().await? {
-                Ok(Some(opinion)) => return Some(Some(opinion)),
-                Ok(None) => confirmations += 1,
-                Err(_) => {}
-            }
+        match probe(catalog, peers, &call.witness, call, Some(account)).await {
+            Reach::Answer(opinion) => Some(Some(opinion)),
+            Reach::Unreachable => Some(None),
+            Reach::Unknown => None,
         }
-        Some(None)
     }
-}
-
-/// The live nodes that follow this one in the list of members, and are not among the `silent`.
-pub fn go_betweens(catalog: &Catalog, silent: &[Peer]) -> Vec<Peer> {
-    let (members, me) = (catalog.members(), catalog.me());
-    let (before, after) = members.split_at(members.partition_point(|it| it.peer.id < me.id));
-    let live = after.iter().chain(before).filter(|it| it.alive).map(|member| &member.peer);
-    let others = live.filter(|peer| *peer != me && !silent.contains(peer));
-    others.take(GO_BETWEENS).cloned().collect()
-}
-
-/// Acts as a go-between. None means that the witness does not even answer a ping from here.
-pub async fn forward_question(peers: &Peers, call: ForwardQuestion) -> Result<Option<Opinion>> {
-    let ForwardQuestion { question, witness } = call;
-    if peers.call(&witness, &Ping {}, None).await.is_err() {
-        return Ok(None);
-    }
-    peers.call(&witness, &question, None).await.map(Some)
 }

@@ -1,0 +1,177 @@
+//! The workers that a job's driver has called on, and its one verdict on each.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use halocline_catalog::{Member, Receipt};
+use halocline_core::{NodeId, Peer};
+use tokio::time::Instant;
+
+use crate::{
+    crosscheck::{Reach, probe},
+    local::LocalNode,
+    wire::{ForwardPing, TaskNumber},
+};
+
+/// What a node is good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It answers, and its votes and receipts count.
+    Sound,
+    /// It answers, but the catalog refuses its receipts. Others can still copy from it. A node that
+    /// cannot reach the catalog may not know that its incarnation has ended.
+    Stale,
+    /// It does not answer. That excuses no vote, since the coordinator may be the one cut off.
+    Silent,
+    /// It does not answer, and the catalog's leader has missed it too.
+    Missed,
+    /// It does not answer, and a [`probe`] has confirmed that.
+    Unreachable,
+}
+
+impl Verdict {
+    pub fn answers(self) -> bool {
+        matches!(self, Self::Sound | Self::Stale)
+    }
+
+    /// Whether it counts as one of the two faults, and so owes no vote.
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Missed | Self::Unreachable)
+    }
+}
+
+struct Entry {
+    peer: Peer,
+    verdict: Verdict,
+    /// When the verdict last changed, if it has in this attempt.
+    changed: Option<Instant>,
+    /// The one that its last report cited.
+    incarnation: Option<u64>,
+    /// The last of its incarnations whose receipts the catalog has refused.
+    refused: Option<u64>,
+}
+
+impl Entry {
+    fn judge(&mut self, verdict: Verdict, now: Instant) {
+        if self.verdict != verdict {
+            (self.verdict, self.changed) = (verdict, Some(now));
+        }
+    }
+}
+
+pub struct Roll {
+    entries: BTreeMap<NodeId, Entry>,
+    last_task: TaskNumber,
+}
+
+impl Roll {
+    pub fn new(fence: u64) -> Self {
+        Self { entries: BTreeMap::new(), last_task: (fence, 0) }
+    }
+
+    /// Lists a node, if it is new, as sound.
+    pub fn add(&mut self, peer: &Peer) {
+        let entry = self.entries.entry(peer.id).or_insert_with(|| Entry {
+            peer: peer.clone(),
+            verdict: Verdict::Sound,
+            changed: None,
+            incarnation: None,
+            refused: None,
+        });
+        // It may have come back at another address.
+        entry.peer.addr.clone_from(&peer.addr);
+    }
+
+    fn entry(&mut self, node: NodeId) -> &mut Entry {
+        self.entries.get_mut(&node).expect("the node is on the roll")
+    }
+
+    pub fn next_task_number(&mut self) -> TaskNumber {
+        self.last_task.1 += 1;
+        self.last_task
+    }
+
+    pub fn peers(&self) -> Vec<Peer> {
+        self.entries.values().map(|entry| entry.peer.clone()).collect()
+    }
+
+    pub fn peer(&self, node: NodeId) -> &Peer {
+        &self.entries[&node].peer
+    }
+
+    /// A node that has never been called on is taken to be sound.
+    pub fn verdict(&self, node: NodeId) -> Verdict {
+        self.entries.get(&node).map_or(Verdict::Sound, |entry| entry.verdict)
+    }
+
+    /// When each node that has come to have this verdict got it.
+    pub fn times_of(&self, verdict: Verdict) -> impl Iterator<Item = Instant> {
+        self.entries.values().filter(move |it| it.verdict == verdict).filter_map(|it| it.changed)
+    }
+
+    /// The receipt for any shard that a node's last report showed as sealed.
+    pub fn receipt(&self, node: NodeId) -> Receipt {
+        Receipt { node, incarnation: self.entries[&node].incarnation.expect("it has reported") }
+    }
+
+    /// Notes a report. True if it shows that the node has restarted since its last.
+    pub fn note_answer(&mut self, node: NodeId, incarnation: u64, now: Instant) -> bool {
+        let entry = self.entry(node);
+        let is_stale = entry.refused >= Some(incarnation);
+        entry.judge(if is_stale { Verdict::Stale } else { Verdict::Sound }, now);
+        entry.incarnation.replace(incarnation).is_some_and(|last| last < incarnation)
+    }
+
+    pub fn note_silence(&mut self, node: NodeId, now: Instant) {
+        if self.verdict(node).answers() {
+            self.entry(node).judge(Verdict::Silent, now);
+        }
+    }
+
+    /// Takes in the view of the catalog's leader, which may confirm a silence, or cease to.
+    pub fn note_members(&mut self, members: &[Member], now: Instant) {
+        for (&node, entry) in &mut self.entries {
+            if matches!(entry.verdict, Verdict::Silent | Verdict::Missed) {
+                let is_heard = member(members, node).is_some_and(|it| it.alive);
+                entry.judge(if is_heard { Verdict::Silent } else { Verdict::Missed }, now);
+            }
+        }
+    }
+
+    pub fn note_refused(&mut self, receipt: Receipt) {
+        self.entry(receipt.node).refused = Some(receipt.incarnation);
+    }
+
+    /// Probes the silent nodes. True if any of them proves to be unreachable.
+    pub async fn probe_silent(&mut self, local: &LocalNode) -> bool {
+        let silent = self.entries.values_mut().filter(|entry| entry.verdict == Verdict::Silent);
+        let probes = Vec::from_iter(silent.map(|entry| async move {
+            let call = ForwardPing { node: entry.peer.clone() };
+            let reach = probe(&local.catalog, &local.peers, &call.node, &call, None).await;
+            if let Reach::Unreachable = reach {
+                entry.judge(Verdict::Unreachable, Instant::now());
+            }
+            entry.verdict.is_lost()
+        }));
+        join_all(probes).await.contains(&true)
+    }
+
+    /// Whether this node may be the one that is cut off. If it `leads` the catalog, the leader's word
+    /// is only its own.
+    pub fn has_unconfirmed_silence(&self, leads: bool) -> bool {
+        let mut verdicts = self.entries.values().map(|entry| entry.verdict);
+        verdicts.any(|verdict| verdict == Verdict::Silent || leads && verdict == Verdict::Missed)
+    }
+
+    /// Drops the verdicts that are not kept, so that none outlasts its evidence.
+    pub fn forget_unless(&mut self, is_kept: impl Fn(Verdict) -> bool) {
+        for entry in self.entries.values_mut().filter(|entry| !is_kept(entry.verdict)) {
+            (entry.verdict, entry.changed) = (Verdict::Sound, None);
+        }
+    }
+}
+
+/// Finds a node in the catalog's list of members, which is sorted.
+pub fn member(members: &[Member], node: NodeId) -> Option<&Member> {
+    members.binary_search_by_key(&node, |member| member.peer.id).ok().map(|at| &members[at])
+}

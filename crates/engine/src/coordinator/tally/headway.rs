@@ -1,0 +1,217 @@
+//! Whether a stage is getting anywhere, and when an attempt at it ends.
+//!
+//! Only a newly finished brick is *progress*. Bytes that a retry writes again are not, and nor are
+//! the bricks that a restarted node finishes for a second time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use halocline_core::{BrickId, Counter, Error, ErrorKind, Layout, NodeId, Region, error};
+use tokio::time::Instant;
+
+use super::{Finished, Halt, Shard, Tally, Task};
+use crate::{
+    coordinator::roll::Verdict,
+    crosscheck::vote::{Decision, QUORUM},
+    timeouts,
+    wire::Report,
+};
+
+/// How long an attempt goes on without progress.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// While nothing but retries is under way.
+    pub for_retries: Duration,
+    /// While some node is [`Verdict::Silent`], whatever the others are doing. They may be waiting
+    /// for it, and it has no assignment.
+    pub for_silence: Duration,
+}
+
+/// An attempt that has ended with some shards unfinished.
+pub struct Stuck {
+    pub error: Error,
+    pub prospect: Prospect,
+    pub finished: BTreeMap<u32, Finished>,
+    /// Each other shard has its unfinished bricks, unless all of them are.
+    unfinished: BTreeMap<u32, Option<Vec<BrickId>>>,
+}
+
+/// What the same attempt might come to if it were made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prospect {
+    /// Tasks are still under way. Their workers go on with them between attempts.
+    Busy,
+    /// All have ended, but a node has just come back, or one fails at a shard that another has made.
+    /// A disk that fails now and then passes its test, so its node never comes to count as lost.
+    Mending,
+    /// The work seems to kill its nodes.
+    Deadly,
+    /// Nothing in the stage gives hope.
+    Failed,
+}
+
+impl Stuck {
+    /// The unfinished bricks of a stage that makes these cells.
+    pub fn bricks(self, layout: &Layout, output: &Region) -> Vec<BrickId> {
+        let mut all = layout.deal(output);
+        let of_shard = |(shard, known): (u32, Option<_>)| known.or_else(|| all.remove(&shard));
+        self.unfinished.into_iter().filter_map(of_shard).flatten().collect()
+    }
+}
+
+pub struct Headway {
+    patience: Patience,
+    nodes: BTreeMap<NodeId, Effort>,
+    /// How often each node has restarted since the last progress.
+    restarts: BTreeMap<NodeId, u32>,
+    progressed: Instant,
+    /// The last time that there was progress, or that some node was on its first try at a shard.
+    hoped: Instant,
+}
+
+/// What one node has reported of its work.
+#[derive(Default)]
+struct Effort {
+    bricks_done: u64,
+    /// The highest [`Report::headway`] yet.
+    best: u64,
+    /// Its headway and the bytes that it has written, and when either last changed.
+    activity: (u64, u64),
+    stirred: Option<Instant>,
+}
+
+impl Headway {
+    pub fn new(patience: Patience, now: Instant) -> Self {
+        let (nodes, restarts) = Default::default();
+        Self { patience, nodes, restarts, progressed: now, hoped: now }
+    }
+
+    pub fn note(&mut self, node: NodeId, report: &Report, has_restarted: bool, now: Instant) {
+        let effort = self.nodes.entry(node).or_default();
+        let activity = (report.headway, report.counts.get(Counter::BytesWritten));
+        if activity != effort.activity {
+            (effort.activity, effort.stirred) = (activity, Some(now));
+        }
+        effort.bricks_done = report.bricks_done;
+        if report.headway > effort.best {
+            (effort.best, self.progressed, self.hoped) = (report.headway, now, now);
+            self.restarts.clear();
+        } else if has_restarted {
+            *self.restarts.entry(node).or_default() += 1;
+        }
+    }
+
+    /// When a node last showed any sign of work. That keeps it on its tasks, but is no progress.
+    pub fn stirred(&self, node: NodeId) -> Option<Instant> {
+        self.nodes.get(&node)?.stirred
+    }
+}
+
+impl Tally<'_> {
+    /// The output's bricks that are made, to show to users.
+    pub fn bricks_done(&self) -> u64 {
+        self.headway.nodes.values().map(|it| it.bricks_done).sum::<u64>() / self.copies as u64
+    }
+
+    /// The sum of the nodes' [`Report::headway`]. It never falls.
+    pub fn headway(&self) -> u64 {
+        self.headway.nodes.values().map(|effort| effort.best).sum()
+    }
+
+    fn open_tasks(&self) -> impl Iterator<Item = &Task> {
+        self.open_shards().flat_map(|shard| self.live(shard)).map(|(_, task)| task)
+    }
+
+    pub(super) fn note_first_tries(&mut self) {
+        if self.open_tasks().any(|task| task.is_working() && task.failure.is_none()) {
+            self.headway.hoped = self.now;
+        }
+    }
+
+    pub(super) fn allows_retries(&self) -> bool {
+        self.now - self.headway.hoped <= self.headway.patience.for_retries
+    }
+
+    /// Fails if this attempt is over.
+    pub(super) fn check_headway(&self) -> Result<(), Halt> {
+        if self.open.is_empty() {
+            return Ok(());
+        }
+        self.check_restarts()?;
+        let Headway { patience, progressed, hoped, .. } = self.headway;
+        // A retry may need as long as a first try, so those that are under way are left to end.
+        if self.open_tasks().any(Task::is_working) {
+            let is_long = |since: Instant| self.now - since.max(progressed) > patience.for_silence;
+            let is_over = self.roll.times_of(Verdict::Silent).any(is_long)
+                || self.now - progressed > timeouts::STAGE_HUNG;
+            return if is_over { Err(self.stuck(self.cause(), Prospect::Busy)) } else { Ok(()) };
+        }
+        if self.allows_retries() {
+            return Ok(());
+        }
+        let is_made_but_failing = |shard: &Shard| {
+            let is_made = match shard.decision {
+                Decision::Pending => shard.ballot.voters().len() > 0,
+                _ => self.holders(shard).next().is_some(),
+            };
+            is_made && self.live(shard).any(|(_, task)| task.has_failed())
+        };
+        let may_mend = self.open_shards().any(is_made_but_failing)
+            || self.roll.times_of(Verdict::Sound).any(|returned| returned > hoped);
+        Err(self.stuck(self.cause(), if may_mend { Prospect::Mending } else { Prospect::Failed }))
+    }
+
+    /// A power cut or a rolling restart stops each node once, and only two keep stopping through
+    /// faults of their own.
+    fn check_restarts(&self) -> Result<(), Halt> {
+        let victims = self.headway.restarts.iter().filter(|(_, count)| **count > 1);
+        let victims = Vec::from_iter(victims.map(|(&node, _)| &*self.roll.peer(node).addr));
+        if victims.len() < QUORUM {
+            return Ok(());
+        }
+        let error = error!(
+            Unavailable,
+            "nodes keep stopping while they work on this job ({}); \
+             see whether they ran out of memory",
+            victims[..QUORUM].join(", ")
+        );
+        Err(self.stuck(error, Prospect::Deadly))
+    }
+
+    /// The most telling reason why the open shards are open.
+    fn cause(&self) -> Error {
+        let absent = |shard: &Shard| {
+            let absent = shard.plan.sources.iter().filter(|source| !self.answers(source.id));
+            Vec::from_iter(absent.map(|source| source.addr.clone()))
+        };
+        // A replica that has only just been given a lost shard answers, and has nothing.
+        if let Some(replicas) = self.open_shards().map(absent).find(|it| it.len() >= self.copies) {
+            let replicas = replicas.join(", ");
+            return error!(
+                Unavailable,
+                "no replica of some bricks is answering ({replicas}); start one, and resubmit"
+            );
+        }
+        let tasks = self.open_shards().flat_map(|shard| shard.tasks.values());
+        let errors = tasks.filter_map(|task| task.failure.as_ref()).map(|(error, _)| error);
+        match errors.min_by_key(|error| error.kind != ErrorKind::Full) {
+            Some(error) => error.clone(),
+            None if self.open_tasks().any(Task::is_working) => {
+                error!(Unavailable, "the nodes have finished no brick for hours; see their logs")
+            }
+            None => {
+                error!(Unavailable, "too few nodes are answering to keep {} copies", self.copies)
+            }
+        }
+    }
+
+    pub(super) fn stuck(&self, error: Error, prospect: Prospect) -> Halt {
+        let unfinished = |shard: &Shard| {
+            let makers = shard.tasks.values().filter(|task| !task.order.is_copy());
+            let lists = makers.filter_map(|task| task.failure.as_ref()).map(|(_, bricks)| bricks);
+            let shortest = lists.filter(|it| !it.is_empty()).min_by_key(|it| it.len());
+            shortest.filter(|_| self.holders(shard).next().is_none()).cloned()
+        };
+        let unfinished = self.open.iter().map(|it| (*it, unfinished(&self.shards[it]))).collect();
+        Halt::Stuck(Stuck { error, prospect, finished: self.finished_so_far(), unfinished }.into())
+    }
+}

@@ -1,0 +1,183 @@
+//! The one way in which another node is put on a shard: from what the shard wants, to a task.
+
+use std::{collections::BTreeSet, mem::discriminant};
+
+use halocline_catalog::Member;
+use halocline_core::{Digest, ErrorKind, NodeId, Peer};
+
+use super::{Shard, Tally, Task};
+use crate::{
+    coordinator::{roll::member, shards::ShardPlan},
+    crosscheck::vote::Decision,
+    timeouts,
+    wire::{ShardTask, TaskState},
+};
+
+/// Nodes tried for one shard, besides those that have its source.
+const SUBSTITUTES: usize = 8;
+/// A shard that nobody has made goes no further while this many nodes are down. All of them count,
+/// since an earlier attempt may have killed them.
+const MOST_VICTIMS: usize = 5;
+
+/// What a shard lacks, if every task that is going well succeeds.
+#[derive(Clone, Copy, PartialEq)]
+enum Want {
+    /// A node to make it, since it is short of votes, or no live node has it.
+    Maker,
+    /// Any node to copy it.
+    Holder,
+    /// Nothing, though its heirs should have it too.
+    Heir,
+}
+
+impl Tally<'_> {
+    /// Gives these shards the nodes that they want, and says whose tasks have changed.
+    pub(super) fn staff(&mut self, shards: BTreeSet<u32>) -> BTreeSet<Peer> {
+        let mut changed = BTreeSet::new();
+        for index in shards {
+            while let Some((peer, order)) = self.next_task(&self.shards[&index]) {
+                self.assign(index, &peer, order);
+                *self.further_tasks.entry(peer.id).or_default() += 1;
+                changed.insert(peer);
+            }
+        }
+        changed
+    }
+
+    /// How many tasks have been given since the start.
+    pub fn substitutes(&self) -> u64 {
+        self.further_tasks.values().sum()
+    }
+
+    fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
+        let want = self.want(shard)?;
+        let (order, racks) = (self.order(shard, want), self.racks());
+        let ShardPlan { sources, voters, heirs, .. } = &shard.plan;
+        let unfailed = self.live(shard).filter(|(_, it)| !it.has_failed());
+        let unfailed = Vec::from_iter(unfailed.map(|(node, _)| node));
+        let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
+            let is_repeat = self.would_repeat(shard, peer.id, &order)?;
+            let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
+            let crowds = racks.crowds(peer.id, unfailed.iter().copied());
+            let load = self.further_tasks.get(&peer.id);
+            // The same replicas get the same substitute from job to job, which keeps groups few.
+            let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
+            Some(((is_repeat, is_outside, crowds, !heirs.contains(peer), load, draw), peer))
+        });
+        let (_, peer) = ranked.min()?;
+        Some((peer.clone(), order))
+    }
+
+    fn want(&self, shard: &Shard) -> Option<Want> {
+        let (hopeful, receipts) = (self.hopeful(shard).count(), self.receipts(shard).count());
+        let (want, is_wanted) = match shard.decision {
+            Decision::Tied => return None,
+            Decision::Pending => (Want::Maker, hopeful < self.votes_wanted(shard)),
+            _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
+            _ if receipts < self.copies => (Want::Holder, receipts + hopeful < self.copies),
+            // Heirs come last, or one in a crowded rack would take a substitute's place.
+            _ => (Want::Heir, self.unasked_heirs(shard).next().is_some()),
+        };
+        is_wanted.then_some(want)
+    }
+
+    fn order(&self, shard: &Shard, want: Want) -> ShardTask {
+        if want != Want::Maker {
+            let (_, sealed) = self.holders(shard).next().expect("it would want a maker otherwise");
+            let from = self.holders(shard).map(|(node, _)| self.roll.peer(node).clone()).collect();
+            return ShardTask::Copy { sealed: sealed.clone(), from };
+        }
+        if !shard.plan.task.gives_vote() {
+            return shard.plan.task.clone();
+        }
+        // The lenders that have voted come first, since the disk of any other may have stalled.
+        let mut loan = shard.plan.loan.clone();
+        for source in loan.values_mut() {
+            source.lenders.sort_by_key(|lender| !shard.ballot.has_voted(lender.id));
+        }
+        ShardTask::Borrow(loan)
+    }
+
+    fn candidates<'s>(&'s self, shard: &'s Shard, want: Want) -> Vec<&'s Peer> {
+        let sources = shard.plan.sources.iter().filter(|it| member(&self.members, it.id).is_some());
+        match want {
+            Want::Heir => self.unasked_heirs(shard).collect(),
+            Want::Maker if !self.may_be_made_anywhere(shard) => sources.collect(),
+            Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
+        }
+    }
+
+    /// Until some node has shown that a shard can be made, it stays with its source. One that has
+    /// no source moves on, but not from one silent node to the next, since it may be killing them.
+    fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
+        let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
+        shard.ballot.voters().len() > 0
+            || shard.plan.task == ShardTask::Generate
+                && self.hopeful(shard).next().is_none()
+                && self.members.iter().filter(is_down).count() < MOST_VICTIMS
+    }
+
+    /// The members that may be given a shard, whether or not they have its source.
+    pub(super) fn takers<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = &'s Peer> {
+        let has_room = shard.tasks.len() < shard.plan.sources.len() + SUBSTITUTES;
+        let willing = self.members.iter().filter(|it| it.takes_data()).map(|it| &it.peer);
+        willing.filter(move |peer| has_room || shard.tasks.contains_key(&peer.id))
+    }
+
+    /// Whether an order would have a node repeat a failure. None if it cannot be given the order now.
+    fn would_repeat(&self, shard: &Shard, node: NodeId, order: &ShardTask) -> Option<bool> {
+        if !self.answers(node) {
+            return None;
+        }
+        let Some(task) = shard.tasks.get(&node) else { return Some(false) };
+        match &task.state {
+            TaskState::Working => None,
+            TaskState::Sealed(_) => {
+                (order.gives_vote() && !shard.ballot.has_voted(node)).then_some(false)
+            }
+            TaskState::Failed { error, .. } => {
+                let is_repeat = discriminant(&task.order) == discriminant(order)
+                    || error.kind == ErrorKind::Full;
+                let is_due = self.now - task.since >= timeouts::TASK_RETRY && self.allows_retries();
+                (!is_repeat || is_due).then_some(is_repeat)
+            }
+        }
+    }
+
+    /// The live nodes that are at work on a shard, and are not far slower than its quickest.
+    fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
+        let working = self.live(shard).filter(|(_, task)| task.is_working());
+        working.filter(|(node, task)| !self.is_slow(shard, *node, task)).map(|(node, _)| node)
+    }
+
+    fn is_slow(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
+        let Some(quickest) = shard.quickest else { return false };
+        // A copy takes as long as its shard is large, however quickly the shard was linked. So may
+        // the others' work, if only one voter has been quick.
+        let has_lone_vote = shard.decision == Decision::Pending && shard.ballot.voters().len() == 1;
+        let may_take_long = task.order != shard.plan.task || has_lone_vote;
+        let (since, allowance) = match member(&self.members, node) {
+            Some(Member { alive: true, .. }) if may_take_long => {
+                let stirred = self.headway.stirred(node).unwrap_or(task.since);
+                (stirred.max(task.since), 4 * timeouts::SLOW_TASK)
+            }
+            _ => (task.since, timeouts::SLOW_TASK),
+        };
+        self.now - since > allowance + 4 * quickest
+    }
+
+    fn unasked_heirs<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = &'s Peer> {
+        shard.plan.heirs.iter().filter(|Peer { id, .. }| {
+            let takes_data = member(&self.members, *id).is_some_and(Member::takes_data);
+            takes_data && self.answers(*id) && !shard.tasks.contains_key(id)
+        })
+    }
+
+    /// Whether an heir may soon have a shard. One that is down, fails or is slow is not waited for.
+    pub(super) fn awaits_heir(&self, shard: &Shard) -> bool {
+        let ShardPlan { heirs, voters, .. } = &shard.plan;
+        let is_copying =
+            |heir: &Peer| !voters.contains(heir) && self.hopeful(shard).any(|node| node == heir.id);
+        self.unasked_heirs(shard).next().is_some() || heirs.iter().any(is_copying)
+    }
+}

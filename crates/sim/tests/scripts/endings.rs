@@ -1,0 +1,160 @@
+//! Jobs that could be tried for ever, and must end.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use fastrand::Rng;
+use halocline_catalog::{Job, JobState};
+use halocline_core::{Error, JobId};
+use halocline_sim::{Client, Cluster, Setup, repaired};
+
+use crate::{SECOND, chain, committed, cumsum, derive, noise, on_reached, play};
+
+/// How many attempts a job can afford, if nodes die in each.
+const ATTEMPTS: usize = 6;
+
+/// A job's record, from whichever node answers.
+pub async fn record(cluster: &Cluster, id: JobId) -> Job {
+    let mut nodes = (0..cluster.machines.len()).cycle();
+    let ask = async || {
+        cluster.ask(nodes.next().unwrap(), async move |it| it.catalog().job(id).await).await
+    };
+    cluster.eventually("a job's record", ask).await
+}
+
+pub fn coordinator(cluster: &Cluster, job: &Job) -> usize {
+    cluster.node_at(&job.coordinator.as_ref().unwrap().addr)
+}
+
+/// The next node to take a job loses all its links but those to the `kept` nodes that follow it.
+fn cut_the_next_coordinator(cluster: &Cluster, kept: usize) {
+    let (net, has_cut) = (cluster.net.clone(), Arc::new(AtomicBool::new(false)));
+    let addrs = Vec::from_iter(cluster.machines.iter().map(|it| it.addr().to_owned()));
+    on_reached(cluster, move |machine, step| {
+        if step == "job.submitted" && !has_cut.swap(true, Relaxed) {
+            let ring = addrs.iter().cycle().skip_while(|addr| *addr != machine.addr());
+            ring.take(addrs.len()).skip(1 + kept).for_each(|to| net.block(machine.addr(), to));
+        }
+    });
+}
+
+#[test]
+fn a_coordinator_that_reaches_few_nodes_passes_its_job_on() {
+    let mut resigned = 0;
+    for seed in 0..8 {
+        let cluster = Cluster::new(Setup { nodes: 5, ..Setup::new(seed) });
+        play(&cluster, async |client, source| {
+            cut_the_next_coordinator(&cluster, 1 + seed as usize / 4);
+            let job = match seed % 4 {
+                0 => client.import("b", noise(3), &[1, 8]).await,
+                1 => client.generate("b", 5).await,
+                2 => client.derive(&source, &cumsum(), "b").await.unwrap(),
+                _ => client.derive(&source, &chain(), "b").await.unwrap(),
+            };
+            let ended = cluster.within(60 * SECOND, client.wait(&job)).await;
+            let ended = ended.unwrap_or_else(|| panic!("the job of seed {seed} goes on"));
+            resigned += usize::from(ended.fence > 1);
+            cluster.net.heal();
+            committed(client, ended).await;
+        });
+    }
+    assert!(resigned >= 4, "{resigned}");
+}
+
+/// Runs a job that kills each node that reaches a step, while a supervisor starts them again. It
+/// gives the job's error, and the number of deaths.
+fn run_a_killer(setup: Setup, target: &'static str) -> (Error, usize) {
+    let (cluster, deaths) = (Cluster::new(setup), Cell::new(0));
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    let revive = || {
+        for node in (0..cluster.machines.len()).filter(|&it| cluster.machines[it].is_down()) {
+            deaths.set(deaths.get() + 1);
+            cluster.boot(node);
+        }
+    };
+    // There is no audit, since that allows no job to fail in this way.
+    cluster.run(async {
+        repaired(client).await;
+        let (source, _) = committed(client, client.upload("a", noise(2)).await).await;
+        on_reached(&cluster, move |machine, step| _ = (step == target).then(|| machine.crash()));
+        let supervise = async {
+            loop {
+                cluster.sleep(2 * SECOND).await;
+                revive();
+            }
+        };
+        let follow = async {
+            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+            loop {
+                match record(&cluster, job.id).await.state {
+                    JobState::Running => cluster.sleep(SECOND).await,
+                    JobState::Failed { error, .. } => break error,
+                    state => panic!("{state:?}"),
+                }
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            error = cluster.within(600 * SECOND, follow) => error.expect("the job goes on"),
+            never = supervise => never,
+        };
+        on_reached(&cluster, |_, _| {});
+        revive();
+        derive(client, &source, &chain()).await;
+        (error, deaths.get())
+    })
+}
+
+/// Twelve nodes, of which an array needs only three.
+fn one_shard(seed: u64) -> Setup {
+    let mut setup = Setup { nodes: 12, dead_after: 600 * SECOND, ..Setup::new(seed) };
+    setup.settings.brick_bytes = Some(1 << 20);
+    setup
+}
+
+#[test]
+fn a_job_that_kills_its_coordinators_fails() {
+    let (error, deaths) = run_a_killer(Setup::new(0), "job.report_heard");
+    assert!(error.message.contains("keeps losing its coordinator"), "{error}");
+    assert!((3..=ATTEMPTS).contains(&deaths), "{deaths}");
+}
+
+#[test]
+fn a_job_that_kills_every_node_fails() {
+    let (error, deaths) = run_a_killer(Setup::new(0), "brick.before_sync");
+    assert!((7..=7 * ATTEMPTS).contains(&deaths), "{deaths}: {error}");
+}
+
+#[test]
+fn a_shard_that_kills_its_replicas_fails_its_job() {
+    let (error, deaths) = run_a_killer(one_shard(0), "brick.before_sync");
+    assert!(error.message.contains("nodes keep stopping"), "{error}");
+    assert!((3..=3 * 3 * ATTEMPTS).contains(&deaths), "{deaths}");
+}
+
+#[test]
+fn a_shard_that_any_node_could_make_is_not_passed_from_victim_to_victim() {
+    let cluster = Cluster::new(one_shard(0));
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(client).await;
+        committed(client, client.upload("a", noise(2)).await).await;
+        on_reached(&cluster, |it, step| _ = (step == "brick.before_sync").then(|| it.crash()));
+        let job = client.generate("b", 5).await;
+        cluster.sleep(120 * SECOND).await;
+        let victims = Vec::from_iter((0..12).filter(|&node| cluster.machines[node].is_down()));
+        // It stops once five are known to be down, and that news may be late.
+        assert!((5..=6).contains(&victims.len()), "{victims:?}");
+
+        // They may be most of the catalog's voters, without which no job can end.
+        on_reached(&cluster, |_, _| {});
+        victims.into_iter().for_each(|node| cluster.boot(node));
+        cluster.sleep(30 * SECOND).await;
+        assert_ne!(record(&cluster, job.id).await.state, JobState::Running);
+    });
+}
