@@ -149,3 +149,19 @@ def test_records_that_the_header_does_not_count_need_the_flag(files: Importer, w
         path.write_bytes(whole[:4] + (3).to_bytes(4, "big") + whole[8 : len(whole) - buffered])
         assert f"holds {held} records and its header counts 3" in files.refusal(path)
     assert files.load(path, FLAG).shape == (3, width)
+
+
+@pytest.mark.parametrize("records", [1, 3])
+def test_a_scalar_after_the_first_record_is_no_record(files: Importer, records: int) -> None:
+    cells = xr.DataArray(np.ones(records), {"depth": 5.0}, "time", "v")
+    cells.to_netcdf(path := files.path(), format="NETCDF3_CLASSIC", unlimited_dims=["time"])
+    # SciPy's layout: the records come first, and the scalar is written over the second.
+    whole = path.read_bytes()
+    start = len(whole) - 8 * (records + 1)
+    near, far = start.to_bytes(4, "big"), (start + 8).to_bytes(4, "big")
+    header = far.join(part.replace(far, near) for part in whole[:start].split(near))
+    path.write_bytes(header + np.array([1, 5] + [1] * (records - 2), ">f8").tobytes())
+    if records == 1:
+        xr.testing.assert_equal(files.load(path).to_xarray(), cells)
+    else:
+        assert '"depth" lies over its records' in files.refusal(path, FLAG)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Attrs, DType, Region, Result, ensure, limits};
+use halocline_core::{Attrs, DType, Region, Result, ensure, error, limits};
 use hdf5_reader::{Storage, StorageBuffer};
 use netcdf_reader::{
     Error, NcFile, NcGroup, NcSliceInfo, NcSliceInfoElem, NcVariable,
@@ -133,6 +133,19 @@ fn uncounted_records(file: &dyn Blob, root: &NcGroup) -> Result<u64> {
     let (stride, count) =
         (compute_record_stride(&root.variables).map_err(damaged)?, first.shape()[0]);
     let end = first.data_offset.saturating_add(stride.saturating_mul(count));
+    let mut fixed = root.variables.iter().filter(|it| !it.is_record_var);
+    if let Some(stray) =
+        fixed.find(|it| count > 1 && (first.data_offset..end).contains(&it.data_offset))
+    {
+        return Err(error!(
+            Corrupt,
+            "it is damaged: {:?} lies over its records, where SciPy puts a scalar; write it again \
+             with the NetCDF library, or without an unlimited dimension",
+            stray.name
+        ));
+    }
+    // After a single record such a scalar does no harm, and is no further record.
+    let end = end.max(end_of_cells(root)?);
     // A file is padded to a multiple of four bytes.
     if file.size().div_ceil(4) <= end.div_ceil(4) {
         return Ok(0);
