@@ -37,6 +37,9 @@ A key that was given is the only rule, so that one option settles every such ref
 **Wrong at first.** We took the only date that varies to be the key. Parts with a scalar `time` and a scalar `created` then took `created`, whenever the first
 append was a reissue. So a date that stays the same now counts as a rival, unless the one that varies is called the time, or has always lain along the dimension.
 
+We also took unlisted dates as coordinates only if they were text, and along any dimension. So Argo's `JULD` guarded nothing, while a station's date of service
+became part of the grid, and stopped every append once it changed. Dates of either kind are now taken, but only for a variable that has no others.
+
 **What stayed.** The names `time`, `times`, `date` and `year` still mark a time that has no units, since files that count days as 20200101 would otherwise lose their guard.
 `later/unkept.rs` stays too, without its word lists. A part may add labels that the array cannot keep, and only that record stops such a day from going in twice.
 
@@ -45,4 +48,4 @@ append was a reissue. So a date that stays the same now counts as a rival, unles
 A part that lacks a coordinate or the units now needs `--assume-same`. Cells with no labels at all still go by position, since they claim nothing.
 Dropping the array's label instead would have let one careless part strip an archive.
 
-**Tests.** `test_overwrites.py`, `test_keys.py`, `test_repeats.py` and `test_contradictions.py`.
+**Tests.** `test_overwrites.py`, `test_keys.py`, `test_nightly_files.py`, `test_repeats.py` and `test_contradictions.py`.

@@ -57,10 +57,20 @@ pub fn has_dates(coord: &Coord) -> bool {
 pub fn text_dates(texts: &[String]) -> Option<Vec<Option<Position>>> {
     let read = |text: &String| match text.trim() {
         "" => Some(None),
-        text => Date::parse(text)?.position().map(Some),
+        text => text_date(text).map(Some),
     };
     let dates: Vec<_> = texts.iter().map(read).collect::<Option<_>>()?;
     dates.iter().any(Option::is_some).then_some(dates)
+}
+
+/// Where one text lies in time. Its hour may follow its day with no mark between, as in `2020010106`.
+pub fn text_date(text: &str) -> Option<Position> {
+    let unmarked = || {
+        let (day, time) = text.split_at_checked("YYYYMMDD".len())?;
+        let is_such = time.len().is_multiple_of(2) && text.bytes().all(|it| it.is_ascii_digit());
+        is_such.then(|| Date::parse(&format!("{day}T{time}")))?
+    };
+    Date::parse(text).or_else(unmarked)?.position()
 }
 
 /// As [`positions`], and for dates in text too. Only their order is of use.

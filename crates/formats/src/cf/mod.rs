@@ -5,6 +5,7 @@ mod clock;
 mod dates;
 mod decode;
 mod digits;
+mod forecast;
 mod join;
 mod marks;
 mod meaning;
@@ -20,11 +21,12 @@ mod written;
 pub use calendar::Calendar;
 pub use clock::{
     clocks, has_dates, holds_times, index, is_called_time, is_declared_time, ranks, surest_times,
-    text_dates, without_gaps,
+    text_date, text_dates, without_gaps,
 };
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};
 pub use digits::measurable;
+pub use forecast::spread_valid_times;
 pub use join::{Position, chain, counts_time, is_alike, label, positions};
 pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};

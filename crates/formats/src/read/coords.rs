@@ -46,56 +46,73 @@ pub fn labels(
     let (kept, left_out): (Vec<_>, Vec<_>) = coords.iter().copied().partition(fits);
     let mut attrs = cf::decoded_attrs(&variable.attrs);
     left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
-    let (mut coords, mut masked) = (Vec::new(), Vec::new());
-    for coord in kept {
-        let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
-        let mut count = 0;
-        if let CoordValues::Numbers(dtype, bytes) = &mut values {
-            let mut cells = Vec::from(std::mem::take(bytes));
-            count = cf::settle(*dtype, &mut cells);
-            *bytes = cells.into();
-        }
-        masked.push(count);
-        let (name, attrs) = (coord.name().to_owned(), cf::decoded_attrs(&coord.attrs));
-        coords.push(Coord { name, dims: coord.dims.clone(), values, attrs });
-    }
-    coords.extend(text_clocks(dataset, variable, &coords)?);
+    let (mut coords, mut masked): (Vec<_>, Vec<_>) =
+        kept.into_iter().map(|coord| read(dataset, coord, ranges)).collect::<Result<_>>()?;
+    coords.extend(unlisted_clocks(dataset, variable, &coords)?);
     masked.resize(coords.len(), 0);
     Ok((Labels { attrs, coords }, masked))
 }
 
-/// The dates in text along those of a variable's dimensions that its `coords` give none. WRF's
-/// `Times` and MPAS's `xtime` are such, and nothing lists them as coordinates.
-fn text_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result<Vec<Coord>> {
+/// The dates of a variable's steps, if its `coords` give it none. Nothing lists WRF's `Times` or
+/// Argo's `JULD` as a coordinate. Beside other dates, such a variable is only data, and may change.
+fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result<Vec<Coord>> {
+    let dates_cells =
+        |it: &Coord| cf::has_dates(it) && (!it.dims.is_empty() || cf::is_called_time(it));
+    if coords.iter().any(dates_cells) {
+        return Ok(Vec::new());
+    }
+    let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
+    sides.sort_by_key(|(dim, _)| !dim.to_lowercase().contains("time"));
+    let mut found = sides.into_iter().map(|(dim, &len)| dates_along(dataset, of, coords, dim, len));
+    found.find(|it| !it.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
+}
+
+/// The other variables of a group that hold dates along just one dimension, as far as there is room.
+fn dates_along(
+    dataset: &Dataset,
+    of: &Variable,
+    coords: &[Coord],
+    dim: &str,
+    len: u64,
+) -> Result<Vec<Coord>> {
     let mut free = room::COORD_BYTES.saturating_sub(coords.iter().map(room::bytes).sum());
     let mut clocks = Vec::new();
-    for text in &dataset.variables {
-        let (Content::Text, [dim], &[len]) = (&text.content, &text.dims[..], &text.shape[..])
-        else {
-            continue;
-        };
-        let is_wanted = text.group() == of.group()
-            && of.dims.iter().zip(&of.shape).any(|side| side == (dim, &len))
-            && coords.iter().all(|coord| coord.name != text.name())
-            && !cf::clocks(coords, dim).into_iter().any(cf::has_dates);
+    for other in &dataset.variables {
+        let is_wanted = (other.content == Content::Text || cf::is_time(&other.attrs))
+            && other.dims == [dim]
+            && other.shape == [len]
+            && other.group() == of.group()
+            && other.path != of.path
+            && coords.iter().all(|coord| coord.name != other.name());
         let has_room = len.saturating_mul(size_of::<String>() as u64) <= free
             && coords.len() + clocks.len() < limits::COORDS;
         if !(is_wanted && has_room) {
             continue;
         }
-        let values = match dataset.file.text(text) {
-            // Text that cannot be decoded is no reason to refuse another variable.
+        let (clock, _) = match read(dataset, other, Ranges::Ignore) {
+            // What cannot be decoded is no reason to refuse another variable.
             Err(cause) if cause.kind == ErrorKind::Invalid => continue,
-            texts => CoordValues::Text(texts.map_err(about(text))?),
+            read => read?,
         };
-        let (name, attrs) = (text.name().to_owned(), cf::decoded_attrs(&text.attrs));
-        let clock = Coord { name, dims: text.dims.clone(), values, attrs };
         if cf::has_dates(&clock) && room::bytes(&clock) <= free {
             free -= room::bytes(&clock);
             clocks.push(clock);
         }
     }
     Ok(clocks)
+}
+
+/// A variable as a coordinate, and the number of its cells that a valid range masked.
+fn read(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<(Coord, u64)> {
+    let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
+    let mut masked = 0;
+    if let CoordValues::Numbers(dtype, bytes) = &mut values {
+        let mut cells = Vec::from(std::mem::take(bytes));
+        masked = cf::settle(*dtype, &mut cells);
+        *bytes = cells.into();
+    }
+    let (name, attrs) = (coord.name().to_owned(), cf::decoded_attrs(&coord.attrs));
+    Ok((Coord { name, dims: coord.dims.clone(), values, attrs }, masked))
 }
 
 fn count_values(value: &Value) -> usize {

@@ -51,7 +51,7 @@ use self::{
     zarr::Scope,
 };
 use crate::{
-    cf::{Decoded, Decoder, NOT_A_TIME, Ranges},
+    cf::{self, Decoded, Decoder, NOT_A_TIME, Ranges},
     files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
     integrity::records,
@@ -139,6 +139,11 @@ impl Description {
             if !variable.shape.contains(&0) {
                 (labels, masked_labels) = coords::labels(&dataset, variable, ranges, joined)?;
                 left_out::note(&dataset, variable, joined.map(|it| it.dim), &mut labels)?;
+            }
+            let has_one_step =
+                |it: &Joined| !schema.axis(it.dim).is_ok_and(|axis| schema.region.len(axis) != 1);
+            if let Some(Joined { dim, .. }) = joined.filter(has_one_step) {
+                cf::spread_valid_times(&mut labels.coords, dim);
             }
             let (pins, absent_chunks) =
                 pin_finished(&watched, (&root, file.as_deref()), &dataset, variable, waivers)?;

@@ -153,8 +153,27 @@ impl<'a> Labelled<'a> {
         assume_same: bool,
     ) -> Result<Appended> {
         self.check_alike(new)?;
-        let labels = new.turned_like(self)?;
-        let new = Labelled { labels: &labels, ..new };
+        let old = Labelled { labels: &self.ready_to_join(dim)?, ..self };
+        old.join(Labelled { labels: &new.turned_like(old)?, ..new }, dim, key, assume_same)
+    }
+
+    /// Its labels, with those that belong to its only step on `dim` lying along it.
+    fn ready_to_join(self, dim: &str) -> Result<Labels> {
+        let mut labels = self.labels.clone();
+        if self.part().steps(dim)? == 1 {
+            cf::spread_valid_times(&mut labels.coords, dim);
+        }
+        Ok(labels)
+    }
+
+    /// Does [`Self::append`] for parts whose coordinates lie alike.
+    fn join(
+        self,
+        new: Labelled,
+        dim: &str,
+        key: Option<Key>,
+        assume_same: bool,
+    ) -> Result<Appended> {
         let (axis, mut schema) = (self.schema.axis(dim)?, self.schema.clone());
         let (has, gets) = (self.schema.region.shape(), new.schema.region.shape());
         for other in (0..has.len()).filter(|&other| other != axis) {
@@ -318,11 +337,17 @@ impl<'a> Labelled<'a> {
         new.labels.encode(gets).map(drop)
     }
 
-    /// Its labels, with each coordinate's dimensions in the order of the array's own.
+    /// Its labels, with each coordinate's dimensions as the array's own has them: in that order, and
+    /// with or without those of a single cell. Scalars have rules of their own.
     fn turned_like(self, array: Labelled) -> Result<Labels> {
+        let is_single = |dim: &&String| self.part().steps(dim).is_ok_and(|steps| steps == 1);
         let turn = |own: &Coord| match array.coord(&own.name) {
-            Some(due) => agree::transposed(own, self.schema, &due.dims),
-            None => Ok(own.clone()),
+            Some(due) if own.dims.iter().any(|dim| due.dims.contains(dim)) => {
+                let long = own.dims.iter().filter(|dim| !is_single(dim));
+                let dims = long.chain(due.dims.iter().filter(is_single)).cloned().collect();
+                agree::transposed(&Coord { dims, ..own.clone() }, self.schema, &due.dims)
+            }
+            _ => Ok(own.clone()),
         };
         let coords = self.labels.coords.iter().map(turn).collect::<Result<_>>()?;
         Ok(Labels { attrs: self.labels.attrs.clone(), coords })

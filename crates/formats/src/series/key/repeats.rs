@@ -107,7 +107,7 @@ fn text_codes(parts: &[&[String]]) -> Vec<Vec<Code>> {
     let mut seen = BTreeMap::new();
     let mut code = |text| {
         let text = Some(str::trim(text)).filter(|text| !text.is_empty())?;
-        let date = are_dates.then(|| cf::Date::parse(text)?.position()).flatten();
+        let date = are_dates.then(|| cf::text_date(text)).flatten();
         let (label, next) =
             (date.map(|(whole, part)| (whole, part.to_bits())).ok_or(text), seen.len());
         Some(*seen.entry(label).or_insert(next))
