@@ -154,8 +154,10 @@ def test_one_users_stalled_uploads_leave_room_for_anothers_reads(tmp_path: Path)
         for _ in range(8):
             (connection := tls_connection(url)).connect()
             link = links.enter_context(connection.sock)
+            (thread := threading.Thread(target=send_most, args=[link])).start()
+            # It must end before its socket closes, or it writes to the next file with that number.
+            links.callback(thread.join)
             links.callback(link.shutdown, socket.SHUT_RDWR)
-            threading.Thread(target=send_most, args=[link]).start()
         assert admitted.acquire(timeout=50)
         assert admitted.acquire(timeout=50)
         reader = tls_connection(url, timeout=50)

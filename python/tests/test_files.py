@@ -348,6 +348,9 @@ def test_published_files(
     # Decoding uses a valid range, and these files have no cell outside theirs.
     for labelled in [due, *due.coords.values()]:
         labelled.attrs = {k: v for k, v in labelled.attrs.items() if not k.startswith("valid_")}
+    if name == "coads_climatology.cdf":
+        # Its origin in the year 0 gives no dates, so the export keeps xarray from decoding them.
+        due.TIME.attrs["units"] = "hour SINCE 0000-01-01 00:00:00"
     assert_alike(copy(path, variable or None), due)
 
 
