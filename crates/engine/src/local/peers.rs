@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
 use halocline_core::{Counter, Peer, Result, error};
 use halocline_platform::{Account, Channel, Network, Throttle};
@@ -131,9 +131,21 @@ impl Peers {
     /// the last has failed, fallen silent, or taken longer than `max_wait`.
     pub async fn any<C: Call>(
         &self,
+        peers: Vec<Peer>,
+        call: &C,
+        max_wait: Duration,
+        account: &Account,
+    ) -> Result<C::Reply> {
+        self.any_with_grace(peers, call, max_wait, || async {}, account).await
+    }
+
+    /// As [`Self::any`], but a peer that is merely slow has until `grace` ends, after its `max_wait`.
+    pub async fn any_with_grace<C: Call, Grace: Future<Output = ()>>(
+        &self,
         mut peers: Vec<Peer>,
         call: &C,
         max_wait: Duration,
+        grace: impl Fn() -> Grace,
         account: &Account,
     ) -> Result<C::Reply> {
         // A node whose disk has stalled answers pings, even once the catalog has retired it.
@@ -152,7 +164,7 @@ impl Peers {
                     Some(peer) => tokio::select! {
                         biased;
                         () = self.lone_silence(C::CHANNEL, peer) => {}
-                        () = self.wait(max_wait) => {}
+                        () = self.wait(max_wait).then(|()| grace()) => {}
                     },
                     None => std::future::pending().await,
                 }

@@ -14,6 +14,7 @@ mod moves;
 mod panics;
 mod patience;
 mod quorum;
+mod readings;
 mod repairs;
 mod retries;
 mod rot;

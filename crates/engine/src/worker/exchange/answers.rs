@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     crosscheck::Role,
-    wire::{HaloTimes, Partial, RunId, StoredTile, Term, Tree},
+    wire::{HaloTimes, Partial, RunId, StoredTile, Subject, Term, Tree},
     worker::context::Context,
 };
 
@@ -33,6 +33,8 @@ pub enum Question {
         brick: BrickId,
         part: BoundaryPart,
     },
+    /// By a hash of its [`Subject`].
+    Finding(Digest),
     /// Tiles of a table that other nodes store, by a hash of their brick's name and their cells.
     TableTiles(Digest),
 }
@@ -46,10 +48,20 @@ pub enum BoundaryPart {
     Band(usize),
 }
 
+/// A boundary as this node found it, before any check.
+#[derive(Clone)]
+pub struct Finding {
+    pub hash: Digest,
+    /// None if its pass had ended before it was asked for. A witness that kept the cells would
+    /// leave room for only a third as many boundaries.
+    pub boundary: Option<Arc<Boundary>>,
+}
+
 #[derive(Clone)]
 pub enum Answer {
     Partial(Partial),
     Boundary(Arc<Boundary>),
+    Finding(Finding),
     TableTiles(Arc<[StoredTile]>),
 }
 
@@ -62,7 +74,7 @@ impl Question {
             }
             Self::Partial { term: Term::Results(_), .. } => u32::MAX,
             Self::Partial { term: Term::Brick(_), .. } => 0,
-            Self::Boundary { .. } | Self::TableTiles(_) => 0,
+            Self::Boundary { .. } | Self::Finding(_) | Self::TableTiles(_) => 0,
         }
     }
 }
@@ -72,12 +84,18 @@ impl Weigh for Answer {
         let cells: usize = match self {
             Self::Partial(partial) => partial.lanes.iter().map(|lane| lane.len()).sum(),
             Self::Boundary(boundary) => boundary.bytes(),
+            Self::Finding(_) => 0,
             Self::TableTiles(tiles) => tiles
                 .iter()
                 .map(|it| size_of_val(it) + size_of_val(&it.region.0[..]) + it.cells.encoded.len())
                 .sum(),
         };
         cells as u64 + OVERHEAD_BYTES
+    }
+
+    fn remnant(&self) -> Option<Self> {
+        let &Self::Finding(Finding { hash, .. }) = self else { return None };
+        Some(Self::Finding(Finding { hash, boundary: None }))
     }
 }
 
@@ -115,12 +133,25 @@ impl Answers {
         operator: usize,
         brick: BrickId,
         part: BoundaryPart,
-        make: BoxFuture<'static, Result<Boundary>>,
+        make: BoxFuture<'static, Result<Arc<Boundary>>>,
     ) -> Result<Arc<Boundary>> {
-        let make = make.map_ok(|boundary| Answer::Boundary(Arc::new(boundary))).boxed();
+        let make = make.map_ok(Answer::Boundary).boxed();
         match self.get(Question::Boundary { operator, brick, part }, make).await? {
             Answer::Boundary(boundary) => Ok(boundary),
             _ => unreachable!("a question about a boundary is answered with one"),
+        }
+    }
+
+    pub async fn finding(
+        &self,
+        subject: &Subject,
+        make: BoxFuture<'static, Result<Arc<Boundary>>>,
+    ) -> Result<Finding> {
+        let make =
+            make.map_ok(|it| Answer::Finding(Finding { hash: it.hash(), boundary: Some(it) }));
+        match self.get(Question::Finding(Digest::of_value(subject)), make.boxed()).await? {
+            Answer::Finding(finding) => Ok(finding),
+            _ => unreachable!("a question about a finding is answered with one"),
         }
     }
 

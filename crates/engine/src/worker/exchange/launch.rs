@@ -90,8 +90,8 @@ impl Exchange {
                 (Action::Stencil(_), Supplied::Halos(halos)) => {
                     Input::Halos(launch.halos(operator, halos, &demand).await?)
                 }
-                (Action::Reduce(reduce), _) => {
-                    let reduction = ReduceOperator::new(self, operator, reduce);
+                (Action::Reduce(_), _) => {
+                    let reduction = ReduceOperator::new(self, operator);
                     Input::Results(reduction.results(brick, &cells).await?)
                 }
                 _ => unreachable!("making its key checked what the operator was supplied with"),

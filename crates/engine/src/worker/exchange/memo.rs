@@ -11,7 +11,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, ready},
 };
 use halocline_core::{Result, error, panics};
 use parking_lot::Mutex;
@@ -19,8 +19,14 @@ use tokio_util::sync::CancellationToken;
 
 const FAILURE_BYTES: u64 = 1024;
 
-pub trait Weigh {
+pub trait Weigh: Sized {
+    /// The size of what is kept.
     fn bytes(&self) -> u64;
+
+    /// What is kept in its place, if only those who asked before it was made get all of it.
+    fn remnant(&self) -> Option<Self> {
+        None
+    }
 }
 
 pub type Pending<V> = Shared<BoxFuture<'static, Result<V>>>;
@@ -77,7 +83,13 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
                 Ok(value) => Some(value.bytes()),
                 Err(cause) => (!cause.is_retryable()).then_some(FAILURE_BYTES),
             };
-            shared.lock().settle(made_key, shelf, bytes, capacity);
+            let mut table = shared.lock();
+            if let Some(remnant) = made.as_ref().ok().and_then(V::remnant)
+                && let Some(slot) = table.values.get_mut(&made_key)
+            {
+                slot.value = ready(Ok(remnant)).boxed().shared();
+            }
+            table.settle(made_key, shelf, bytes, capacity);
             made
         });
         let value =
@@ -124,12 +136,25 @@ mod tests {
         fn bytes(&self) -> u64 {
             8
         }
+
+        fn remnant(&self) -> Option<Self> {
+            Some(self % 10)
+        }
+    }
+
+    #[tokio::test]
+    async fn those_who_ask_after_a_value_is_made_get_its_remnant() {
+        let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
+        let get = |made| memo.get((0, 0), &stop, ready(Ok(made)).boxed()).0;
+        let (first, second) = (get(42), get(0));
+        assert_eq!((first.await.unwrap(), second.await.unwrap()), (42, 42));
+        assert_eq!(get(0).await.unwrap(), 2);
     }
 
     #[tokio::test]
     async fn only_a_failure_of_the_plan_is_remembered() {
         let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
-        let get = |key, made| memo.get((key, 0), &stop, std::future::ready(made).boxed()).0;
+        let get = |key, made| memo.get((key, 0), &stop, ready(made).boxed()).0;
         get(0, Err(error!(Unavailable, "a replica is down"))).await.unwrap_err();
         assert_eq!(get(0, Ok(1)).await.unwrap(), 1);
         get(1, Err(error!(Invalid, "a cell does not fit"))).await.unwrap_err();

@@ -149,9 +149,9 @@ impl Exchange {
                     StencilOperator::new(self, operator)?.halos(brick, cells, times).await?,
                 )
             }
-            Action::Reduce(reduce) => Supplied::Deferred(
-                ReduceOperator::new(self, operator, reduce).column_hash(brick).await?,
-            ),
+            Action::Reduce(_) => {
+                Supplied::Deferred(ReduceOperator::new(self, operator).column_hash(brick).await?)
+            }
         })
     }
 
@@ -237,7 +237,7 @@ impl Exchange {
             }
             Subject::Boundary { operator, brick, bands, times } => {
                 let stencil = StencilOperator::new(self, operator)?;
-                Ok(stencil.make_bands(brick, bands, times, Role::Witness).await?.hash())
+                Ok(stencil.finding(brick, bands, times, Role::Witness).await?.hash)
             }
             Subject::Imported(_) => Err(error!(Internal, "a formula imports nothing")),
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, error,
+    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, error,
 };
 use halocline_pass::Goal;
 use halocline_store::Buffer;
@@ -39,7 +39,10 @@ pub struct ReduceOperator<'a> {
 }
 
 impl<'a> ReduceOperator<'a> {
-    pub fn new(exchange: &'a Arc<Exchange>, operator: usize, reduce: &'a Reduce) -> Self {
+    pub fn new(exchange: &'a Arc<Exchange>, operator: usize) -> Self {
+        let Action::Reduce(reduce) = &exchange.plan.operator(operator).action else {
+            panic!("operator {operator} is not a reduction")
+        };
         Self { exchange, operator, reduce }
     }
 
@@ -132,10 +135,14 @@ impl<'a> ReduceOperator<'a> {
 
         let key = Digest::by_names(&(key, portion, seed.as_ref().map(|it| it.hash)));
         let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
-        let making = async {
+        let exchange = exchange.clone();
+        let pass = Box::pin(async move {
             let _room = room;
+            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed, role).await
+        });
+        let making = async {
             context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
-            self.add_up(portion, vec![inputs], seed, role).await
+            tree.finding(brick, role, pass).await
         };
         let making = tree.check(Term::Brick(brick), role, making);
         let total = if is_stored { totals.get_or_make(key, making).await? } else { making.await? };

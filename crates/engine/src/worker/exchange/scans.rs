@@ -79,8 +79,12 @@ impl<'a> ScanOperator<'a> {
         let needs_witness = self.needs_witness(brick);
         let (key, other_key) =
             if needs_witness { (checked_key, plain_key) } else { (plain_key, checked_key) };
-        let making = async {
+        let exchange = exchange.clone();
+        let pass = Box::pin(async move {
             let _room = room;
+            ScanOperator::new(&exchange, operator).add_up(inputs, role).await
+        });
+        let making = async {
             if role == Role::Author {
                 if let Some(total) = totals.reuse(other_key).await {
                     context.note_resumed();
@@ -88,7 +92,7 @@ impl<'a> ScanOperator<'a> {
                 }
                 context.resources.exchange_account().add(Counter::TotalsComputed, 1);
             }
-            self.add_up(inputs, role).await
+            if needs_witness { tree.finding(brick, role, pass).await } else { pass.await }
         };
         let making = async {
             if needs_witness {

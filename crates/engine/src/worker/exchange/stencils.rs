@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use futures::{
-    FutureExt,
+    FutureExt, TryFutureExt,
     future::{BoxFuture, try_join_all},
 };
 use halocline_core::{
@@ -19,9 +19,9 @@ use halocline_pass::Goal;
 
 use super::{
     Exchange, HaloFetch, Purpose,
-    answers::BoundaryPart,
+    answers::{BoundaryPart, Finding},
     boundary::{Band, Boundary, blank},
-    summaries::{pass_bytes, summarise},
+    summaries::{grace, pass_bytes, summarise},
 };
 use crate::{
     crosscheck::{Claim, Role},
@@ -107,7 +107,8 @@ impl<'a> StencilOperator<'a> {
         let call =
             GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
         let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
-        let asking = local.peers.any(context.routes.replicas(brick), &call, max_wait, account);
+        let (nodes, grace) = (context.routes.replicas(brick), || grace(context));
+        let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
         let (HaloReply { fingerprints, cells }, counts) = asking.await?;
         account.merge(&counts);
         account.add(Counter::MostRounds, 1);
@@ -195,25 +196,49 @@ impl<'a> StencilOperator<'a> {
         brick: BrickId,
         bands: Vec<Region>,
         times: HaloTimes,
-    ) -> Result<Boundary> {
+    ) -> Result<Arc<Boundary>> {
         let (Exchange { context, plan, crosscheck, .. }, operator) =
             (&**self.exchange, self.operator);
-        let making = self.make_bands(brick, bands.clone(), times, Role::Author);
+        let make = || self.make_bands(brick, bands.clone(), times, Role::Author).map_ok(Arc::new);
         // Fingerprints alone need no check, since a wrong one can only hide earlier work.
         if times == HaloTimes::None {
-            return making.await;
+            return make().await;
         }
         let claim = Claim {
-            subject: Subject::Boundary { operator, brick, bands, times },
+            subject: Subject::Boundary { operator, brick, bands: bands.clone(), times },
             rests_on_balance: false,
             witnesses: context.routes.replicas(brick),
             max_wait: plan.max_wait(operator, timeouts::SLOW_SUMMARY),
         };
-        crosscheck.check(Role::Author, claim, making, Boundary::hash).await
+        let making = async {
+            match self.finding(brick, bands.clone(), times, Role::Author).await?.boundary {
+                Some(boundary) => Ok(boundary),
+                None => make().await,
+            }
+        };
+        crosscheck.check(Role::Author, claim, making, |boundary| boundary.hash()).await
+    }
+
+    /// What this node finds some bands to be. One pass serves it as an author and as a witness, so
+    /// a node that is behind gets no more to read when others lose patience with it.
+    pub async fn finding(
+        &self,
+        brick: BrickId,
+        bands: Vec<Region>,
+        times: HaloTimes,
+        role: Role,
+    ) -> Result<Finding> {
+        let (exchange, operator) = (self.exchange.clone(), self.operator);
+        let subject = Subject::Boundary { operator, brick, bands: bands.clone(), times };
+        let making = async move {
+            let stencil = StencilOperator::new(&exchange, operator)?;
+            stencil.make_bands(brick, bands, times, role).await.map(Arc::new)
+        };
+        self.exchange.answers.finding(&subject, making.boxed()).await
     }
 
     /// The fingerprints of the stencil's input in a brick, and the cells of some bands at some times.
-    pub async fn make_bands(
+    async fn make_bands(
         &self,
         brick: BrickId,
         bands: Vec<Region>,

@@ -1,8 +1,9 @@
 //! Running the passes that other bricks wait for.
 
+use futures::future::join3;
 use halocline_core::{BrickId, Counter, Result};
 use halocline_pass::Pass;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Phase,
@@ -10,6 +11,9 @@ use crate::{
     local::{PRODUCER_BYTES, PollReady},
     worker::context::Context,
 };
+
+/// A sound node's queue may be this many times as long as another's.
+const LONGER_QUEUE: u32 = 3;
 
 /// The memory to reserve for a pass, including the stored bytes that are read ahead of it.
 pub fn pass_bytes(pass: &Pass) -> u64 {
@@ -37,4 +41,20 @@ pub async fn summarise<S: Send + 'static>(
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     context.progress.note_finished(brick, Phase::Summarising);
     Ok(state)
+}
+
+/// The further time that a slow summariser gets before another is asked too.
+///
+/// In a large job every node has a queue, and asking again only lengthens them all. So this waits
+/// for the passes that are queued here, and allows for a longer queue there. On a node that has run
+/// out of work it ends at once.
+pub async fn grace(context: &Context) {
+    let (resources, started) = (&context.resources, Instant::now());
+    join3(
+        async { drop(resources.summary_turn(Role::Author).await) },
+        async { drop(resources.summary_turn(Role::Witness).await) },
+        async { drop(resources.output_turn().await) },
+    )
+    .await;
+    sleep((LONGER_QUEUE - 1) * started.elapsed()).await;
 }

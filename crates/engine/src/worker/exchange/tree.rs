@@ -5,14 +5,19 @@
 //! is. A term has the same value wherever it is evaluated. So if a block's owner is silent the next
 //! replica is asked, and in the end the asker evaluates the term itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, OptionFuture, join};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Either::Left, OptionFuture, join, select},
+};
 use halocline_core::{Action, BrickId, Column, Counter, Digest, Peer, Result, Subtree, error};
 use halocline_platform::Account;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
-use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, terms};
+use super::{
+    Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, summaries::grace, terms,
+};
 use crate::{
     crosscheck::{Claim, Role},
     timeouts,
@@ -61,10 +66,8 @@ impl<'a> ColumnTree<'a> {
 
     fn reduction(&self) -> Option<ReduceOperator<'a>> {
         let operator = self.tree.operator;
-        match &self.exchange.plan.operator(operator).action {
-            Action::Reduce(reduce) => Some(ReduceOperator::new(self.exchange, operator, reduce)),
-            _ => None,
-        }
+        let reduces = matches!(self.exchange.plan.operator(operator).action, Action::Reduce(_));
+        reduces.then(|| ReduceOperator::new(self.exchange, operator))
     }
 
     fn account(&self, asker: Asker) -> &Account {
@@ -103,7 +106,8 @@ impl<'a> ColumnTree<'a> {
         }
         // A partial may be megabytes, so this node's own is not packed and unpacked.
         if nodes.first() == Some(me) {
-            if let Ok(Ok(partial)) = timeout(max_wait, self.give_out(term)).await {
+            let overdue = sleep(max_wait).then(|()| grace(context));
+            if let Left((Ok(partial), _)) = select(pin!(self.give_out(term)), pin!(overdue)).await {
                 return Ok(partial);
             }
             nodes.rotate_left(1);
@@ -125,9 +129,10 @@ impl<'a> ColumnTree<'a> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let call = GetPartial { run: context.id, tree: self.tree, term };
         let dtype = partials::dtype(plan, self.tree.operator, term);
+        let (peers, grace) = (&context.local.peers, || grace(context));
         let mut retries = 1..nodes.len();
         loop {
-            let asking = context.local.peers.any(nodes.clone(), &call, max_wait, account);
+            let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);
             let (packed, counts) = asking.await?;
             account.merge(&counts);
             match context.compute_for_exchange(move || packed.unpack(dtype)).await {
@@ -207,6 +212,22 @@ impl<'a> ColumnTree<'a> {
             }
         };
         self.exchange.answers.partial(tree, term, role, making)
+    }
+
+    /// This node's own finding of a brick's total, before any check. One `pass` serves both roles,
+    /// so a second author costs no reading.
+    pub async fn finding(
+        &self,
+        brick: BrickId,
+        role: Role,
+        pass: BoxFuture<'static, Result<Partial>>,
+    ) -> Result<Partial> {
+        let (answers, term) = (&self.exchange.answers, Term::Brick(brick));
+        match role {
+            Role::Author => answers.partial(self.tree, term, Role::Witness, pass).await,
+            // It is being made as that very answer.
+            Role::Witness => pass.await,
+        }
     }
 
     /// Makes a brick's total.
