@@ -1,6 +1,6 @@
-//! Bytes that wait on the disk for a slow client, so that their memory can go to others.
+//! Bytes that wait on the disk for a slow client or node, so that their memory can go to others.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use halocline_core::{Digest, Result, ensure, error};
 use halocline_kernels::tile;
@@ -27,12 +27,25 @@ impl Spill {
 
     /// An empty queue. It fails if `bytes` more would leave the disk short of space.
     pub async fn new(engine: &Engine, bytes: u64) -> Result<Self> {
-        let platform = engine.local.platform.clone();
+        Self::ensure_room(&engine.local.platform, bytes).await?;
+        Self::on(engine.local.platform.clone()).await
+    }
+
+    /// Fails if `bytes` more would leave the disk short of space.
+    pub(crate) async fn ensure_room(platform: &Platform, bytes: u64) -> Result<()> {
+        let disk = platform.disk.clone();
+        let check = move || {
+            let space = disk.space()?;
+            ensure!(space.free > space.total / 64 + bytes, Full, "the disk is nearly full");
+            Ok(())
+        };
+        on_disk(platform, check).await
+    }
+
+    pub(crate) async fn on(platform: Platform) -> Result<Self> {
         let path = format!("{SPOOL_FOLDER}/{:x}", platform.host.random());
         let disk = platform.disk.clone();
         let file = on_disk(&platform, move || {
-            let space = disk.space()?;
-            ensure!(space.free > space.total / 64 + bytes, Full, "the disk is nearly full");
             disk.create_dir(SPOOL_FOLDER)?;
             let file = disk.open(&path, Access::Write)?;
             disk.remove_file(&path)?;
@@ -43,24 +56,43 @@ impl Spill {
 
     /// Adds bytes at the end.
     pub async fn push(&mut self, bytes: &[u8]) -> Result<()> {
+        self.append(bytes).await.map(drop)
+    }
+
+    /// Adds bytes at the end, and gives their pieces' places in the queue.
+    pub(crate) async fn append(&mut self, bytes: &[u8]) -> Result<Range<usize>> {
+        let first = self.pieces.len();
         for piece in bytes.chunks(Self::PIECE_BYTES).map(<[u8]>::to_vec) {
             let (file, offset, len) = (self.file(), self.end, piece.len());
             let write = move || Ok(file.write_at(&piece, offset).map(|()| tile::hash(&piece))?);
             self.pieces.push_back((offset, len, on_disk(&self.platform, write).await?));
             self.end += len as u64;
         }
-        Ok(())
+        Ok(first..self.pieces.len())
     }
 
     /// Takes the first piece, if one is left.
     pub async fn pop(&mut self) -> Result<Option<Vec<u8>>> {
-        let Some((offset, len, hash)) = self.pieces.pop_front() else { return Ok(None) };
+        let Some(piece) = self.pieces.pop_front() else { return Ok(None) };
+        self.read_piece(piece).await.map(Some)
+    }
+
+    /// The bytes of the pieces at these places, which stay in the queue.
+    pub(crate) async fn read(&self, places: Range<usize>) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for place in places {
+            bytes.extend(self.read_piece(self.pieces[place]).await?);
+        }
+        Ok(bytes)
+    }
+
+    async fn read_piece(&self, (offset, len, hash): (u64, usize, Digest)) -> Result<Vec<u8>> {
         let file = self.file();
         let read = move || {
             let mut piece = vec![0; len];
             file.read_at(&mut piece, offset)?;
             ensure!(tile::hash(&piece) == hash, Corrupt, "a piece failed its checksum");
-            Ok(Some(piece))
+            Ok(piece)
         };
         on_disk(&self.platform, read).await
     }

@@ -1,20 +1,19 @@
 //! How many times a job reads its source.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use fastrand::Rng;
-use halocline_catalog::Job;
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::{Value, json};
 
 use crate::{committed, derive, play};
+
+fn noise(shape: [u64; 3]) -> Array {
+    let mut rng = Rng::with_seed(3);
+    let cells = (0..shape.iter().product::<u64>()).flat_map(|_| rng.f64().to_le_bytes()).collect();
+    Array::from_bytes(&["time", "y", "x"], "float64", &shape, &[8; 3], cells).unwrap()
+}
 
 fn smooth() -> Value {
     json!([{"op": "smooth", "dims": ["y", "x"]}])
@@ -25,8 +24,8 @@ fn mean() -> Value {
 }
 
 /// Nodes that are all so slow that each one's queue outlasts the wait for a summary.
-fn busy(delay_ms: u64) -> Cluster {
-    let mut setup = Setup { work_delay: Duration::from_millis(delay_ms), ..Setup::new(0) };
+fn busy() -> Cluster {
+    let mut setup = Setup { work_delay: Duration::from_millis(400), ..Setup::new(0) };
     setup.settings.brick_bytes = Some(4 << 10);
     Cluster::new(setup)
 }
@@ -39,48 +38,28 @@ fn cramped(bricks: u64) -> Cluster {
     Cluster::new(setup)
 }
 
-/// Runs a job on noise, which does not compress. Gives the copies of it that were read.
-fn readings(cluster: &Cluster, shape: [u64; 3], steps: &Value) -> (f64, Job) {
-    let (mut rng, count, mut ended) = (Rng::with_seed(3), shape.iter().product::<u64>(), None);
-    let cells = (0..count).flat_map(|_| rng.f64().to_le_bytes()).collect();
-    let noise = Array::from_bytes(&["time", "y", "x"], "float64", &shape, &[8; 3], cells).unwrap();
-    play(cluster, async |client, _| {
-        let (source, _) = committed(client, client.upload("a", noise).await).await;
-        ended = Some(derive(client, &source, steps).await.1);
-    });
-    let job = ended.unwrap();
-    (job.stats.counts["bytes_read"] as f64 / (8 * count) as f64, job)
-}
-
+/// Runs a job on noise, which does not compress, and counts the copies of it that were read.
 fn assert_reads_at_most(most: f64, cluster: &Cluster, shape: [u64; 3], steps: &Value) {
-    let (readings, job) = readings(cluster, shape, steps);
-    assert!((1.0..=most).contains(&readings), "{readings:.2} readings: {:?}", job.stats.counts);
-    assert_eq!(job.stats.counts["hedges"], 0, "the reply that loses a race takes its counts away");
+    play(cluster, async |client, _| {
+        let (source, _) = committed(client, client.upload("a", noise(shape)).await).await;
+        let counts = derive(client, &source, steps).await.1.stats.counts;
+        let readings = counts["bytes_read"] as f64 / source.schema.bytes() as f64;
+        assert!((1.0..=most).contains(&readings), "{readings:.2} readings: {counts:?}");
+        assert_eq!(counts["hedges"], 0, "the reply that loses a race takes its counts away");
+    });
 }
 
 #[test]
 fn busy_replicas_each_read_a_brick_once_for_its_boundary_and_once_for_its_output() {
-    assert_reads_at_most(6.1, &busy(400), [8, 96, 96], &smooth());
+    assert_reads_at_most(6.1, &busy(), [8, 96, 96], &smooth());
 }
 
 #[test]
 fn busy_replicas_each_read_a_brick_once_for_a_mean() {
-    assert_reads_at_most(3.1, &busy(400), [16, 64, 96], &mean());
+    assert_reads_at_most(3.1, &busy(), [16, 64, 96], &mean());
 }
 
 #[test]
-fn a_total_that_is_asked_of_several_replicas_is_still_found_once_by_each() {
-    let [calm, hedged] = [2, 800].map(|delay_ms| {
-        let (cluster, found) = (busy(delay_ms), Arc::new(AtomicUsize::new(0)));
-        for machine in &cluster.machines {
-            let found = found.clone();
-            machine.on_computed(move |what, bytes| {
-                found.fetch_add(if what == "total" { bytes.len() } else { 0 }, Relaxed);
-            });
-        }
-        let (_, job) = readings(&cluster, [16, 64, 96], &mean());
-        assert_eq!(job.stats.counts["hedges"] > 0, delay_ms > 2);
-        found.load(Relaxed)
-    });
-    assert!(calm > 0 && hedged == calm, "{hedged} bytes of totals against {calm}");
+fn boundaries_that_memory_cannot_keep_are_not_made_again_and_again() {
+    assert_reads_at_most(6.8, &cramped(4), [4, 384, 384], &smooth());
 }

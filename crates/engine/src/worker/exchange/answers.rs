@@ -28,15 +28,18 @@ pub enum Question {
         term: Term,
         role: Role,
     },
-    Boundary {
-        operator: usize,
-        brick: BrickId,
-        part: BoundaryPart,
-    },
+    Boundary(BoundaryId),
     /// By a hash of its [`Subject`].
     Finding(Digest),
     /// Tiles of a table that other nodes store, by a hash of their brick's name and their cells.
     TableTiles(Digest),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BoundaryId {
+    pub operator: usize,
+    pub brick: BrickId,
+    pub part: BoundaryPart,
 }
 
 /// How much of a brick's boundary is made in one pass.
@@ -74,7 +77,7 @@ impl Question {
             }
             Self::Partial { term: Term::Results(_), .. } => u32::MAX,
             Self::Partial { term: Term::Brick(_), .. } => 0,
-            Self::Boundary { .. } | Self::Finding(_) | Self::TableTiles(_) => 0,
+            Self::Boundary(_) | Self::Finding(_) | Self::TableTiles(_) => 0,
         }
     }
 }
@@ -128,15 +131,18 @@ impl Answers {
         partial.boxed()
     }
 
+    /// Whether a boundary is there or under way.
+    pub fn has_boundary(&self, id: BoundaryId) -> bool {
+        self.memo.has(&(self.context.id, Question::Boundary(id)))
+    }
+
     pub async fn boundary(
         &self,
-        operator: usize,
-        brick: BrickId,
-        part: BoundaryPart,
+        id: BoundaryId,
         make: BoxFuture<'static, Result<Arc<Boundary>>>,
     ) -> Result<Arc<Boundary>> {
         let make = make.map_ok(Answer::Boundary).boxed();
-        match self.get(Question::Boundary { operator, brick, part }, make).await? {
+        match self.get(Question::Boundary(id), make).await? {
             Answer::Boundary(boundary) => Ok(boundary),
             _ => unreachable!("a question about a boundary is answered with one"),
         }

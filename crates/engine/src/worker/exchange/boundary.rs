@@ -1,10 +1,10 @@
 //! A brick's *boundary*: the bands along its edges that other bricks' windows reach.
 
-use halocline_core::{DType, Digest, Region, copy_cells};
+use halocline_core::{DType, Digest, Region, Result, copy_cells};
 use halocline_kernels::tile;
 use halocline_store::Buffer;
 
-use crate::wire::Fingerprints;
+use crate::wire::{EncodedCells, Fingerprints};
 
 pub struct Boundary {
     /// Those of the whole brick.
@@ -23,6 +23,18 @@ impl Band {
     /// Cells that have just been made.
     pub fn new(region: Region, cells: Buffer) -> Self {
         Self { hash: tile::hash(&cells), region, cells }
+    }
+
+    /// Its cells under the hash that they were made with, so that changed ones cannot be unpacked.
+    pub fn pack(&self, dtype: DType, compress: bool) -> EncodedCells {
+        let packed = EncodedCells::pack(dtype, &self.region, &self.cells, compress);
+        EncodedCells { hash: self.hash, ..packed }
+    }
+
+    pub fn unpack(packed: &EncodedCells, dtype: DType, region: Region) -> Result<Self> {
+        let mut cells = Buffer::default();
+        packed.unpack(dtype, &region, &mut cells)?;
+        Ok(Self { region, cells, hash: packed.hash })
     }
 
     /// A copy of some of its cells.

@@ -98,6 +98,10 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         (value, 1)
     }
 
+    pub fn has(&self, key: &K) -> bool {
+        self.table.lock().values.contains_key(key)
+    }
+
     /// Forgets the finished values that are not wanted.
     pub fn retain(&self, wanted: impl Fn(&K) -> bool) {
         let Table { values, shelves } = &mut *self.table.lock();

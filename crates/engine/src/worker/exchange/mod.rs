@@ -21,6 +21,7 @@ mod estimate;
 mod launch;
 mod local_carries;
 mod memo;
+mod overflow;
 mod partials;
 mod portions;
 mod reductions;
@@ -44,8 +45,8 @@ pub use self::{
     summaries::pass_bytes,
 };
 use self::{
-    answers::Answers, local_carries::LocalCarries, reductions::ReduceOperator, scans::ScanOperator,
-    stencils::StencilOperator, tables::Tables, tree::ColumnTree,
+    answers::Answers, local_carries::LocalCarries, overflow::Overflow, reductions::ReduceOperator,
+    scans::ScanOperator, stencils::StencilOperator, tables::Tables, tree::ColumnTree,
 };
 use super::{
     context::Context,
@@ -67,6 +68,7 @@ pub struct Exchange {
     totals: StoredTotals,
     crosscheck: CrossCheck,
     answers: Answers,
+    overflow: Overflow,
     tables: Tables,
     local_carries: Option<LocalCarries>,
 }
@@ -92,6 +94,7 @@ impl Exchange {
         Self {
             tables: Tables::new(context.clone(), plan.clone(), answers.clone()),
             local_carries: LocalCarries::of(&context, &plan),
+            overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,
             plan,

@@ -19,7 +19,7 @@ use halocline_pass::Goal;
 
 use super::{
     Exchange, HaloFetch, Purpose,
-    answers::{BoundaryPart, Finding},
+    answers::{BoundaryId, BoundaryPart, Finding},
     boundary::{Band, Boundary, blank},
     summaries::{grace, pass_bytes, summarise},
 };
@@ -34,6 +34,8 @@ use crate::{
 const PART_BYTES: u64 = 16 << 20;
 /// A boundary is made whole if the memo has room for this many of them.
 const KEPT_BOUNDARIES: u64 = 4;
+/// A boundary may wait on the disk only if it has at most one in this many of its brick's cells.
+const SPILLED_SHARE: u64 = 2;
 
 /// One stencil of a run's formula.
 pub struct StencilOperator<'a> {
@@ -136,14 +138,9 @@ impl<'a> StencilOperator<'a> {
 
     /// Answers a request for a halo from the brick's boundary, which is made if nobody has asked yet.
     pub async fn serve(&self, call: GetHalo) -> Result<HaloReply> {
-        let GetHalo { operator, brick, region, times, taker, .. } = call;
-        let Exchange { context, plan, answers, crosscheck, .. } = &**self.exchange;
-        let (part, bands) = self.bands_for(brick, &region, times)?;
-        let exchange = self.exchange.clone();
-        let making = async move {
-            StencilOperator::new(&exchange, operator)?.make_checked(brick, bands, times).await
-        };
-        let boundary = answers.boundary(operator, brick, part, making.boxed()).await?;
+        let GetHalo { brick, region, times, taker, .. } = call;
+        let Exchange { context, plan, crosscheck, .. } = &**self.exchange;
+        let boundary = self.boundary_for(brick, &region, times).await?;
 
         let (dtype, time) = (self.dtype, plan.time_axis());
         let compress = context.local.settings.compress && taker != context.local.me().id;
@@ -167,6 +164,36 @@ impl<'a> StencilOperator<'a> {
         crosscheck.ensure_intact(is_intact, "a halo").await?;
         context.local.platform.host.reached("halo.before_send");
         Ok(reply)
+    }
+
+    /// Checked bands that have a halo: from the memo, or else from the overflow, or else from a pass.
+    async fn boundary_for(
+        &self,
+        brick: BrickId,
+        halo: &Region,
+        times: HaloTimes,
+    ) -> Result<Arc<Boundary>> {
+        let Exchange { plan, answers, overflow, .. } = &**self.exchange;
+        let (exchange, operator, dtype) = (self.exchange.clone(), self.operator, self.dtype);
+        let (part, bands) = self.bands_for(brick, halo, times)?;
+        let id = BoundaryId { operator, brick, part };
+        if !answers.has_boundary(id)
+            && let Some(cells) = times.clip(halo, plan.time_axis())
+            && let Some(boundary) = overflow.read(id, &cells, dtype).await
+        {
+            return Ok(boundary.into());
+        }
+        let cells: u64 = bands.iter().map(Region::cells).sum();
+        let is_thin = cells * SPILLED_SHARE <= plan.cells_read(operator, brick)?.cells();
+        let making = async move {
+            let stencil = StencilOperator::new(&exchange, operator)?;
+            let boundary = stencil.make_checked(brick, bands, times).await?;
+            if is_thin && !boundary.bands.is_empty() {
+                exchange.overflow.add(id, &boundary, dtype).await;
+            }
+            Ok(boundary)
+        };
+        answers.boundary(id, making.boxed()).await
     }
 
     /// The bands to make for one halo. That is all of them, unless the boundary is too large for the
