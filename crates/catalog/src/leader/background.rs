@@ -47,6 +47,9 @@ impl Service {
 }
 
 /// Gives each job whose coordinator has gone to the live node that has the fewest.
+///
+/// Two nodes that keep failing always have the fewest, and would use up a job's attempts between
+/// them. So a job that has had a setback since its last progress goes to the nodes in turn.
 fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
     let orphans = state
         .coordinated()
@@ -62,8 +65,11 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
     }
     let hand_on = |job: &Job| {
         let last = job.coordinator.as_ref().map(|peer| peer.id);
-        let (&node, load) =
-            loads.iter_mut().min_by_key(|(id, load)| (Some(**id) == last, **load))?;
+        let rank = |node: NodeId, load: usize| match job.attempts.spent {
+            0 => (Some(node) == last, load),
+            _ => (Some(node) <= last, 0),
+        };
+        let (&node, load) = loads.iter_mut().min_by_key(|(id, load)| rank(**id, **load))?;
         *load += 1;
         tracing::info!(job = %job.id, %node, "handing a job to a new coordinator");
         let assign = change::Assign { job: job.id, fence: job.fence, node };

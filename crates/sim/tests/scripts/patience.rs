@@ -1,8 +1,11 @@
 //! Work that takes far longer than any timeout.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,18 +20,19 @@ use tokio::sync::Mutex;
 use crate::{
     SECOND, chain, committed,
     endings::{coordinator, record},
-    play,
+    noise, play, voters,
 };
 
-/// Holds back a node's totals, carries and halos while the flag is set.
-struct Laborious(Engine, Arc<AtomicBool>);
+/// Holds back a node's totals, carries, halos and stored bytes while the flag is set. It looks at
+/// the flag once in each period.
+struct Laborious(Engine, Arc<AtomicBool>, Duration);
 
 impl Handler for Laborious {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
-        let (reply, is_busy) = (self.0.handle(channel, request), self.1.clone());
+        let (reply, is_busy, period) = (self.0.handle(channel, request), self.1.clone(), self.2);
         Box::pin(async move {
             while channel == Channel::Bulk && is_busy.load(Relaxed) {
-                tokio::time::sleep(10 * SECOND).await;
+                tokio::time::sleep(period).await;
             }
             reply.await
         })
@@ -37,9 +41,13 @@ impl Handler for Laborious {
 
 /// A cluster, and the flag that makes all its nodes [`Laborious`].
 fn laborious(setup: Setup) -> (Cluster, Arc<AtomicBool>) {
+    laborious_in_periods(setup, 10 * SECOND)
+}
+
+pub fn laborious_in_periods(setup: Setup, period: Duration) -> (Cluster, Arc<AtomicBool>) {
     let is_busy = Arc::new(AtomicBool::new(false));
     let flag = is_busy.clone();
-    let wrap = move |engine| Arc::new(Laborious(engine, flag.clone())) as Arc<dyn Handler>;
+    let wrap = move |engine| Arc::new(Laborious(engine, flag.clone(), period)) as Arc<dyn Handler>;
     (Cluster::with_handler(setup, wrap), is_busy)
 }
 
@@ -134,4 +142,46 @@ fn a_job_that_makes_progress_outlasts_any_number_of_coordinators() {
         is_slow.store(false, Relaxed);
         assert!(committed(client, job).await.1.fence > 10);
     });
+}
+
+#[test]
+fn a_job_that_finishes_no_brick_outlasts_two_nodes_that_only_the_leader_reaches() {
+    for is_import in [false, true] {
+        let (cluster, is_busy) = laborious(Setup { dead_after: 600 * SECOND, ..Setup::new(0) });
+        play(&cluster, async |client, source| {
+            is_busy.store(true, Relaxed);
+            let job = match is_import {
+                true => client.import("b", noise(3), &[1, 8]).await,
+                false => client.derive(&source, &chain(), "b").await.unwrap(),
+            };
+            let leader = voters(&cluster).await[0];
+            let others = (0..7).filter(|&node| node != leader);
+            let others = Vec::from_iter(others.map(|node| cluster.machines[node].addr()));
+            cluster.net.partition(&others[..2], &others[2..]);
+            cluster.sleep(200 * SECOND).await;
+            is_busy.store(false, Relaxed);
+            let ended = client.wait(&job).await;
+            cluster.net.heal();
+            assert!(ended.ended_ms.unwrap() - ended.submitted_ms > 200_000, "{ended:?}");
+            committed(client, ended).await;
+        });
+    }
+}
+
+#[test]
+fn a_job_that_finishes_no_brick_outlasts_any_two_nodes_that_keep_crashing() {
+    for pair in (0..5).flat_map(|first| (0..first).map(move |second| [second, first])) {
+        let (cluster, is_busy) = laborious(Setup { nodes: 5, ..Setup::new(0) });
+        play(&cluster, async |client, source| {
+            is_busy.store(true, Relaxed);
+            let job = client.derive(&source, &chain(), "b").await.unwrap();
+            cluster.boot(coordinator(&cluster, &job));
+            for node in pair.repeat(4) {
+                cluster.sleep(8 * SECOND).await;
+                cluster.boot(node);
+            }
+            is_busy.store(false, Relaxed);
+            committed(client, job).await;
+        });
+    }
 }
