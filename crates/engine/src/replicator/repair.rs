@@ -241,9 +241,11 @@ impl Queue<'_> {
             return Err(error);
         }
         local.store.seal(shard, manifest, &errand(REPAIR_USER)).await?;
-        // Readers that came before the copy was whole raised alarms, which are now answered.
+        // Readers that came before the copy was whole raised alarms, which are now answered. But
+        // an alarm may be newer than this slice, so it stands if any brick was trusted unread.
+        let is_checked = manifest.0.values().all(|&entry| self.restorer.has_checked(shard, entry));
         let mut damaged = alarms.damaged.lock();
-        if local.store.check_has(shard, manifest.0.values()).is_ok() {
+        if is_checked && local.store.check_has(shard, manifest.0.values()).is_ok() {
             damaged.remove(&shard);
         }
         Ok(())

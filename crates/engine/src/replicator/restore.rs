@@ -66,6 +66,11 @@ impl Restorer {
         write_copy(&self.local, brick, into, inheritance, &self.account).await
     }
 
+    /// Whether it has written a brick, or read it through.
+    pub fn has_checked(&self, holder: ShardId, entry: Entry) -> bool {
+        self.sound.lock().contains(&(holder, entry))
+    }
+
     async fn replace(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
         let bytes = match self.share(entry, into).await {
             Some(bytes) => bytes,
@@ -118,7 +123,7 @@ impl Restorer {
 
     /// None unless all of a brick is sound.
     async fn check(&self, holder: ShardId, entry: Entry) -> Option<()> {
-        if !self.sound.lock().contains(&(holder, entry)) {
+        if !self.has_checked(holder, entry) {
             self.local.check_brick(holder, entry, &self.account).await.ok()?;
             self.sound.lock().insert((holder, entry));
         }

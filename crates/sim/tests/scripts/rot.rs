@@ -1,6 +1,6 @@
 //! Rot in kept work, in files that have many names, and across restarts.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use halocline_catalog::{JobState, Status, Version};
 use halocline_core::StageId;
@@ -9,7 +9,7 @@ use halocline_platform::sim::Machine;
 use halocline_sim::{Client, Cluster, Setup, repaired};
 use serde_json::{Value, json};
 
-use crate::{SECOND, committed, cumsum, derive, play};
+use crate::{SECOND, committed, cumsum, derive, patience::laborious_in_periods, play};
 
 /// The brick files that a machine has of a stage.
 pub fn bricks(machine: &Machine, stage: StageId) -> Vec<String> {
@@ -275,5 +275,35 @@ fn a_replica_that_has_sent_rotten_tiles_learns_of_it() {
         }
         cluster.sleep(20 * SECOND).await;
         assert_sound(&cluster, &source).await;
+    });
+}
+
+/// A damaged manifest hides its shard's bricks from `verify`, so only repair can find their rot.
+#[test]
+fn damage_that_is_found_while_its_set_is_being_repaired_is_repaired_in_full() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(64);
+    let (cluster, is_held_up) = laborious_in_periods(setup, SECOND / 10);
+    play(&cluster, async |client, source| {
+        let (output, job) = derive(client, &source, &cumsum()).await;
+        let victim = &cluster.machines[6..];
+        rot(victim, source.cells);
+        rot(victim, output.cells);
+        let mut pages = victim[0].drive().files();
+        pages.retain(|(it, _)| {
+            it.starts_with(&format!("shards/{}.", job.id)) && it.contains("page")
+        });
+        assert!(!pages.is_empty());
+        pages.iter().for_each(|(path, _)| victim[0].drive().flip_bit(path, 40).unwrap());
+
+        is_held_up.store(true, Relaxed);
+        assert!(verify(&cluster, &source).await.copies_damaged > 0);
+        cluster.sleep(SECOND).await;
+        assert!(verify(&cluster, &output).await.copies_damaged > 0);
+        is_held_up.store(false, Relaxed);
+        cluster.sleep(30 * SECOND).await;
+        for version in [&source, &output] {
+            assert_sound(&cluster, version).await;
+        }
     });
 }
