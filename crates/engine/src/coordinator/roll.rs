@@ -144,16 +144,19 @@ impl Roll {
 
     /// Probes the silent nodes. True if any of them proves to be unreachable.
     pub async fn probe_silent(&mut self, local: &LocalNode) -> bool {
-        let silent = self.entries.values_mut().filter(|entry| entry.verdict == Verdict::Silent);
-        let probes = Vec::from_iter(silent.map(|entry| async move {
-            let call = ForwardPing { node: entry.peer.clone() };
+        let silent = self.entries.values().filter(|entry| entry.verdict == Verdict::Silent);
+        let calls = Vec::from_iter(silent.map(|entry| ForwardPing { node: entry.peer.clone() }));
+        let probes = calls.into_iter().map(|call| async move {
             let reach = probe(&local.catalog, &local.peers, &call.node, &call, None).await;
-            if let Reach::Unreachable = reach {
-                entry.judge(Verdict::Unreachable, Instant::now());
-            }
-            entry.verdict.is_lost()
-        }));
-        join_all(probes).await.contains(&true)
+            matches!(reach, Reach::Unreachable).then_some(call.node.id)
+        });
+        let lost = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+        lost.iter().for_each(|&node| self.note_unreachable(node, Instant::now()));
+        !lost.is_empty()
+    }
+
+    pub fn note_unreachable(&mut self, node: NodeId, now: Instant) {
+        self.entry(node).judge(Verdict::Unreachable, now);
     }
 
     /// Whether this node may be the one that is cut off. If it `leads` the catalog, the leader's word

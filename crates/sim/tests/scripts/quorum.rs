@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -218,17 +218,32 @@ fn a_borrower_stores_no_source_and_does_not_wait_for_a_stalled_lender() {
                 BTreeSet::extend(&mut seen.lock().unwrap(), folders(machine));
             }
         });
+        let computed = Vec::from_iter(cluster.machines.iter().map(count_bytes_computed));
         let start = cluster.now();
         let job = client.derive(&source, &json!([{"op": "abs"}]), "b").await.unwrap();
         let job = client.wait(&job).await;
         let took = cluster.now() - start;
-        assert!(took < 15 * SECOND && job.stats.counts["stand_ins"] > 0, "{took:?}: {job:?}");
+        assert!(took < 15 * SECOND, "{took:?}");
+        let held = Vec::from_iter(cluster.machines.iter().map(|it| bricks(it, source.cells).len()));
+        let brick_bytes = 3 * long().bytes.len() / held.iter().sum::<usize>();
+        let has_borrowed = |node: usize| computed[node].load(Relaxed) > held[node] * brick_bytes;
+        assert!((0..5).any(has_borrowed), "{computed:?} bytes from {held:?} bricks");
         let output = format!("shards/{}.0.", job.id);
         let new = Vec::from_iter(written.lock().unwrap().difference(&before).cloned());
         assert!(!new.is_empty() && new.iter().all(|it| it.1.starts_with(&output)), "{new:?}");
         cluster.machines.iter().for_each(|machine| machine.set_stalled(false));
         committed(client, job).await;
     });
+}
+
+/// Counts the bytes of output that a machine computes from now on.
+fn count_bytes_computed(machine: &Machine) -> Arc<AtomicUsize> {
+    let count = Arc::new(AtomicUsize::new(0));
+    let bytes = count.clone();
+    machine.on_computed(move |what, cells| {
+        bytes.fetch_add(if what == "cells" { cells.len() } else { 0 }, Relaxed);
+    });
+    count
 }
 
 /// A machine's address, with each folder in which it has files of a shard.
@@ -255,6 +270,34 @@ fn a_borrower_appends_to_a_base_that_it_lacks() {
                 version = edited;
             }
             drive.set_faults(DiskFaults::default());
+        });
+    }
+}
+
+/// Such a node answers its coordinator and fails every task, which excuses no vote.
+#[test]
+fn a_job_commits_beside_a_wrong_node_and_one_that_reaches_only_the_coordinator() {
+    for (offset, is_wrong) in (1..4).flat_map(|offset| [(offset, true), (offset, false)]) {
+        let cluster = five_nodes(offset as u64, 256);
+        play(&cluster, async |client, source| {
+            let (net, machines) = (cluster.net.clone(), cluster.machines.clone());
+            on_reached(&cluster, move |machine, step| {
+                if step != "job.submitted" {
+                    return;
+                }
+                let others =
+                    Vec::from_iter(machines.iter().filter(|it| it.addr() != machine.addr()));
+                let cut = |victim: &Machine| {
+                    let rest = others.iter().map(|it| it.addr()).filter(|&it| it != victim.addr());
+                    net.partition(&[victim.addr()], &Vec::from_iter(rest));
+                };
+                cut(others[0]);
+                if is_wrong { spoil(others[offset], "cells") } else { cut(others[offset]) }
+            });
+            let job = client.wait(&client.derive(&source, &chain(), "b").await.unwrap()).await;
+            on_reached(&cluster, |_, _| {});
+            cluster.net.heal();
+            assert!(committed(client, job).await.1.stats.counts["stand_ins"] > 0);
         });
     }
 }

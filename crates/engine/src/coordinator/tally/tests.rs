@@ -175,7 +175,12 @@ fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
     tally.seal(0, "unconfirmed");
     [1, 2].into_iter().for_each(|id| tally.lose(NodeId(id)));
     assert_eq!(tally.staffed(&[], 2 * SLOW_TASK), [3, 4]);
-    assert!(!tally.is_agreed());
+    for id in [1, 2] {
+        assert!(!tally.is_agreed());
+        tally.roll.note_unreachable(NodeId(id), tally.now);
+        tally.staffed(&[], 2 * SLOW_TASK);
+    }
+    assert!(tally.is_agreed() && tally.has_short_vote());
 }
 
 #[test]
