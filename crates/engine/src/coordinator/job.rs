@@ -233,7 +233,8 @@ impl JobDriver {
             Some(remedy) if self.budget.spend(setback).await => remedy,
             _ => return self.salvage(stage, stuck).await,
         };
-        tracing::warn!(job = %self.job.id, "trying the job again: {}", stuck.error);
+        let (job, spent) = (self.job.id, self.budget.spent());
+        tracing::warn!(%job, spent, "trying the job again: {}", stuck.error);
         match remedy {
             Remedy::Repeat => ControlFlow::Continue(stage.index),
             Remedy::StartOver(sources) => {

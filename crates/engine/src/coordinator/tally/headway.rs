@@ -9,12 +9,7 @@ use halocline_core::{BrickId, Counter, Error, ErrorKind, Layout, NodeId, Region,
 use tokio::time::Instant;
 
 use super::{Finished, Halt, Shard, Tally, Task};
-use crate::{
-    coordinator::roll::Verdict,
-    crosscheck::vote::{Decision, QUORUM},
-    timeouts,
-    wire::Report,
-};
+use crate::{coordinator::roll::Verdict, crosscheck::vote::QUORUM, timeouts, wire::Report};
 
 /// How long an attempt goes on without progress.
 #[derive(Clone, Copy)]
@@ -40,7 +35,7 @@ pub struct Stuck {
 pub enum Prospect {
     /// Tasks are still under way. Their workers go on with them between attempts.
     Busy,
-    /// All have ended, but a node has just come back, or one fails at a shard that another has made.
+    /// All have ended, but a node has just come back, or one fails at a shard that another has computed.
     /// A disk that fails now and then passes its test, so its node never comes to count as lost.
     Mending,
     /// The work seems to kill its nodes.
@@ -149,10 +144,7 @@ impl Tally<'_> {
             return Ok(());
         }
         let is_made_but_failing = |shard: &Shard| {
-            let is_made = match shard.decision {
-                Decision::Pending => shard.ballot.voters().len() > 0,
-                _ => self.holders(shard).next().is_some(),
-            };
+            let is_made = shard.ballot.voters().any(|voter| self.answers(voter));
             is_made && self.live(shard).any(|(_, task)| task.has_failed())
         };
         let may_mend = self.open_shards().any(is_made_but_failing)

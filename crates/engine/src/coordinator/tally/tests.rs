@@ -303,6 +303,20 @@ fn a_replica_that_returns_too_late_to_make_progress_earns_another_attempt() {
 }
 
 #[test]
+fn an_upload_is_not_tried_again_for_a_part_that_no_other_node_can_copy() {
+    let (mut tally, manifest) = (tally(Instant::now()), halocline_store::Manifest::default());
+    let sealed = Sealed { manifest: manifest.hash(), ..Sealed::default() };
+    tally.shard(0).plan.task = ShardTask::Gather(manifest);
+    tally.hear(0, TaskState::Sealed(sealed));
+    let mut asked = vec![1, 2];
+    while !asked.is_empty() {
+        asked.into_iter().for_each(|id| tally.hear(id, failed()));
+        asked = tally.staffed(&[], Duration::ZERO);
+    }
+    assert_eq!(tally.end(2 * STAGE_STUCK), Some(Prospect::Failed));
+}
+
+#[test]
 fn heirs_never_put_all_the_copies_in_one_rack() {
     for is_down in [false, true] {
         let missed: &[u64] = if is_down { &[2] } else { &[] };
