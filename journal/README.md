@@ -69,6 +69,15 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Revoking tokens, and limits](access.md) | At first a lease on the tokens. Now the leader confirms each ([why](bugs/59-revoked-token-outlived-its-lease.md)) |
 | [Counting a node](fitness.md) | Only while its disk works and others can call it |
 | [Founding, restoring and moving](histories.md) | Each begins a history that no other can join |
+| [Moving with a seal](seals.md) | A logged seal ends the history in the old folders before they are copied |
+| [When a folder takes a new format](format-adoption.md) | Only when the node first stores something from a leader |
+| [Guarding an archive](archives.md) | One rule for `overwrite`, a stored key, and no labels taken for granted |
+| [Saved plans](saved-plans.md) | They read `client.latest`, which has nothing of today to copy, or a numbered version |
+| [Ranges in `put`](ranges-in-put.md) | `put` asks before a valid range masks a DataArray's cell |
+| [Unfinished files](unfinished-files.md) | An unwritten last step is refused, and other absent chunks are counted |
+| [Reuse keys](reuse-keys.md) | An operator is known by its name and revision |
+| [One source of a brick's bytes](one-source.md) | The node's disk or a peer, checked by the taker |
+| [Staffing a shard, and ending every job](attempts.md) | One function from a shard's wants to tasks, and one budget of attempts in the catalog |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |
@@ -88,5 +97,6 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Untuned shapes](wide.md) | Every operation, type and axis |
 | [Runs](runs.md) | The measured runs up to 0.1.0 |
 | [Costs](costs.md) | What the checks of 0.3.0 cost |
+| [The rig](rig.md) | The data path on one machine, with a slow disk and link for each node |
 | [Bugs](bugs/) | One file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |
