@@ -8,9 +8,10 @@ use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 use crate::{
     Engine, Probe,
     crosscheck::{forward_ping, forward_question},
+    sharing,
     source::serve,
     timeouts,
-    wire::{BATCH_BYTES, Call, Message},
+    wire::{BATCH_BYTES, Call, Message, STRETCH_BYTES},
 };
 
 impl Handler for Engine {
@@ -68,6 +69,17 @@ impl Engine {
                     Some(tiles) => Ok(tiles),
                     None => serve::tiles(&self.local, call).await,
                 });
+                Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
+            }
+            Message::ClaimStretch(call) => {
+                reply(call, |call| sharing::serve::claim(&self.local, call)).await
+            }
+            Message::AwaitStretch(call) => {
+                reply(call, |call| sharing::serve::wait(&self.local, call)).await
+            }
+            Message::TakeStretch(call) => {
+                let room = self.local.memory.replies.reserve(STRETCH_BYTES).await;
+                let tiles = reply(call, |call| sharing::serve::take(&self.local, call));
                 Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,

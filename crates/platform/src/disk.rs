@@ -101,6 +101,12 @@ pub trait File: Send + Sync + 'static {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Hints that these bytes will soon be read.
     fn prefetch(&self, _bytes: Range<u64>) {}
+    /// Hints that the next read is of these bytes, and that those after them are not wanted.
+    fn expect_only(&self, _bytes: Range<u64>) {}
+    /// Whether reading it would probably not touch the disk.
+    fn seems_cached(&self) -> bool {
+        false
+    }
     /// Asks the operating system to drop its synced contents from the page cache.
     fn evict(&self) -> io::Result<()> {
         Ok(())

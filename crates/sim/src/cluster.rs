@@ -16,7 +16,7 @@ use fastrand::Rng;
 use futures::FutureExt;
 use halocline_catalog::Config;
 use halocline_core::{Digest, Result, error};
-use halocline_engine::{Engine, Settings};
+use halocline_engine::{Engine, Settings, Sharing};
 use halocline_platform::{
     Handler,
     sim::{Machine, Net},
@@ -34,6 +34,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long anything may take that must happen in the end.
 const EVENTUALLY: Duration = Duration::from_secs(600);
 
+/// From this seed on, the voters of every job share their reading, however small it is.
+pub const SHARING_SEEDS: u64 = 1_000_000_000;
+
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -49,6 +52,8 @@ pub struct Setup {
     pub dead_after: Duration,
     /// The longest that a worker's task waits.
     pub work_delay: Duration,
+    /// How long a disk takes over each large read or write, besides. It does one at a time.
+    pub disk_time: Duration,
     /// Whether some arrays get megabytes of labels.
     pub long_labels: bool,
     /// The node whose reads of files to import never return.
@@ -65,12 +70,18 @@ impl Setup {
             retention: Duration::from_secs(24 * 3600),
             dead_after: Duration::from_secs(20),
             work_delay: Duration::from_millis(2),
+            disk_time: Duration::ZERO,
             long_labels: false,
             stalled_mount: None,
         }
     }
 
     pub(crate) fn draw(rng: &mut Rng) -> Self {
+        let sharing = if rng.get_seed() < SHARING_SEEDS {
+            Settings::default().sharing
+        } else {
+            Sharing::Always
+        };
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
             nodes: pick(&[5, 6, 7, 7, 7, 9]) as usize,
@@ -80,10 +91,12 @@ impl Setup {
                 compress: pick(&[0, 1]) == 1,
                 scrub_interval: Duration::from_secs(pick(&[60, 1 << 20])),
                 lines: pick(&[1, 2, 32, 32]) as usize,
+                sharing,
             },
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),
             dead_after: Duration::from_secs(pick(&[8, 20, 60])),
             work_delay: Duration::from_millis(pick(&[0, 3, 30])),
+            disk_time: Duration::from_millis(if sharing == Sharing::Always { 20 } else { 0 }),
             long_labels: pick(&[0, 0, 0, 0, 0, 1]) == 1,
             seed: rng.u64(..),
             stalled_mount: None,
@@ -121,8 +134,11 @@ impl Cluster {
     ) -> Self {
         info!(?setup);
         let net = Net::new(setup.seed);
-        let machine =
-            |node| Machine::new(&net, &format!("n{node}:1")).with_work_delay(setup.work_delay);
+        let machine = |node| {
+            Machine::new(&net, &format!("n{node}:1"))
+                .with_work_delay(setup.work_delay)
+                .with_disk_time(setup.disk_time)
+        };
         let cluster = Self {
             machines: (0..setup.nodes).map(machine).collect(),
             processes: RefCell::new((0..setup.nodes).map(|_| None).collect()),

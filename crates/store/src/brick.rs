@@ -8,7 +8,7 @@ use halocline_platform::{Account, Activity, File};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Entry,
+    Buffer, Entry, Stretch,
     condition::{Conditions, is_damaged},
     index::{Extent, Index, Part},
     layers::layer_path,
@@ -213,6 +213,29 @@ impl Brick {
         {
             self.upcoming.retain(|extent| !is_own(extent));
         }
+    }
+
+    /// Whether all of its own file seems to be in the page cache.
+    pub fn seems_cached(&self) -> bool {
+        self.own_file().seems_cached()
+    }
+
+    /// Cuts a list of tiles into stretches. Each has at most `bytes`, or else just one tile.
+    pub fn stretches(&self, positions: impl Iterator<Item = Vec<u64>>, bytes: u64) -> Vec<Stretch> {
+        let files: Arc<[_]> = self.parts.iter().map(|part| part.file.clone()).collect();
+        let mut stretches = Vec::<Stretch>::new();
+        for position in positions {
+            let tile = (self.contents().number(&position) as u64, self.extent(&position).clone());
+            let len = tile.1.bytes.end - tile.1.bytes.start;
+            if let Some(last) = stretches.last_mut().filter(|last| last.bytes + len <= bytes) {
+                last.tiles.push(tile);
+                last.bytes += len;
+            } else {
+                let (files, account) = (files.clone(), self.account.clone());
+                stretches.push(Stretch { files, account, tiles: vec![tile], bytes: len });
+            }
+        }
+        stretches
     }
 
     /// Tops up the requests to the disk, joining those for tiles that lie side by side.

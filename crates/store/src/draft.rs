@@ -224,9 +224,9 @@ impl Draft {
         let is_aligned =
             offset.is_multiple_of(DIRECT_ALIGN as u64) && bytes.len().is_multiple_of(DIRECT_ALIGN);
         assert!(is_aligned, "a direct write must be whole blocks");
-        let (draft, workers) = (self.file.clone(), &self.file.store.platform.workers);
+        let (draft, len) = (self.file.clone(), bytes.len() as u64);
         let write = move || draft.file.write_at(&bytes, offset).map(|()| bytes);
-        workers.disk(self.account.share, write).boxed()
+        self.file.store.at_disk(self.account.share, len, write).boxed()
     }
 
     async fn written(&mut self) -> io::Result<Option<Buffer>> {

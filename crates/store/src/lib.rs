@@ -28,9 +28,11 @@ mod known;
 mod layers;
 mod manifest;
 mod names;
+mod queue;
 mod record;
 mod rivals;
 mod shards;
+mod stretch;
 mod survey;
 mod totals;
 
@@ -45,5 +47,6 @@ pub use record::{
     v1::{decode_total, encode_total},
 };
 pub use shards::Store;
+pub use stretch::Stretch;
 pub use survey::StoredFile;
 pub use totals::Totals;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Brick, Entry, Manifest, buffer::Pool, condition::Conditions, is_shortage, known::Known,
-    names::Unsynced, record::v1,
+    names::Unsynced, queue::DiskQueue, record::v1,
 };
 
 pub(crate) const ROOT: &str = "shards";
@@ -31,6 +31,7 @@ pub struct Shared {
     pub(crate) conditions: Arc<Conditions>,
     pub(crate) bricks: Mutex<Known>,
     pub(crate) unsynced: Mutex<Unsynced>,
+    pub(crate) queue: DiskQueue,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -57,6 +58,7 @@ impl Store {
             conditions: Arc::default(),
             bricks: Mutex::default(),
             unsynced: Mutex::default(),
+            queue: DiskQueue::default(),
             on_damage: Box::new(on_damage),
         }));
         store.create_root()?;

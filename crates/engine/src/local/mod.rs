@@ -18,11 +18,11 @@ use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
-pub use settings::Settings;
+pub use settings::{Settings, Sharing};
 pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::timeouts;
+use crate::{sharing::SharedReading, timeouts};
 
 /// A handle to the services of the node that this process runs.
 #[derive(Clone)]
@@ -36,6 +36,7 @@ pub struct Services {
     pub totals: Totals,
     pub peers: Peers,
     pub memory: Memory,
+    pub shared_reading: SharedReading,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
     /// What the node has done since it started, for its metrics.
@@ -61,6 +62,7 @@ impl LocalNode {
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::divide(settings.memory_bytes),
+            shared_reading: SharedReading::new(settings.memory_bytes, platform.workers.cores()),
             oversized: Notify::new(),
             lifetime: errand(0),
             platform,

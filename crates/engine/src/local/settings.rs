@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use halocline_platform::Priority;
+
 /// How one node runs. None of these changes a result.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -15,6 +17,30 @@ pub struct Settings {
     pub scrub_interval: Duration,
     /// How many nodes a coordinator speaks to itself. They pass its assignments on to any others.
     pub lines: usize,
+    /// When a brick's voters share the reading of it.
+    pub sharing: Sharing,
+}
+
+/// When one voter reads tiles, and the others take them from its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// Each voter reads its own disk.
+    Never,
+    /// In large jobs, for bricks that are not cached, while the disk is the limit.
+    WhenUseful,
+    /// In every job, so that the simulator's tiny ones share too.
+    Always,
+}
+
+impl Sharing {
+    /// Whether work of this priority may share its reading.
+    pub(crate) fn covers(self, priority: Priority) -> bool {
+        match self {
+            Self::Never => false,
+            Self::WhenUseful => !priority.is_small(),
+            Self::Always => true,
+        }
+    }
 }
 
 impl Default for Settings {
@@ -25,6 +51,9 @@ impl Default for Settings {
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             lines: 32,
+            // `WhenUseful` takes about a third off a cold scan whose disks are the limit. Turn it on once
+            // it is shown to cost nothing on slow links and fast disks: see journal/shared-reading.md.
+            sharing: Sharing::Never,
         }
     }
 }

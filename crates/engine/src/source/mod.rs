@@ -10,7 +10,7 @@ mod open;
 mod run;
 pub mod serve;
 
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
 use halocline_core::{Digest, Peer, Result, ShardId, ensure};
 use halocline_platform::Account;
@@ -23,6 +23,7 @@ pub use self::{
 };
 use crate::{
     local::LocalNode,
+    sharing::Voters,
     timeouts,
     wire::{Call, GetContents, GetManifest, GetShard, Named},
 };
@@ -38,6 +39,8 @@ pub struct Source {
     is_held: bool,
     /// See [`Store::brick_of_many`].
     bricks_in_turn: u64,
+    /// Those with whom it may share the reading of its own copy.
+    voters: Option<Arc<Voters>>,
     account: Account,
 }
 
@@ -46,7 +49,7 @@ impl Source {
     pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
-        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, account }
+        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters: None, account }
     }
 
     /// Says whether this node should have the shard.
@@ -57,6 +60,11 @@ impl Source {
     /// Says that its bricks are among this many that the node will read in turn.
     pub fn among(self, bricks_in_turn: u64) -> Self {
         Self { bricks_in_turn, ..self }
+    }
+
+    /// Says which nodes are about to read the same tiles as this one.
+    pub fn shared_with(self, voters: Option<Arc<Voters>>) -> Self {
+        Self { voters, ..self }
     }
 
     /// The same source, starting at the peer that this number picks.

@@ -35,9 +35,12 @@ pub struct OpenBrick {
     source: Source,
     entry: Entry,
     contents: Contents,
-    /// This node's copy. Without one, the tiles that were announced are `arriving`.
+    /// This node's copy. Without one, or if its reading is shared, the tiles that were announced
+    /// are `arriving`.
     own: Option<Brick>,
     arriving: BoxStream<'static, Vec<(u64, Bytes)>>,
+    /// The most memory that shared reading holds for it.
+    shared_bytes: u64,
     /// The unread tiles of the latest run, by number.
     arrived: BTreeMap<u64, Bytes>,
     awaited: Awaited,
@@ -60,9 +63,10 @@ enum Awaited {
 
 impl OpenBrick {
     /// Opens this node's copy. It blocks.
-    pub(super) fn on_disk(source: Source, entry: Entry) -> Result<Self> {
+    pub(super) fn on_disk(mut source: Source, entry: Entry) -> Result<Self> {
         let Source { local, shard, bricks_in_turn, account, .. } = &source;
         let own = local.store.brick_of_many(*shard, entry, *bricks_in_turn, account)?;
+        source.voters.take_if(|voters| !voters.should_share(&own));
         let brick = Self::elsewhere(source, entry, own.contents().clone());
         Ok(Self { own: Some(own), ..brick })
     }
@@ -70,7 +74,18 @@ impl OpenBrick {
     pub(super) fn elsewhere(source: Source, entry: Entry, contents: Contents) -> Self {
         let (own, arrived, awaited, last_sent, whole_tile) = Default::default();
         let arriving = stream::empty().boxed();
-        Self { source, entry, contents, own, arriving, arrived, awaited, last_sent, whole_tile }
+        Self {
+            source,
+            entry,
+            contents,
+            own,
+            arriving,
+            shared_bytes: 0,
+            arrived,
+            awaited,
+            last_sent,
+            whole_tile,
+        }
     }
 
     /// The same brick, once all its tiles have arrived.
@@ -97,10 +112,20 @@ impl OpenBrick {
             _ => (self.arrived.remove(&number), self.source.peers.is_empty()),
         };
         self.last_sent = sent;
+        let is_shared = self.source.voters.is_some();
         let read = match (&self.last_sent, &mut self.own) {
-            (Some(encoded), _) => self.contents.decode(position, encoded, cells),
-            (None, Some(own)) => own.read_tile(position, cells).map(|(region, _)| region),
-            (None, None) => {
+            (Some(encoded), own) => match (self.contents.decode(position, encoded, cells), own) {
+                // This also finds out whether it is this node's copy that is damaged.
+                (Err(_), Some(own)) if is_shared => {
+                    self.last_sent = None;
+                    own.read_tile(position, cells).map(|(region, _)| region)
+                }
+                (read, _) => read,
+            },
+            (None, Some(own)) if !is_shared => {
+                own.read_tile(position, cells).map(|(region, _)| region)
+            }
+            (None, _) => {
                 self.awaited = Awaited::InRun(number);
                 return Poll::Pending;
             }
@@ -159,6 +184,10 @@ impl TileSource for OpenBrick {
 
     /// No peer is asked until the first tile is awaited, by when the caller has reserved the memory.
     fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
+        if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
+            (self.arriving, self.shared_bytes) = voters.stream((own, self.entry.hash), positions);
+            return;
+        }
         if let Some(own) = &mut self.own {
             return own.read_ahead(positions);
         }
@@ -186,6 +215,9 @@ impl TileSource for OpenBrick {
                 Awaited::InRun(number) if !self.arrived.contains_key(&number) => {
                     match ready!(self.arriving.poll_next_unpin(context)) {
                         Some(run) => self.arrived.extend(run),
+                        None if self.own.is_some() => {
+                            (self.source.voters, self.awaited) = (None, Awaited::Nothing);
+                        }
                         None => self.fetch_alone(number),
                     }
                 }
@@ -201,7 +233,7 @@ impl TileSource for OpenBrick {
         let Contents { dtype, tiling, .. } = &self.contents;
         let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };
         let cells = (runs * run_length(tiling)) as u64 * tiling.largest_tile();
-        cells.min(tiling.region.cells()) * dtype.size() as u64
+        self.shared_bytes + cells.min(tiling.region.cells()) * dtype.size() as u64
     }
 
     fn packings(&self) -> Vec<Packing> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use halocline_catalog::Version;
-use halocline_core::{BrickId, DType, Digest, Region, Result, TILE_CELLS, ensure};
+use halocline_core::{BrickId, DType, Digest, Region, Result, StageId, TILE_CELLS, ensure};
 use halocline_kernels::tile;
 use halocline_store::{Buffer, Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,17 @@ use serde::{Deserialize, Serialize};
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
 pub const BATCH_TILES: u64 = 16;
 pub const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
+/// The most stored bytes in a stretch of several tiles, which voters [share](crate::sharing).
+pub const STRETCH_BYTES: u64 = 640 << 10;
+
+/// What all the voters call a stretch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StretchName {
+    /// The stage that reads it.
+    pub stage: StageId,
+    /// The hash of its brick's hash and its tiles' numbers.
+    pub tiles: Digest,
+}
 
 /// A manifest, and each of its bricks with the stored form of all its tiles.
 pub type WholeShard = (Manifest, Vec<(Contents, Vec<Bytes>)>);

@@ -140,6 +140,16 @@ calls! {
         must_check: bool,
     } -> Vec<StoredTile>, CopyBytesSent;
 
+    /// Offers to read a stretch for all its voters. The reply is the first node that offered,
+    /// unless the claimant has `failed` to get it from that one.
+    Control ClaimStretch { name: StretchName, claimant: NodeId, failed: Option<NodeId> } -> NodeId;
+
+    /// Waits until a stretch is in its reader's memory. The reply is false if it never will be.
+    Control AwaitStretch { name: StretchName } -> bool;
+
+    /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
+    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>;
+
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;
 

@@ -141,6 +141,7 @@ impl Run {
         };
         let at_once = self.context.local.workers().cores() + 3;
         self.maker.order(&mut bricks, at_once);
+        self.context.resources.line_up(shard.index, &bricks);
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
         let rests_on_kept_work = self.maker.rests_on_kept_work(&sealed);
@@ -195,6 +196,7 @@ impl Run {
     pub fn stop(&self) {
         let Context { stop, local, resources, .. } = &*self.context;
         stop.cancel();
+        local.shared_reading.forget(self.context.id.stage);
         local.lifetime.merge(&resources.output_account().counts());
     }
 }

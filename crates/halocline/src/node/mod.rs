@@ -23,7 +23,7 @@ pub(crate) use format::version;
 use futures::future::join;
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, check_name, limits};
-use halocline_engine::Engine;
+use halocline_engine::{Engine, Sharing};
 use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
 pub(crate) use permit::Permit;
@@ -167,6 +167,12 @@ impl Options {
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
+            sharing: match settings.sharing.as_deref() {
+                Some("never") => Sharing::Never,
+                Some("always") => Sharing::Always,
+                Some(_) => Sharing::WhenUseful,
+                None => default.sharing,
+            },
             ..default
         }
     }

@@ -31,6 +31,9 @@ pub struct Settings {
     /// Nodes that must be present before a new cluster starts
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub founders: Option<u32>,
+    /// When a brick's voters share the reading of it, for benchmarks and fault tests
+    #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
+    pub sharing: Option<String>,
     /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub retention: Option<Duration>,
@@ -94,6 +97,7 @@ impl Settings {
             no_compress: self.no_compress.or(earlier.no_compress),
             copies: self.copies.or(earlier.copies),
             founders: self.founders.or(earlier.founders),
+            sharing: self.sharing.clone().or_else(|| earlier.sharing.clone()),
             retention: self.retention.or(earlier.retention),
             dead_after: self.dead_after.or(earlier.dead_after),
             request_rate: self.request_rate.or(earlier.request_rate),
@@ -118,6 +122,7 @@ impl Settings {
             flag("no-compress", self.no_compress),
             flag("copies", self.copies),
             flag("founders", self.founders),
+            flag("sharing", self.sharing.as_ref()),
             flag("retention", time(self.retention)),
             flag("dead-after", time(self.dead_after)),
             flag("scrub-interval", time(self.scrub_interval)),
@@ -209,7 +214,7 @@ mod tests {
     fn settings_survive_being_passed_on() {
         let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
                      --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h \
-                     --plain-http";
+                     --plain-http --sharing always";
         let settings = parse(typed.split_whitespace());
         assert_eq!(settings.memory, Some(1 << 30));
         assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));

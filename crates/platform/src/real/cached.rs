@@ -55,6 +55,18 @@ impl File for Cached {
         );
     }
 
+    fn expect_only(&self, bytes: Range<u64>) {
+        self.prefetch(bytes);
+    }
+
+    fn seems_cached(&self) -> bool {
+        // On an ordinary handle, a miss would make the kernel read ahead.
+        fs::File::open(&self.path).is_ok_and(|file| {
+            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+            seems_cached(&file).unwrap_or(false)
+        })
+    }
+
     fn evict(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
     }

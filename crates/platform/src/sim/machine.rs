@@ -28,6 +28,7 @@ pub struct Machine {
     /// Cancelled when the current boot ends.
     life: Arc<Mutex<CancellationToken>>,
     work_delay: Option<Duration>,
+    disk_time: Duration,
     is_stalled: watch::Sender<bool>,
 }
 
@@ -43,6 +44,7 @@ impl Machine {
             first_boot: Arc::default(),
             life: Arc::default(),
             work_delay: None,
+            disk_time: Duration::ZERO,
             is_stalled: watch::Sender::default(),
         }
     }
@@ -50,6 +52,11 @@ impl Machine {
     /// Makes each worker's task wait for up to this long, which reorders them.
     pub fn with_work_delay(self, most: Duration) -> Self {
         Self { work_delay: Some(most), ..self }
+    }
+
+    /// Makes its disk do large reads and writes one at a time, and take this long over each.
+    pub fn with_disk_time(self, disk_time: Duration) -> Self {
+        Self { disk_time, ..self }
     }
 
     /// Its address.
@@ -83,6 +90,8 @@ impl Machine {
             workers: Arc::new(SimWorkers {
                 rng,
                 delay: self.work_delay,
+                disk_time: self.disk_time,
+                disk_free_at: Mutex::new(booted),
                 life,
                 is_stalled: self.is_stalled.subscribe(),
             }),

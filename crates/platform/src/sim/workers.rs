@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::up_to;
@@ -14,6 +14,9 @@ pub(super) struct SimWorkers {
     pub rng: Mutex<Rng>,
     /// The longest that a task waits. With none, it runs inline.
     pub delay: Option<Duration>,
+    /// How long each of the disk's tasks takes, and when it will have done those that it has.
+    pub disk_time: Duration,
+    pub disk_free_at: Mutex<Instant>,
     pub life: CancellationToken,
     /// While this is true, no task begins.
     pub is_stalled: watch::Receiver<bool>,
@@ -29,7 +32,10 @@ impl Workers for SimWorkers {
     }
 
     fn spawn_disk(&self, _: Share, task: Task) {
-        self.spawn_io(task);
+        let now = Instant::now();
+        let done_at = now.max(*self.disk_free_at.lock()) + self.disk_time;
+        *self.disk_free_at.lock() = done_at;
+        self.spawn_after(done_at - now, task);
     }
 
     fn open_window(&self) -> PriorityWindow {
@@ -46,6 +52,12 @@ impl Workers for SimWorkers {
     }
 
     fn spawn_io(&self, task: Task) {
+        self.spawn_after(Duration::ZERO, task);
+    }
+}
+
+impl SimWorkers {
+    fn spawn_after(&self, wait: Duration, task: Task) {
         let life = self.life.clone();
         let run = move || {
             if !life.is_cancelled() {
@@ -62,7 +74,7 @@ impl Workers for SimWorkers {
             return;
         }
         let Some(most) = self.delay else { return run() };
-        let delay = up_to(&mut self.rng.lock(), most);
+        let delay = wait + up_to(&mut self.rng.lock(), most);
         tokio::spawn(async move {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;

@@ -19,6 +19,7 @@ mod repairs;
 mod retries;
 mod rot;
 mod seals;
+mod sharing;
 mod space;
 mod stages;
 mod stalls;

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Answers as the engine would, and lets a test see or change each reply.
-struct Tap<F>(Engine, F);
+pub struct Tap<F>(pub Engine, pub F);
 
 impl<F: Fn(Bytes) -> Bytes + Clone + Send + Sync + 'static> Handler for Tap<F> {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {

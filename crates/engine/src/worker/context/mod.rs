@@ -1,5 +1,6 @@
 //! What all parts of one run share. Each part of it owns its state, and none knows of formulas.
 
+mod lineup;
 mod progress;
 mod resources;
 mod routes;

@@ -3,10 +3,11 @@
 //! A run has only a few turns of each kind. That keeps the cores and the disk busy, and it stops a
 //! large job from queueing all its bricks for the node's memory ahead of a small one.
 
-use halocline_core::{Counters, Stage};
+use halocline_core::{BrickId, Counters, Stage};
 use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
     local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
@@ -21,6 +22,7 @@ pub struct Resources {
     output_account: Account,
     exchange_account: Account,
     output_turns: Semaphore,
+    lineup: Lineup,
     summary_turns: Semaphore,
     /// Witnesses queue apart from summaries, since an author is waiting for them.
     witness_turns: Semaphore,
@@ -43,6 +45,7 @@ impl Resources {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2),
+            lineup: Lineup::default(),
             summary_turns: Semaphore::new(cores + 1),
             witness_turns: Semaphore::new(cores),
             inputs: half(&local.memory.inputs),
@@ -70,6 +73,18 @@ impl Resources {
     /// Waits for a turn at writing or checking one of the output's bricks.
     pub async fn output_turn(&self) -> SemaphorePermit<'_> {
         self.output_turns.acquire().await.expect("turns are never closed")
+    }
+
+    /// Notes the order in which a shard's bricks will be made.
+    pub fn line_up(&self, shard: u32, bricks: &[BrickId]) {
+        if self.local.settings.sharing.covers(self.output_account.priority()) {
+            self.lineup.add(shard, bricks);
+        }
+    }
+
+    /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`].
+    pub async fn brick_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
+        self.lineup.in_order(brick, || self.output_turn()).await
     }
 
     /// Waits for a turn at a pass that other bricks wait for.

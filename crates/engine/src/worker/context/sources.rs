@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     local::LocalNode,
+    sharing::Voters,
     source::{OpenBrick, Source},
     wire::{Loan, SourceShard},
     worker::plan::StagePlan,
@@ -116,16 +117,17 @@ impl Sources {
         Ok(StoredBrick { shard: manifest.shard, entry: self.read(manifest).await?.entry(brick)? })
     }
 
-    /// Opens a brick of an array.
+    /// Opens a brick of an array. Its reading may be shared with any `voters`.
     pub async fn open(
         &self,
         array: Stored,
         brick: BrickId,
+        voters: Option<Arc<Voters>>,
         account: &Account,
     ) -> Result<OpenBrick> {
         let manifest = self.manifest(array, brick)?;
         let entry = self.find(&manifest, brick).await?.entry;
-        self.source(&manifest, account).open(entry).await
+        self.source(&manifest, account).shared_with(voters).open(entry).await
     }
 
     /// Where a shard's bytes are to be had.

@@ -7,7 +7,7 @@ use halocline_core::{Action, Result};
 use halocline_platform::Account;
 
 use super::{BrickFingerprints, BrickInputs};
-use crate::{source::OpenBrick, worker::context::Context};
+use crate::{sharing::Voters, source::OpenBrick, worker::context::Context};
 
 pub struct Opened {
     pub inputs: BrickInputs,
@@ -20,9 +20,11 @@ impl Opened {
     /// Gets each stored brick's index, but none of its tiles.
     pub async fn new(inputs: BrickInputs, context: &Context, account: &Account) -> Result<Self> {
         let (mut opening, brick) = (Vec::new(), inputs.brick);
+        let replicas = context.routes.replicas(brick);
+        let voters = Voters::new(&context.local, context.id.stage, replicas, account);
         for &operator in inputs.parts.keys() {
             if let Action::Read(array) = inputs.plan.operator(operator).action {
-                let open = context.sources.open(array, brick, account);
+                let open = context.sources.open(array, brick, voters.clone(), account);
                 opening.push(async move { Result::<_>::Ok((operator, open.await?)) });
             }
         }

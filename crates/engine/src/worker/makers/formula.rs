@@ -105,7 +105,7 @@ impl FormulaMaker {
         let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
         let launched = self.exchange.launch(opened, purpose).await?;
 
-        let turn = resources.output_turn().await;
+        let turn = resources.brick_turn(key.brick).await;
         if let Some(column_turn) = column_turn {
             self.exchange.hand_on(column_turn, promised);
         }

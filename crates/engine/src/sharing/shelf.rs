@@ -1,0 +1,65 @@
+//! The stretches that this node has read, or is reading, until the other voters have taken them.
+
+use bytes::Bytes;
+use halocline_core::StageId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::recent::Recent;
+use crate::wire::StretchName;
+
+/// What an entry takes besides its tiles.
+const ENTRY_BYTES: u64 = 1024;
+
+/// Nothing waits for room on it. When it is full, the oldest stretch goes.
+pub struct Shelf(Mutex<Recent<StretchName, Shelved>>);
+
+struct Shelved {
+    /// None until they have been read.
+    tiles: watch::Receiver<Option<Vec<Bytes>>>,
+    takers_left: usize,
+}
+
+impl Shelf {
+    pub(super) fn new(bytes: u64) -> Self {
+        Self(Mutex::new(Recent::new(bytes)))
+    }
+
+    /// Makes a place for tiles that will take this much memory. Send them once they have been read.
+    pub(super) fn promise(
+        &self,
+        name: StretchName,
+        bytes: u64,
+        takers: usize,
+    ) -> watch::Sender<Option<Vec<Bytes>>> {
+        let (sender, tiles) = watch::channel(None);
+        self.0.lock().insert(name, Shelved { tiles, takers_left: takers }, bytes + ENTRY_BYTES);
+        sender
+    }
+
+    pub(super) fn withdraw(&self, name: StretchName) {
+        self.0.lock().remove(&name);
+    }
+
+    pub(super) fn forget(&self, stage: StageId) {
+        self.0.lock().remove_where(|name| name.stage == stage);
+    }
+
+    /// A stretch's tiles, once they have been read. None if they are not coming.
+    pub async fn wait_for(&self, name: StretchName) -> Option<Vec<Bytes>> {
+        let mut tiles = self.0.lock().get(&name)?.tiles.clone();
+        tiles.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Gives a stretch to a taker, and drops it if that is the last.
+    pub fn take(&self, name: StretchName) -> Option<Vec<Bytes>> {
+        let mut shelf = self.0.lock();
+        let shelved = shelf.get(&name)?;
+        let tiles = shelved.tiles.borrow().clone()?;
+        shelved.takers_left -= 1;
+        if shelved.takers_left == 0 {
+            shelf.remove(&name);
+        }
+        Some(tiles)
+    }
+}

@@ -1,0 +1,77 @@
+//! The order in which a node's bricks get their turns.
+//!
+//! Every node takes the first brick of each of its shards, then the second of each, and so on. A
+//! brick's voters therefore come to it at about the same time, and can [share](crate::sharing) its
+//! reading. A brick that is not ready holds up no other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::BrickId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// How many of its shard's bricks come before a brick, and that shard's number.
+type Place = (usize, u32);
+
+#[derive(Default)]
+pub struct Lineup {
+    places: Mutex<BTreeMap<BrickId, Place>>,
+    waiting: watch::Sender<BTreeSet<Place>>,
+}
+
+/// A brick waits until this is dropped.
+struct Waiting<'a>(&'a Lineup, Place);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.send_if_modified(|waiting| waiting.remove(&self.1));
+    }
+}
+
+impl Lineup {
+    /// Notes the order of a shard's bricks.
+    pub fn add(&self, shard: u32, bricks: &[BrickId]) {
+        self.places.lock().extend(bricks.iter().copied().zip((0..).map(|before| (before, shard))));
+    }
+
+    /// Waits for a `turn`, and stands back whenever an earlier brick wants one too.
+    pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
+        let Some(place) = self.places.lock().remove(&brick) else { return turn().await };
+        self.waiting.send_if_modified(|waiting| waiting.insert(place));
+        let (_waiting, mut news) = (Waiting(self, place), self.waiting.subscribe());
+        let is_first = |waiting: &BTreeSet<Place>| waiting.first().is_none_or(|&it| it >= place);
+        loop {
+            drop(news.wait_for(is_first).await);
+            tokio::select! {
+                biased;
+                turn = turn() => return turn,
+                _ = news.wait_for(|waiting| !is_first(waiting)) => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join, join_all};
+    use tokio::{sync::Semaphore, time::sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn shards_advance_together_and_an_absent_brick_holds_up_no_other() {
+        let (lineup, turns, served) = (Lineup::default(), Semaphore::new(0), Mutex::new(vec![]));
+        lineup.add(0, &[4, 2, 0].map(BrickId));
+        lineup.add(1, &[5, 3, 1].map(BrickId));
+        let serve = async |brick| {
+            let _turn = lineup.in_order(BrickId(brick), || turns.acquire()).await;
+            served.lock().push(brick);
+        };
+        let open = async {
+            sleep(std::time::Duration::from_secs(1)).await;
+            turns.add_permits(1);
+        };
+        join(join_all([0, 1, 2, 3, 5].map(&serve)), open).await;
+        assert_eq!(*served.lock(), [5, 2, 3, 0, 1]);
+    }
+}
