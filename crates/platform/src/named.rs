@@ -89,6 +89,8 @@ struct NamedFile {
     path: String,
 }
 
+// A method that was left to its default would never reach the file.
+#[deny(clippy::missing_trait_methods)]
 impl File for NamedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         named("read", &self.path, self.file.read_at(buffer, offset))
@@ -124,6 +126,14 @@ impl File for NamedFile {
 
     fn prefetch(&self, bytes: Range<u64>) {
         self.file.prefetch(bytes);
+    }
+
+    fn expect_only(&self, bytes: Range<u64>) {
+        self.file.expect_only(bytes);
+    }
+
+    fn seems_cached(&self) -> bool {
+        self.file.seems_cached()
     }
 
     fn evict(&self) -> io::Result<()> {
