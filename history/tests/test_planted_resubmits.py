@@ -21,17 +21,19 @@ from history.tests.planting import MAP, SEA, SOFT, SUM, broken, last
         pytest.param("p-unused", True, {"unexpected-error"}, id="nothing has the name"),
     ],
 )
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_a_resubmit_is_refused_only_for_a_later_archive(
-    calls: list[Call], name: str, is_later: bool, rules: set[str]
+    calls: list[Call], name: str, is_later: bool, is_in_place: bool, rules: set[str]
 ) -> None:
     """Plants a cancelled job that was to write `name`, and a refused resubmit of it."""
     model, ended = last(calls, "submit", output=SUM), max(call.end for call in calls)
-    # It is submitted before all other calls or after them, and does not read its output name.
+    # It is submitted before all other calls or after them.
     when, number = 0.0 if is_later else ended + 1, max(Ledger(calls).jobs) + 1
     submit = replace(copy.deepcopy(model), start=when, end=when)
-    submit.args |= {"output": name, "source": MAP, "version": 1, "request_id": "planted"}
+    source = name if is_in_place and (name, 1) in Ledger(calls).commits else MAP
+    submit.args |= {"output": name, "source": source, "version": 1, "request_id": "planted"}
     submit.reply |= {"id": number, "output": name, "state": "cancelled", "result": None}
-    submit.reply["request"] |= {"source": MAP, "version": 1}
+    submit.reply["request"] |= {"source": source, "version": 1}
     assert not broken([*calls, submit])
     refusal = {"error": {"kind": "conflict", "message": "replace it with --overwrite"}}
     args = {"id": number, "request_id": "planted again"}
