@@ -279,3 +279,48 @@ that were too large for one read, which it then called lost, and one that the do
 |---|---|
 | `shards_that_moved_after_the_newest_surviving_log_are_found_and_old_voters_rejoin` | As strict for what it is named after. Every assertion remains, and it now proves that some shard can be found only by listing. The two survivors keep their shards, so it no longer recovers from voters whose whole disks are old |
 | `pause` in the Python tests of a stalled node and of an interrupt | Stricter. The node is known to have stopped before the call, and no limit changed. The interrupt test now also checks that the buffer is released and never written |
+
+## One source of bytes, and one budget of attempts
+
+Someone who wrote neither [the source](one-source.md) nor [the budget](attempts.md) read both against the promises, and scripted each doubt.
+
+| Promise | What was checked | Finding |
+|---|---|---|
+| Every byte is checked | Each caller that takes a tile as it is stored | A pass or a copy holds it against the brick's index, and a read against the hash that comes with it |
+| No wait closes a circle | What a streaming pass holds, and what its lender needs | None found. A stream that nobody polls keeps its turns at the throttle, which can cost another copy 1 s a request |
+| Every value has a quorum | The old and new rules, side by side. A script with a node that reaches only its coordinator, beside a wrong node or a second such node | No weaker. A node that has copied a shard may link that copy when it is asked for a vote, which then counts as kept work. The manual had promised more |
+| Damage that is found is repaired | Why a test of `verify` had failed twice | **Broken**, and [fixed](bugs/repair-dropped-a-late-alarm.md) |
+| Two faulty nodes cost only time | Jobs and imports that finish no brick: for an hour in peace, and for ten minutes while two nodes lose other links each minute (16 seeds) | All committed. The hour cost 1 of the 16 |
+| | Such a job while two nodes crash in turn | **Broken**, and [fixed](bugs/two-nodes-used-up-a-jobs-attempts.md) |
+
+One doubt was not scripted. A restarted node does not count its stored totals as progress again, so after a power cut a stage may never pass its earlier mark, and its budget is then not filled.
+
+These runs used the debug build and 7 nodes, on an overloaded machine. Both fixes are in d9bcade.
+
+| Product | Run | Commits | Result |
+|---|---|---|---|
+| e84b099 | Seed 91004, with [its own arguments](bugs/repair-waited-for-a-retired-disk.md) | 1,805 | Passed |
+| e84b099 and the fixes | Seed 360801, under 10 of the usual faults | 1,193 | Passed |
+| d9bcade | Seed 360802, with rot, a miscalculation, moves and second losses | 1,659 | Passed |
+| d9bcade | A separately written recorder, under 38 faults of 19 kinds | 1,083 | **Failed** `unexpected-error` once |
+| d9bcade | The same with another seed and 1 KiB bricks, under 20 faults, 3 of them miscalculations | 1,220 | Passed |
+| e84b099 | The simulator's flawed seeds 16 to 315 | | Passed |
+| d9bcade | Its flawed seeds 16 to 415 | | **Failed** 34 and 334 |
+| d9bcade | Its seeds 36,000 to 36,199 | | Passed |
+
+The recorder's error was the new [refusal of a file whose last step is unwritten](unfinished-files.md), which it does not know of. Its region had probably drawn only missing cells, which xarray does not store.
+
+Both flawed seeds met the known contained panic in a grouped reduction, and seed 34 was followed further. Its job was a grouped `count`, whose total may hold no values. The simulator changes a total's first byte, which is then
+part of a group's number, and `conclude` misses that group. The job committed, and the audit passed. Which seeds meet this changes with the timing of messages.
+
+### Changed tests, read by someone else
+
+| Test | Verdict |
+|---|---|
+| `a_borrower_stores_no_source_and_does_not_wait_for_a_stalled_lender` | It was weaker: a mere copy satisfied it, so an excused vote would have passed. It now needs a node to compute more than its own share |
+| `no_coordinator_takes_its_own_word_that_two_replicas_are_down` | It had lost its second half, in which confirmed losses excuse the votes. That is back |
+| The test that excused a replica which answers and fails | Rightly gone with its rule. The script above now holds such jobs to a commit |
+| The tally's other tests | As strict |
+| Seed 1616's expected failure | Rightly gone, since the seed passed at e84b099, and `endings.rs` scripts its fault |
+| `overwrite` in the simulator, the recorder and `lab.put` | As strict. Their writes were meant to replace, and the simulator's had never been guarded. None of them tries the new refusal under faults |
+| The checker's excuse for a refused resubmit in place | It follows the manual, and still needs an archive that is later than the job. Planted refusals now cover that case |
