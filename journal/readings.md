@@ -22,10 +22,13 @@ These are with both, on `even`, while other work held the machine's load near 10
 
 | | Seconds before | After | Sources read before | After | Hedges before | After |
 |---|---|---|---|---|---|---|
-| `smooth` | 42.2 | 30.2 | 8.26 | 6.00 | 816 | 0 |
-| A mean over time | 22.3 | 11.8 | 6.01 | 3.00 | 2,422 | 105 |
+| `smooth` | 42.2 47.7 43.3 | 30.2 31.2 32.4 | 8.3 to 8.6 | 6.00 | About 830 | 0 |
+| A mean over time | 22.3 21.2 | 11.8 11.8 10.8 | 6.01 | 3.01 | About 2,300 | About 100 |
+| `smooth`, cached and on `bare` | 5.7 3.5 7.6 | 9.4 3.0 7.1 | 6.1 to 6.4 | 6.05 | 3 to 28 | 0 to 3 |
 
-In the simulator, the shared pass alone left a smoothing with 927 hedges, and the longer wait took them to none.
+The cached times are too noisy to compare. Their CPU seconds for a GiB were 4.6, 4.3 and 4.8 before, and 4.7, 4.1 and 4.8 after.
+
+The shared pass alone left a smoothing with 6.43 readings and 1,653 hedges, which nearly doubled the bytes sent. That run had a quarter of the cells, and of the disks' rate.
 A job's own `bytes_read` is too low when it hedges, since counts travel with replies and the loser's reply is dropped. The rig counts at the disks.
 
 ## Boundaries that leave the memo
@@ -44,4 +47,43 @@ Small bricks and a small `--memory` stood in for a large array, in one run each.
 
 The second row took 28.7 and 28.4 s, so it shows no gain in time. With so little memory a node runs one pass at a time, and its disk is not the limit.
 
-[rims.md](rims.md) weighs the ways to end a smoothing's second reading altogether.
+## A scan's totals
+
+Where a scan crosses bricks that different nodes store, one replica reads each brick for its total, and then again for its output. The rig's long axis has
+six columns of twenty bricks, each 1024 x 80 x 104 cells.
+
+| Option | Outcome |
+|---|---|
+| Whole columns, so that carries are local | Not built. Twelve nodes need thirty columns, which means bricks of 40 x 26 cells across. Halos would triple, a day's map would touch 40 bricks instead of 6, stored arrays would not gain, and 300 nodes would need 750 columns |
+| Totals from the outputs' own passes | Not built. Each brick would wait for the one before it, which is a chain |
+| Totals stored with the source | Not built. It changes the format, and serves no scan of a selection or of a computed input |
+| **The total's pass keeps the stored tiles for the output's** | Kept (`worker/exchange/queue.rs`) |
+
+Keeping alone would need a third of the node's share, since every shard's bricks asked for their carries at the start. So a node's bricks now stand in one queue, and
+only its head asks. When the room for tiles is full, which is 96 MiB by default, a total waits for earlier bricks' outputs. That holds quick nodes back, and the
+slowest node, which sets the time, reads nothing twice.
+
+Each row is one run of a `cumsum`. The first is the rig's long axis, which took 25.5 s and 4.41 readings before any of these changes. The others have a quarter of its cells.
+
+| | Seconds without the queue | With it | Sources read without | With |
+|---|---|---|---|---|
+| The long axis | 26.4 | 19.5 | 4.19 | 3.00 |
+| Four times as much array for the memory | 15.3 | 13.7 | 3.97 | 3.00 |
+| One disk at a tenth of its rate | 55.6 | 47.7 | 4.22 | 3.27 |
+| Two nodes killed | 11.6 | 10.0 | 3.91 | 3.05 |
+| One disk stalled | 23.9 | 25.6 | 4.04 | 3.12 |
+| After an `ffill` and a `smooth`, in one job | 38.1 | 32.6 | 11.02 | 9.12 |
+
+A node's peak memory rose from 147 to 275 MiB in the first row.
+
+**A cached source lost.** It took 4.2, 3.7, 2.5 and 4.5 s with the queue, against 2.9, 3.4, 2.4 and 5.7 s, and 11% to 31% more CPU, probably for the fresh memory.
+So a node does without the queue if the first brick that it uses is in the page cache. The table was measured before that rule, and before voters shared their reading.
+
+## What is left
+
+- A scan along an axis whose chunks are cut into pieces, such as the rig's longitude, still reads its source 4.8 to 5.0 times. Its totals follow each other within
+  a chunk, so a short queue would starve it, and idle nodes hedge while they wait for the end of that line.
+- That chain of three steps read the long axis 17 times before these changes, and still reads it nine times. The fill's totals, the boundaries and the output take three each.
+- Holding quick nodes back has been measured only on twelve nodes, with room for about six bricks.
+- The other two voters cannot yet take a brick's kept tiles, so shared reading can bring these scans down to two readings, and not to one. One run with it read 2.48.
+- [rims.md](rims.md) weighs the ways to end a smoothing's second reading.

@@ -78,6 +78,12 @@ impl Budget {
         let permit = self.free.clone().acquire_many_owned(units).await;
         Reservation(vec![permit.expect("a budget is never closed")])
     }
+
+    /// Room that is free now.
+    pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
+        let units = bytes.div_ceil(UNIT_BYTES).try_into().ok()?;
+        Some(Reservation(vec![self.free.clone().try_acquire_many_owned(units).ok()?]))
+    }
 }
 
 /// A budget of which large work leaves a quarter, so that small jobs and repair never queue behind it.
@@ -123,6 +129,8 @@ pub struct Memory {
     buffers: SharedBudget,
     /// Cells being packed for other nodes, or on their way.
     pub replies: Budget,
+    /// Stored tiles that were read for a brick's total, and wait for its output.
+    pub kept_tiles: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,
 }
@@ -137,6 +145,7 @@ impl Memory {
             witness_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(1))),
             buffers: SharedBudget::new(sixteenths(5)),
             replies: Budget::new(sixteenths(1)),
+            kept_tiles: Budget::new(sixteenths(3)),
             memo_bytes: bytes / 16 * 3,
         }
     }

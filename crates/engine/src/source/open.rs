@@ -7,6 +7,7 @@ use std::{
     collections::BTreeMap,
     iter::repeat,
     mem,
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -20,6 +21,7 @@ use halocline_core::{Packing, Region, Result, copy_cells};
 use halocline_kernels::tile;
 use halocline_pass::TileSource;
 use halocline_store::{Brick, Buffer, Contents, Entry, Packer};
+use parking_lot::Mutex;
 
 use super::{Run, Source, run_length};
 use crate::wire::{Named, StoredTile};
@@ -47,7 +49,12 @@ pub struct OpenBrick {
     /// The stored form of the tile that was last read, unless that was from `own`.
     last_sent: Option<Bytes>,
     whole_tile: Buffer,
+    kept: Option<KeptTiles>,
 }
+
+/// The stored forms of tiles that one reader of a brick leaves for the next, by number.
+#[derive(Clone, Default)]
+pub struct KeptTiles(Arc<Mutex<BTreeMap<u64, Bytes>>>);
 
 /// The tile of a read that was `Pending`.
 #[derive(Default)]
@@ -85,12 +92,29 @@ impl OpenBrick {
             awaited,
             last_sent,
             whole_tile,
+            kept: None,
         }
     }
 
     /// The same brick, once all its tiles have arrived.
     pub(super) fn with(self, tiles: Vec<Bytes>) -> Self {
         Self { arrived: (0..).zip(tiles).collect(), ..self }
+    }
+
+    /// Keeps each tile that is read from now on. No other voter shares this reading.
+    pub fn keep_in(&mut self, kept: KeptTiles) {
+        (self.kept, self.source.voters) = (Some(kept), None);
+    }
+
+    /// Takes the tiles that another reader has kept, so that they are not read again.
+    pub fn take_from(&mut self, kept: &KeptTiles) {
+        self.arrived.append(&mut kept.0.lock());
+        self.source.voters.take_if(|_| !self.arrived.is_empty());
+    }
+
+    /// This node's copy, unless the brick is borrowed.
+    pub fn own(&self) -> Option<&Brick> {
+        self.own.as_ref()
     }
 
     pub fn entry(&self) -> Entry {
@@ -130,6 +154,9 @@ impl OpenBrick {
                 return Poll::Pending;
             }
         };
+        if let Some(kept) = self.kept.as_ref().filter(|_| read.is_ok()) {
+            kept.0.lock().insert(number, Bytes::copy_from_slice(self.last_read()));
+        }
         if read.is_ok() || is_last_try {
             return Poll::Ready(read);
         }
@@ -189,7 +216,9 @@ impl TileSource for OpenBrick {
             return;
         }
         if let Some(own) = &mut self.own {
-            return own.read_ahead(positions);
+            let has_arrived =
+                |it: &[u64]| self.arrived.contains_key(&(self.contents.number(it) as u64));
+            return own.read_ahead(positions.filter(|it| !has_arrived(it)));
         }
         let all = self.run(positions.map(|it| self.contents.number(&it) as u64).collect());
         let (source, priority) = (self.source.clone(), self.source.account.priority());
@@ -233,7 +262,8 @@ impl TileSource for OpenBrick {
         let Contents { dtype, tiling, .. } = &self.contents;
         let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };
         let cells = (runs * run_length(tiling)) as u64 * tiling.largest_tile();
-        self.shared_bytes + cells.min(tiling.region.cells()) * dtype.size() as u64
+        let arrived: u64 = self.arrived.values().map(|tile| tile.len() as u64).sum();
+        self.shared_bytes + arrived + cells.min(tiling.region.cells()) * dtype.size() as u64
     }
 
     fn packings(&self) -> Vec<Packing> {

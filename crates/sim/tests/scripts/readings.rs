@@ -1,13 +1,20 @@
 //! How many times a job reads its source.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use fastrand::Rng;
+use halocline_platform::sim::Machine;
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::{Value, json};
 
-use crate::{committed, derive, play};
+use crate::{SECOND, committed, cumsum, derive, on_reached, patience::laborious_in_periods, play};
 
 fn noise(shape: [u64; 3]) -> Array {
     let mut rng = Rng::with_seed(3);
@@ -62,4 +69,57 @@ fn busy_replicas_each_read_a_brick_once_for_a_mean() {
 #[test]
 fn boundaries_that_memory_cannot_keep_are_not_made_again_and_again() {
     assert_reads_at_most(6.8, &cramped(4), [4, 384, 384], &smooth());
+}
+
+/// Four columns of 64 bricks. Each node stores about 110, and has room to keep 5.
+const LONG: [u64; 3] = [4096, 16, 16];
+
+#[test]
+fn a_total_and_an_output_share_one_reading_in_either_direction() {
+    for steps in [cumsum(), json!([{"op": "cumsum", "dim": "time", "reverse": true}])] {
+        assert_reads_at_most(3.05, &cramped(32), LONG, &steps);
+    }
+}
+
+#[test]
+fn a_scan_that_keeps_its_readings_outlives_two_nodes() {
+    let (cluster, carries) = (cramped(32), Arc::new(AtomicUsize::new(0)));
+    let received = carries.clone();
+    on_reached(&cluster, move |_, step| {
+        received.fetch_add((step == "carry.received").into(), Relaxed);
+    });
+    play(&cluster, async |client, _| {
+        let (source, _) = committed(client, client.upload("a", noise(LONG)).await).await;
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.until(|| carries.load(Relaxed) >= 200).await;
+        assert!(carries.load(Relaxed) < 600, "the job is under way");
+        cluster.machines[5..7].iter().for_each(Machine::crash);
+        committed(client, job).await;
+        (5..7).for_each(|node| cluster.boot(node));
+    });
+}
+
+#[test]
+fn a_total_that_is_asked_of_every_replica_is_still_found_once_by_each() {
+    let (cluster, is_busy) = laborious_in_periods(Setup::new(0), 10 * SECOND);
+    let found = Arc::new(AtomicUsize::new(0));
+    for machine in &cluster.machines {
+        let found = found.clone();
+        machine.on_computed(move |what, bytes| {
+            found.fetch_add(if what == "total" { bytes.len() } else { 0 }, Relaxed);
+        });
+    }
+    play(&cluster, async |client, source| {
+        derive(client, &source, &json!([{"op": "min", "dims": ["time"]}])).await;
+        let found_calmly = found.swap(0, Relaxed);
+
+        is_busy.store(true, Relaxed);
+        let max = json!([{"op": "max", "dims": ["time"]}]);
+        let job = client.derive(&source, &max, "b").await.unwrap();
+        cluster.sleep(25 * SECOND).await;
+        is_busy.store(false, Relaxed);
+        let (_, ended) = committed(client, job).await;
+        assert!(ended.stats.counts["hedges"] > 0 && found_calmly > 0);
+        assert_eq!(found.load(Relaxed), found_calmly);
+    });
 }

@@ -8,6 +8,7 @@
 //!
 //! There are no barriers. A brick asks for what it needs, and is made as soon as that has come.
 //! A replica that stores whole columns along time makes their carries itself ([`local_carries`]).
+//! In any other large scan, a [`queue`] lets a brick's total and its output share one reading.
 //!
 //! The exchange is recursive, because a summary is a pass too: the boundary of a smoothed fill needs
 //! that fill's carry. So [`Exchange::inputs`], [`launch`], the tree and the three kinds of operator
@@ -24,6 +25,7 @@ mod memo;
 mod overflow;
 mod partials;
 mod portions;
+mod queue;
 mod reductions;
 mod scans;
 mod stencils;
@@ -42,11 +44,13 @@ pub use self::{
     launch::{Launched, Purpose},
     local_carries::{ColumnTurn, PromisedTotal},
     memo::{Memo, Weigh},
+    queue::Ticket,
     summaries::pass_bytes,
 };
 use self::{
-    answers::Answers, local_carries::LocalCarries, overflow::Overflow, reductions::ReduceOperator,
-    scans::ScanOperator, stencils::StencilOperator, tables::Tables, tree::ColumnTree,
+    answers::Answers, local_carries::LocalCarries, overflow::Overflow, queue::BrickQueue,
+    reductions::ReduceOperator, scans::ScanOperator, stencils::StencilOperator, tables::Tables,
+    tree::ColumnTree,
 };
 use super::{
     context::Context,
@@ -71,6 +75,7 @@ pub struct Exchange {
     overflow: Overflow,
     tables: Tables,
     local_carries: Option<LocalCarries>,
+    queue: Option<BrickQueue>,
 }
 
 /// When the cells of a brick's halos are fetched. Their fingerprints always come at once.
@@ -91,9 +96,13 @@ impl Exchange {
         memo: Arc<AnswerMemo>,
     ) -> Self {
         let answers = Answers::new(context.clone(), memo);
+        let tables = Tables::new(context.clone(), plan.clone(), answers.clone());
+        let local_carries = LocalCarries::of(&context, &plan);
+        let input_bytes = |brick| estimate::input_bytes(&plan, &tables, brick, &[plan.root()]);
         Self {
-            tables: Tables::new(context.clone(), plan.clone(), answers.clone()),
-            local_carries: LocalCarries::of(&context, &plan),
+            queue: BrickQueue::of(&context, &plan, input_bytes).filter(|_| local_carries.is_none()),
+            tables,
+            local_carries,
             overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,
@@ -191,6 +200,21 @@ impl Exchange {
     pub fn order(&self, bricks: &mut [BrickId], at_once: usize) {
         if let Some(local_carries) = &self.local_carries {
             local_carries.order(bricks, at_once);
+        } else if let Some(queue) = &self.queue {
+            bricks.sort_by_key(|&brick| queue.rank(brick));
+        }
+    }
+
+    /// Waits until a brick is near the head of this node's queue, if the run has one.
+    pub async fn ticket(&self, brick: BrickId) -> Option<Ticket<'_>> {
+        self.queue.as_ref()?.join(brick).await
+    }
+
+    /// Makes a queued brick's total, if this is the node that will be asked for it. After the
+    /// output, that would take another reading.
+    pub async fn summarise_ahead(self: &Arc<Self>, brick: BrickId) {
+        if let Some(queue) = &self.queue {
+            ScanOperator::new(self, queue.scan()).summarise_ahead(brick).await;
         }
     }
 

@@ -8,6 +8,7 @@ use halocline_pass::Goal;
 
 use super::{
     Exchange, HaloFetch, PromisedTotal, Purpose, partials,
+    queue::Reading,
     summaries::{pass_bytes, summarise},
     tree::{Asker, ColumnTree},
 };
@@ -64,7 +65,14 @@ impl<'a> ScanOperator<'a> {
         role: Role,
     ) -> Result<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
-        let Exchange { context, plan, totals, .. } = &**exchange;
+        let Exchange { context, plan, reuse, totals, queue, .. } = &**exchange;
+        // This comes first, since the bricks that it waits for need the summaries' memory.
+        let reading = match queue {
+            Some(queue) if queue.scan() == operator && reuse.previous_output(brick).is_none() => {
+                queue.make_room(brick).await
+            }
+            _ => None,
+        };
         let room = exchange.reserve_summary(operator, brick, role).await;
         let cells = plan.cells_read(operator, brick)?;
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
@@ -82,7 +90,7 @@ impl<'a> ScanOperator<'a> {
         let exchange = exchange.clone();
         let pass = Box::pin(async move {
             let _room = room;
-            ScanOperator::new(&exchange, operator).add_up(inputs, role).await
+            ScanOperator::new(&exchange, operator).add_up(inputs, reading, role).await
         });
         let making = async {
             if role == Role::Author {
@@ -118,9 +126,15 @@ impl<'a> ScanOperator<'a> {
     }
 
     /// Runs the pass that finds a brick's total.
-    async fn add_up(&self, inputs: BrickInputs, role: Role) -> Result<Partial> {
+    async fn add_up(
+        &self,
+        inputs: BrickInputs,
+        reading: Option<Reading>,
+        role: Role,
+    ) -> Result<Partial> {
         let (context, brick) = (&self.exchange.context, inputs.brick());
-        let opened = Opened::for_summary(inputs, context).await?;
+        let mut opened = Opened::for_summary(inputs, context).await?;
+        reading.unwrap_or_default().fill_from(&mut opened.bricks);
         let pass = self.exchange.launch(opened, Purpose::Summary(Goal::Total)).await?.pass;
         let running = summarise(
             context,
@@ -137,17 +151,29 @@ impl<'a> ScanOperator<'a> {
         Ok(Partial::of(lanes.collect()))
     }
 
+    /// The tree that asks this node for a brick's total, if it needs no witness for that.
+    fn unwitnessed_tree(&self, brick: BrickId) -> Option<Tree> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
+        let is_summariser = context.routes.replicas(brick).first() == Some(context.local.me());
+        let column = plan.column(operator, brick).ok()?.id();
+        let tree = Tree { operator, column, portion: Portion::All };
+        (is_summariser && !self.needs_witness(brick)).then_some(tree)
+    }
+
+    /// See [`Exchange::summarise_ahead`]. A failure is left for whoever asks to get round.
+    pub async fn summarise_ahead(&self, brick: BrickId) {
+        let tree = self.unwitnessed_tree(brick).map(|tree| ColumnTree::new(self.exchange, tree));
+        if let Some(Ok(tree)) = tree {
+            drop(tree.evaluate(Term::Brick(brick), Role::Author).await);
+        }
+    }
+
     /// Lets the total that an output's pass is about to find serve as the brick's summary too, if
     /// this is the node that would be asked for it.
     pub fn offer(&self, brick: BrickId, total: &PromisedTotal) {
-        let (Exchange { context, plan, answers, .. }, operator) = (&**self.exchange, self.operator);
-        let is_summariser = context.routes.replicas(brick).first() == Some(context.local.me());
+        let (answers, operator) = (&self.exchange.answers, self.operator);
         // Such a total has no witness, so it serves only if the balance is check enough.
-        if !is_summariser || self.needs_witness(brick) {
-            return;
-        }
-        let Ok(column) = plan.column(operator, brick) else { return };
-        let tree = Tree { operator, column: column.id(), portion: Portion::All };
+        let Some(tree) = self.unwitnessed_tree(brick) else { return };
         let (exchange, PromisedTotal { key, lanes, .. }) = (self.exchange.clone(), total.clone());
         let making = async move {
             let lanes = lanes.map(|lanes| {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::{OptionFuture, join};
 use halocline_core::{BrickId, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::{Inheritance, Key};
@@ -17,12 +18,19 @@ use crate::{
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
-        exchange::{ColumnTurn, Exchange, HaloFetch, Purpose},
+        exchange::{ColumnTurn, Exchange, HaloFetch, Purpose, Ticket},
         inputs::BrickInputs,
         plan::FormulaPlan,
         reuse::{Placed, Reuse},
     },
 };
+
+/// What a brick holds among the node's other bricks until its pass starts.
+#[derive(Default)]
+struct Place<'a> {
+    column_turn: Option<ColumnTurn<'a>>,
+    ticket: Option<Ticket<'a>>,
+}
 
 pub struct FormulaMaker {
     context: Arc<Context>,
@@ -50,16 +58,17 @@ impl FormulaMaker {
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let previous = self.reuse.previous_output(brick);
-        let (column_turn, halos) = match previous {
-            Some(_) => (None, HaloFetch::Later),
-            None => (self.exchange.column_turn(brick).await, HaloFetch::Now),
+        let (place, halos) = match previous {
+            Some(_) => (Place::default(), HaloFetch::Later),
+            None => (self.take_place(brick).await, HaloFetch::Now),
         };
 
         let waiting = resources.output_account().lap(Activity::Reserve);
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
         let _memory = resources.reserve_inputs(bytes).await;
         drop(waiting);
-        let inputs = self.gather_inputs(brick, halos).await?;
+        let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
+        let inputs = join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
@@ -68,16 +77,21 @@ impl FormulaMaker {
             BrickPlan::Link(placed) => (placed, Origin::Linked),
             BrickPlan::Partial { work, stale, kept } => {
                 let purpose = Purpose::Redo(stale.clone());
-                let computing = self.compute(shard, key, work, purpose, Some(*kept), column_turn);
+                let computing = self.compute(shard, key, work, purpose, Some(*kept), place);
                 (computing.await?, Origin::Redone(stale))
             }
             BrickPlan::Full(work) => {
                 let purpose = Purpose::Output(plan.cells_of(brick));
-                (self.compute(shard, key, work, purpose, None, column_turn).await?, Origin::New)
+                (self.compute(shard, key, work, purpose, None, place).await?, Origin::New)
             }
         };
         let balance = term.complete(&placed.total_hashes);
         Ok(Made { balance, ..placed.into_made(origin) })
+    }
+
+    async fn take_place(&self, brick: BrickId) -> Place<'_> {
+        let column_turn = self.exchange.column_turn(brick).await;
+        Place { column_turn, ticket: self.exchange.ticket(brick).await }
     }
 
     /// Waits for whatever the brick needs from other nodes.
@@ -94,18 +108,22 @@ impl FormulaMaker {
         &self,
         shard: ShardId,
         key: Key,
-        Work { opened, slab_keys }: Work,
+        Work { mut opened, slab_keys }: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
-        column_turn: Option<ColumnTurn<'_>>,
+        Place { column_turn, ticket }: Place<'_>,
     ) -> Result<Placed> {
         let Context { local, resources, progress, .. } = &*self.context;
         let mut totals = ScanTotals::of(&opened.inputs);
         let scans = column_turn.iter().flat_map(ColumnTurn::scans);
         let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
+        if let Some(ticket) = &ticket {
+            ticket.supply(&mut opened.bricks);
+        }
         let launched = self.exchange.launch(opened, purpose).await?;
 
         let turn = resources.brick_turn(key.brick).await;
+        drop(ticket);
         if let Some(column_turn) = column_turn {
             self.exchange.hand_on(column_turn, promised);
         }
