@@ -38,6 +38,9 @@ Holding quick nodes back could close a circle, since a brick needs later bricks 
 selections, hedges and later summaries all change the count. So once a node has made any boundary twice, it writes each one to an unsynced file, and reads back
 the band that a late taker wants. A job that never repeats one pays nothing. The file's index takes a few hundred bytes of memory for each brick that the node summarises.
 
+At first the file could grow until the disk was nearly full. In the simulator, that failed a smoothing whose output would just have fitted.
+Now a node writes to it only while there is also room for twice an average node's part of the uncompressed output.
+
 Small bricks and a small `--memory` stood in for a large array, in one run each.
 
 | A node's boundaries, as a multiple of its memo | Sources read without the file | With it | Outputs written with it |

@@ -9,7 +9,7 @@ use std::{
 };
 
 use fastrand::Rng;
-use halocline_platform::sim::Machine;
+use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::{Value, json};
@@ -69,6 +69,23 @@ fn busy_replicas_each_read_a_brick_once_for_a_mean() {
 #[test]
 fn boundaries_that_memory_cannot_keep_are_not_made_again_and_again() {
     assert_reads_at_most(6.8, &cramped(4), [4, 384, 384], &smooth());
+}
+
+#[test]
+fn boundaries_do_not_take_the_disk_space_that_the_output_needs() {
+    let cluster = cramped(4);
+    let used = |machine: &Machine| machine.drive().files().iter().map(|it| it.1).sum::<u64>();
+    play(&cluster, async |client, _| {
+        let before = Vec::from_iter(cluster.machines.iter().map(used));
+        let (source, _) = committed(client, client.upload("c", noise([8, 256, 256])).await).await;
+        for (machine, before) in cluster.machines.iter().zip(before) {
+            // The output is as large as the source, and a store keeps a 64th of its disk free.
+            let output = used(machine) - before;
+            let capacity = Some((used(machine) + output + output / 100) * 64 / 63);
+            machine.drive().set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+        }
+        derive(client, &source, &smooth()).await;
+    });
 }
 
 /// Four columns of 64 bricks. Each node stores about 110, and has room to keep 5.

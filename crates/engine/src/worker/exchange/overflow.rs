@@ -27,6 +27,9 @@ use crate::{
     worker::context::Context,
 };
 
+/// A node may store this many times as much of an output as the average node does.
+const LARGEST_SHARE: u64 = 2;
+
 pub struct Overflow {
     context: Arc<Context>,
     /// Each boundary that this node has made, with those of its bands that are in the file.
@@ -60,9 +63,9 @@ impl Overflow {
 
     async fn write(&self, boundary: &Arc<Boundary>, dtype: DType) -> Result<Vec<SpilledBand>> {
         let Context { local, resources, .. } = &*self.context;
+        Spill::ensure_room(&local.platform, boundary.bytes() as u64 + self.output_bytes()).await?;
         let open = || async { Spill::on(local.platform.clone()).await.map(RwLock::new) };
         let file = self.file.get_or_try_init(open).await?;
-        Spill::ensure_room(&local.platform, boundary.bytes() as u64).await?;
         let mut spilled = Vec::new();
         for (number, band) in boundary.bands.iter().enumerate() {
             let (boundary, compress) = (boundary.clone(), local.settings.compress);
@@ -76,6 +79,14 @@ impl Overflow {
             spilled.push(SpilledBand { region: band.region.clone(), pieces });
         }
         Ok(spilled)
+    }
+
+    /// The space that the file must leave for this node's part of the run's output, uncompressed.
+    fn output_bytes(&self) -> u64 {
+        let Context { local, plan, routes, .. } = &*self.context;
+        let (stage, nodes) = (plan.stage(), routes.nodes().len().max(1) as u64);
+        let share = stage.output.cells() / nodes * stage.dtype.size() as u64;
+        LARGEST_SHARE * share * u64::from(local.catalog.copies())
     }
 
     /// A boundary with only the band in which a halo lies, if that is in the file.
