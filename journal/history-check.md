@@ -301,6 +301,7 @@ These runs used the debug build and 7 nodes, on an overloaded machine. Both fixe
 |---|---|---|---|
 | e84b099 | Seed 91004, with [its own arguments](bugs/repair-waited-for-a-retired-disk.md) | 1,805 | Passed |
 | e84b099 and the fixes | Seed 360801, under 10 of the usual faults | 1,193 | Passed |
+| d9bcade | Seed 91004 again | 2,423 | Passed |
 | d9bcade | Seed 360802, with rot, a miscalculation, moves and second losses | 1,659 | Passed |
 | d9bcade | A separately written recorder, under 38 faults of 19 kinds | 1,083 | **Failed** `unexpected-error` once |
 | d9bcade | The same with another seed and 1 KiB bricks, under 20 faults, 3 of them miscalculations | 1,220 | Passed |
