@@ -1,19 +1,23 @@
-//! The large reads and writes that wait for the disk, which show whether it is the bottleneck.
+//! Whether the disk is the bottleneck: how fast it is, and how much work waits for it.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use halocline_platform::Share;
+use halocline_platform::{Access, DIRECT_ALIGN, Share};
 use tokio::{
     sync::{Mutex, watch},
     time::Instant,
 };
 
-use crate::Store;
+use crate::{Brick, Buffer, Store};
 
 /// With less than this left to do, the disk is about to stand idle.
 const BUSY_BYTES: u64 = 1 << 20;
 /// Any two tasks keep it busy, since each may cost a seek.
 const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 2;
+/// The sizes of a read that is timed. A shorter one would show little but the disk's latency.
+const TIMED_BYTES: Range<usize> = 256 << 10..1 << 20;
+/// A disk is slow only if this many reads are, since anything may hold up one of them.
+const TIMED_READS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct DiskQueue {
@@ -79,6 +83,22 @@ impl Store {
         let (next, mut load) = (self.queue.next_spare.lock().await, self.queue.load.subscribe());
         load.wait_for(|load| load.bytes < BUSY_BYTES).await.expect("the store has the sender");
         next
+    }
+
+    /// Whether the disk now reads fewer than so many bytes a second from a brick's file. None if
+    /// that is too small to tell, or cannot be read. It blocks.
+    pub fn reads_slower_than(&self, rate: u64, brick: &Brick) -> Option<bool> {
+        let file = self.platform.disk.open(brick.path(0), Access::DirectRead).ok()?;
+        let len = TIMED_BYTES.end.min(file.size().ok()? as usize) / DIRECT_ALIGN * DIRECT_ALIGN;
+        let mut buffer = (len >= TIMED_BYTES.start).then(|| Buffer::new(len))?;
+        for _ in 0..TIMED_READS {
+            let start = Instant::now();
+            file.read_at(&mut buffer, 0).ok()?;
+            if start.elapsed().as_secs_f64() <= len as f64 / rate as f64 {
+                return Some(false);
+            }
+        }
+        Some(true)
     }
 
     /// How long the disk has had such work to do, since the store was opened.

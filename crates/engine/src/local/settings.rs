@@ -26,7 +26,7 @@ pub struct Settings {
 pub enum Sharing {
     /// Each voter reads its own disk.
     Never,
-    /// In large jobs, for bricks that are not cached, while the disk is the limit.
+    /// In large jobs, for bricks that are not cached, while the disk is slow and busy.
     WhenUseful,
     /// In every job, so that the simulator's tiny ones share too.
     Always,
@@ -51,8 +51,9 @@ impl Default for Settings {
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             lines: 32,
-            // `WhenUseful` takes about a third off a cold scan whose disks are the limit. Turn it on once
-            // it is shown to cost nothing on slow links and fast disks: see journal/shared-reading.md.
+            // `WhenUseful` takes a fifth to a half off a cold scan if links are at least as fast as
+            // disks. It is off because it can slow a job on links of a quarter of that speed. Turn it
+            // on once the rig's `thin` and `bare` lose nothing: see journal/shared-reading.md.
             sharing: Sharing::Never,
         }
     }

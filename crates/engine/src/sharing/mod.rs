@@ -16,6 +16,7 @@ mod voters;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use halocline_core::{NodeId, StageId};
+use halocline_store::{Brick, Store};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -30,6 +31,13 @@ const BYTES_A_CLAIM: u64 = 16 << 10;
 /// Once the disk has proved not to be the limit, each core has this many bricks read in the plain
 /// way before sharing is tried again.
 const UNSHARED_BRICKS: usize = 16;
+/// Sharing doubles a scan's CPU time, and leaves each node's page cache with a third of the source.
+/// That is well worth it if the disk reads fewer bytes a second than this for each core.
+const SLOW_RATE_A_CORE: u64 = 50_000_000;
+/// A faster disk may do much more at once than one timed read can show.
+const FASTEST_SLOW_RATE: u64 = 400_000_000;
+/// The stages for which the disk's speed is remembered.
+const TIMED_STAGES: u64 = 256;
 
 /// A node's part in shared reading, for all its jobs.
 pub struct SharedReading {
@@ -40,6 +48,8 @@ pub struct SharedReading {
     disk_turns: Semaphore,
     /// One is taken only with one of these, so a slow link leaves the rest to the disk.
     link_turns: Semaphore,
+    /// Whether each stage found the disk slow. It is locked while the disk is timed.
+    is_disk_slow: Mutex<Recent<StageId, bool>>,
     /// How many more bricks will be read in the plain way.
     unshared_bricks: AtomicUsize,
     cores: usize,
@@ -52,7 +62,8 @@ impl SharedReading {
             shelf: Shelf::new(shelf_bytes),
             readers: Mutex::new(Recent::new(shelf_bytes / BYTES_A_CLAIM)),
             disk_turns: Semaphore::new(2 * cores + 2),
-            link_turns: Semaphore::new(cores + 2),
+            link_turns: Semaphore::new(cores.max(2)),
+            is_disk_slow: Mutex::new(Recent::new(TIMED_STAGES)),
             unshared_bricks: 0.into(),
             cores,
         }
@@ -78,7 +89,25 @@ impl SharedReading {
         self.unshared_bricks.store(UNSHARED_BRICKS * self.cores, Relaxed);
     }
 
-    /// Whether the next brick is worth sharing.
+    /// Whether sharing a brick is likely to save more than it costs. It blocks.
+    fn is_useful(&self, store: &Store, stage: StageId, brick: &Brick) -> bool {
+        let is_known_fast = self.is_disk_slow.lock().get(&stage) == Some(&mut false);
+        !is_known_fast
+            && !brick.seems_cached()
+            && self.is_slow(store, stage, brick)
+            && self.is_due()
+    }
+
+    fn is_slow(&self, store: &Store, stage: StageId, brick: &Brick) -> bool {
+        let mut known = self.is_disk_slow.lock();
+        let rate = FASTEST_SLOW_RATE.min(SLOW_RATE_A_CORE * self.cores as u64);
+        let is_slow = known.get(&stage).copied().or_else(|| {
+            store.reads_slower_than(rate, brick).inspect(|&is_slow| known.insert(stage, is_slow, 1))
+        });
+        is_slow == Some(true)
+    }
+
+    /// Counts off one of the unshared bricks, and is true if none was left.
     fn is_due(&self) -> bool {
         self.unshared_bricks.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err()
     }

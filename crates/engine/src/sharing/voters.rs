@@ -46,10 +46,10 @@ impl Voters {
         })
     }
 
-    /// Whether sharing is likely to save more than it costs. It blocks.
+    /// Whether to share the reading of this brick. It blocks.
     pub fn should_share(&self, brick: &Brick) -> bool {
         self.local.settings.sharing == Sharing::Always
-            || (self.local.shared_reading.is_due() && !brick.seems_cached())
+            || self.local.shared_reading.is_useful(&self.local.store, self.stage, brick)
     }
 
     /// Streams the stored forms of these tiles, with their numbers, and says how much memory that
