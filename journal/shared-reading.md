@@ -15,7 +15,8 @@ A pass's tiles are cut into *stretches* of up to 640 KiB as stored, and twelve a
 | Whoever comes first, and tells the others | It needs no round trip, but voters that are level would often both read. Not built |
 | **Whoever first claims it from a referee** | The node that is ahead does the reading, so it falls back without ever waiting. Serving touches no disk. It costs two small calls for each stretch that is taken |
 
-The reader leaves the bytes on a *shelf* of an eighth of `--memory`, until both takers have them or they are the oldest there. A taker waits for a turn on its link and for spare time
+The reader leaves the bytes on a *shelf* of an eighth of `--memory`, until both takers have them or they are the oldest there. That is on top of the other budgets, and a cumsum's peak rose from 140 to 230 MiB.
+A taker waits for a turn on its link and for spare time
 on its own disk, and uses whichever comes first. It checks each tile against its own index, and reads its own disk if the tile is wrong, missing or late.
 Every node gives turns to its bricks in the same order, the *lineup*.
 
