@@ -78,6 +78,9 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Reuse keys](reuse-keys.md) | An operator is known by its name and revision |
 | [One source of a brick's bytes](one-source.md) | The node's disk or a peer, checked by the taker |
 | [Staffing a shard, and ending every job](attempts.md) | One function from a shard's wants to tasks, and one budget of attempts in the catalog |
+| [How often a job reads its source](readings.md) | One pass serves author and witness, and a scan's total shares its output's reading |
+| [Shared reading](shared-reading.md) | The first voter reads for all three. It is off, because thin links lose |
+| [Halos without a second reading](rims.md) | Stored rims, by calculation. They are not built |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |
@@ -98,5 +101,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Runs](runs.md) | The measured runs up to 0.1.0 |
 | [Costs](costs.md) | What the checks of 0.3.0 cost |
 | [The rig](rig.md) | The data path on one machine, with a slow disk and link for each node |
+| [Targets](targets.md) | Each target, and how far it is met |
+| [Old bugs, tried again](regressions.md) | None had come back in 0.4.0 |
 | [Bugs](bugs/) | One file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |
