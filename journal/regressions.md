@@ -11,6 +11,8 @@ first showed those bugs were therefore run against a wheel of e84b099, on an ove
 | Failed on a refusal that is meant | 2 |
 | Gave no verdict | 1 |
 
+All but the two longest were run again on 60c4f66, where jobs read their bricks fewer times. Of those 147, only the two with meant refusals failed.
+
 ## The set-ups that changed
 
 | The script's subject | What it needed |
