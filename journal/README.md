@@ -79,7 +79,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [One source of a brick's bytes](one-source.md) | The node's disk or a peer, checked by the taker |
 | [Staffing a shard, and ending every job](attempts.md) | One function from a shard's wants to tasks, and one budget of attempts in the catalog |
 | [How often a job reads its source](readings.md) | One pass serves author and witness, and a scan's total shares its output's reading |
-| [Shared reading](shared-reading.md) | The first voter reads for all three. It is off, because thin links lose |
+| [Shared reading](shared-reading.md) | The first voter reads for all three. It is off until thin links, fast disks and small jobs are shown to lose nothing |
 | [Halos without a second reading](rims.md) | Stored rims, by calculation. They are not built |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 

@@ -37,6 +37,19 @@ and **most cells are one run**. The column for no sharing has the manual's earli
 
 The 33.9 and the 27.4 ran while five rigs shared the machine's one real disk, and were not repeated. Small jobs beside large ones, ffill, `half` and a slow disk were not measured.
 
+### On a quiet machine
+
+These are seconds at 78c6a8e with sharing on, in three runs, with only these two rigs running. An eighth of each main job's output was exact.
+They were not timed in turn with sharing off, whose figures are in [the manual](../docs/performance.md).
+
+| | cumsum | ffill | cummax | smooth | mean |
+|---|---|---|---|---|---|
+| `even` | 15.7 13.3 13.5 | 17.3 14.5 15.5 | 8.2 7.8 8.2 | 23.3 24.6 24.7 | 8.6 8.1 8.2 |
+| `thin` | **24.1** 18.5 18.2 | 19.5 19.7 19.1 | 11.0 10.2 10.2 | 30.5 29.6 29.6 | 10.1 10.1 10.7 |
+
+No median on `thin` is now slower than without sharing, so load probably caused most of the losses above. One cumsum was still a quarter slower.
+Do step 3 below first, since it may be all that the default needs.
+
 ## What each part gains
 
 These are single runs at a quarter of the size and rates: `--shape time=256,depth=12,lat=192,lon=320 --disk 10`, with bricks of 4 MiB, stretches of 200 kB and a shelf of 16 MiB.

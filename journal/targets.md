@@ -38,19 +38,24 @@ The `wide` smoothing was slower in all four pairs, by 9% at the median, though i
 
 ## Reading the source once
 
-| Job | 0.3.0 | Now, by default, on `even` | With [shared reading](shared-reading.md), which is off | Target on `thin` / `half` / `even` / `fat` |
+| Job | 0.3.0 on `even` | Now, by default | With [shared reading](shared-reading.md), which is off: `thin`; `even` | Target on `thin` / `half` / `even` / `fat` |
 |---|---|---|---|---|
-| cumsum | 3.2 | Not timed at full size | 2.1 | 2.6 / 2.2 / 1.9 / 1.9 |
-| ffill | 3.0 | Not timed at full size | Not timed | 2.6 / 2.2 / 2.0 / 2.0 |
-| cummax | 3.5 | Not timed at full size | 2.6 | 2.8 / 2.4 / 1.8 / 1.3 |
-| smooth | 5.7 | 4.5 | 3.6 | 2.9 / 2.4 / 2.1 / 2.1 |
+| cumsum | 3.2 (20.8 19.4 20.2 s) | 3.1 | 3.0; 2.1 | 2.6 / 2.2 / 1.9 / 1.9 |
+| ffill | 3.0 (22.4 21.9 21.4 s) | 2.9 | 2.7; 2.1 | 2.6 / 2.2 / 2.0 / 2.0 |
+| cummax | 3.2 (11.5 11.5 11.4 s) | 3.1 | 2.8; 2.3 | 2.8 / 2.4 / 1.8 / 1.3 |
+| smooth | 5.9 (42.3 41.0 40.0 s) | 4.4 | 4.2; 3.5 | 2.9 / 2.4 / 2.1 / 2.1 |
+| mean | 6.5 (20.8 22.1 20.9 s) | 3.3 | 3.2; 2.6 | No slower than cummax |
 
-All of those are **open**, as are these.
+0.3.0 and 78c6a8e took turns three times, with three rigs on an otherwise quiet machine. [The manual](../docs/performance.md) has the new build's seconds.
+The four jobs' targets are all **open**.
+
+Small jobs have only one pair of runs, since the next had not ended after 520 s in all. Their p95 beside cumsums went from 1,811 to 908 ms, and alone from 555 to 729 ms.
+One run of the new build on another machine gave 859 and 264 ms. Five more runs there, three of them of 0.3.0, were cut off by a limit of 240 s and gave no figures.
 
 | Target | State |
 |---|---|
-| The long axis, a scan along longitude and a chain come within 20% of those | The long axis [reads three copies](readings.md) like the rest, in one run. Longitude still reads 4.9 |
-| A mean is no slower than a cummax | They are about level |
+| The long axis, a scan along longitude and a chain come within 20% of those | The long axis [reads three copies](readings.md) like the rest, and its cumsum took 2.9 and 3.0 limits in two runs. Longitude still reads 4.9 |
+| A mean is no slower than a cummax | Met at the median: 10.6 s against 11.4 |
 | The multiples hold at four times the size, and on 30 nodes | Not measured |
 | Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown, since the machine was too noisy |
 | Rims add at most 12% to an array's disk | [Calculated](rims.md) at 6%, and not built |
