@@ -59,6 +59,11 @@ impl Account {
     /// Raises a sum by this amount, or a peak to it.
     pub fn add(&self, counter: Counter, amount: u64) {
         self.counters.lock().add(counter, amount);
+        let moves =
+            matches!(counter, Counter::BytesRead | Counter::BytesWritten | Counter::BytesSent);
+        if let Some((stopwatch, _)) = self.timer.as_ref().filter(|_| moves) {
+            stopwatch.count_bytes(amount);
+        }
     }
 
     /// Adds what was counted elsewhere.

@@ -9,6 +9,7 @@
 
 mod account;
 mod disk;
+mod meter;
 mod named;
 mod network;
 mod priority;
@@ -23,6 +24,7 @@ use std::{sync::Arc, time::Duration};
 pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
 use halocline_core::{JobId, Result};
+pub use meter::{DiskLoad, DiskMeter};
 pub use network::{CARRIER_QUIET, Channel, Handler, MESSAGE_BYTES, Network, longest_transfer};
 pub use priority::{Before, Priority, PriorityWindow, Share, Throttle};
 pub use stopwatch::{Activity, Lap, Spent, Stopwatch};
@@ -75,6 +77,8 @@ pub struct Platform {
     pub host: Arc<dyn Host>,
     /// Its folder.
     pub disk: Arc<dyn Disk>,
+    /// Times the calls to that folder.
+    pub disk_meter: DiskMeter,
     /// The other nodes.
     pub network: Arc<dyn Network>,
     /// Its threads.

@@ -1,10 +1,11 @@
-//! A disk whose errors name the path that failed, as the operating system's do not.
+//! A disk whose errors name the path that failed, as the operating system's do not. It also shows
+//! a [`DiskMeter`] the calls that a job may wait for.
 //!
 //! Paths are relative to the node's folder, so a message does not show users the machine's layout.
 
 use std::{fmt, io, ops::Range, sync::Arc};
 
-use crate::{Access, Disk, File, Space, Stat};
+use crate::{Access, Disk, DiskMeter, File, Space, Stat};
 
 /// The failure of one operation on one path.
 #[derive(Debug)]
@@ -34,15 +35,17 @@ fn named<T>(verb: &'static str, path: impl fmt::Display, result: io::Result<T>) 
     })
 }
 
-pub(crate) struct NamedDisk(pub Arc<dyn Disk>);
+pub(crate) struct NamedDisk(pub Arc<dyn Disk>, pub DiskMeter);
 
 impl Disk for NamedDisk {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let _call = self.1.call(0);
         let file = named("open", path, self.0.open(path, access))?;
-        Ok(Arc::new(NamedFile { file, path: path.to_owned() }))
+        Ok(Arc::new(NamedFile { file, path: path.to_owned(), meter: self.1.clone() }))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
+        let _call = self.1.call(0);
         named("create", path, self.0.create_dir(path))
     }
 
@@ -55,10 +58,12 @@ impl Disk for NamedDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let _call = self.1.call(0);
         named("rename", format_args!("{from} to {to}"), self.0.rename(from, to))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let _call = self.1.call(0);
         named("link", format_args!("{from} to {to}"), self.0.link(from, to))
     }
 
@@ -71,6 +76,7 @@ impl Disk for NamedDisk {
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
+        let _call = self.1.call(0);
         named("sync", path, self.0.sync_dir(path))
     }
 
@@ -87,24 +93,29 @@ struct NamedFile {
     file: Arc<dyn File>,
     /// The name under which it was opened.
     path: String,
+    meter: DiskMeter,
 }
 
 // A method that was left to its default would never reach the file.
 #[deny(clippy::missing_trait_methods)]
 impl File for NamedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let _call = self.meter.call(buffer.len());
         named("read", &self.path, self.file.read_at(buffer, offset))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let _call = self.meter.call(bytes.len());
         named("write", &self.path, self.file.write_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
+        let _call = self.meter.call(0);
         named("sync", &self.path, self.file.sync())
     }
 
     fn sync_all(&self) -> io::Result<()> {
+        let _call = self.meter.call(0);
         named("sync", &self.path, self.file.sync_all())
     }
 

@@ -42,6 +42,8 @@ struct Dial {
     under_way: [u32; Activity::Reserve as usize + 1],
     since: Instant,
     seconds: [f64; Activity::Reserve as usize],
+    core_seconds: f64,
+    bytes: u64,
 }
 
 /// An activity that is under way. Dropping this ends it.
@@ -50,8 +52,15 @@ pub struct Lap(Stopwatch, Activity);
 impl Stopwatch {
     /// A stopwatch for a node with this many computing threads.
     pub fn new(cores: usize) -> Self {
-        let (under_way, seconds) = Default::default();
-        let dial = Dial { cores: cores as u32, under_way, since: Instant::now(), seconds };
+        let (under_way, seconds, core_seconds, bytes) = Default::default();
+        let dial = Dial {
+            cores: cores as u32,
+            under_way,
+            since: Instant::now(),
+            seconds,
+            core_seconds,
+            bytes,
+        };
         Self(Arc::new(Mutex::new(dial)))
     }
 
@@ -64,6 +73,16 @@ impl Stopwatch {
     /// The times so far.
     pub fn spent(&self) -> Spent {
         self.0.lock().advance().seconds.map(Duration::from_secs_f64)
+    }
+
+    pub(crate) fn count_bytes(&self, bytes: u64) {
+        self.0.lock().bytes += bytes;
+    }
+
+    /// The bytes that the work has read, fetched or written, and its time on the average core.
+    pub fn output(&self) -> (u64, Duration) {
+        let mut dial = self.0.lock();
+        (dial.bytes, Duration::from_secs_f64(dial.advance().core_seconds))
     }
 }
 
@@ -95,6 +114,7 @@ impl Dial {
             let blamed = if holdup == Reserve { Queue } else { holdup };
             self.seconds[blamed as usize] += (passed - busy).max(0.0);
         }
+        self.core_seconds += passed * f64::from(working) / f64::from(self.cores.max(working));
         self
     }
 }

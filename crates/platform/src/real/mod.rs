@@ -33,7 +33,8 @@ pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result
     let workers = Arc::new(workers::Threads::new(threads, windows::Windows::new(&folder.root)?));
     Ok(Platform {
         host: Arc::new(System(aborts::Aborts::watch(&folder.root)?)),
-        disk: Arc::new(NamedDisk(Arc::new(folder.disk(workers.clone())))),
+        disk: Arc::new(NamedDisk(Arc::new(folder.disk(workers.clone())), workers.meter.clone())),
+        disk_meter: workers.meter.clone(),
         network,
         workers,
     })

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{fair::FairQueue, windows::Windows};
-use crate::{Priority, PriorityWindow, Share, Task, Workers};
+use crate::{DiskMeter, Priority, PriorityWindow, Share, Task, Workers};
 
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -34,6 +34,7 @@ pub(super) struct Threads {
     /// Reads ahead for large work.
     ahead: Arc<Pool>,
     windows: Arc<Windows>,
+    pub meter: DiskMeter,
 }
 
 impl Threads {
@@ -51,12 +52,19 @@ impl Threads {
             bulk: Pool::new("bulk", writes, None),
             ahead: Pool::new("ahead", 3 * writes, None),
             windows: Arc::new(windows),
+            meter: DiskMeter::default(),
         }
     }
 
     /// Queues a read of bytes that a job will soon need.
     pub fn read_ahead(&self, priority: Priority, read: Task) {
-        self.spawn_at_disk(&self.ahead, IO_SHARE.with(priority), read);
+        let meter = self.meter.clone();
+        // Its bytes are counted when the reader takes them.
+        let timed = move || {
+            let _call = meter.call(0);
+            read();
+        };
+        self.spawn_at_disk(&self.ahead, IO_SHARE.with(priority), Box::new(timed));
     }
 
     /// Starts a small job's disk task at once. Any other queues in `pool`, and gives way to windows.

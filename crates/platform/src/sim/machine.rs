@@ -15,7 +15,7 @@ use super::{
     network::{Endpoint, Port},
     workers::SimWorkers,
 };
-use crate::{Handler, Platform};
+use crate::{DiskMeter, Handler, Platform};
 
 /// A handle on a simulated machine.
 #[derive(Clone)]
@@ -28,7 +28,7 @@ pub struct Machine {
     /// Cancelled when the current boot ends.
     life: Arc<Mutex<CancellationToken>>,
     work_delay: Option<Duration>,
-    disk_time: Duration,
+    disk_time: Arc<Mutex<Duration>>,
     is_stalled: watch::Sender<bool>,
 }
 
@@ -44,7 +44,7 @@ impl Machine {
             first_boot: Arc::default(),
             life: Arc::default(),
             work_delay: None,
-            disk_time: Duration::ZERO,
+            disk_time: Arc::default(),
             is_stalled: watch::Sender::default(),
         }
     }
@@ -56,7 +56,13 @@ impl Machine {
 
     /// Makes its disk do large reads and writes one at a time, and take this long over each.
     pub fn with_disk_time(self, disk_time: Duration) -> Self {
-        Self { disk_time, ..self }
+        self.set_disk_time(disk_time);
+        self
+    }
+
+    /// Changes that time from now on.
+    pub fn set_disk_time(&self, time: Duration) {
+        *self.disk_time.lock() = time;
     }
 
     /// Its address.
@@ -83,14 +89,20 @@ impl Machine {
         let rng = Mutex::new(self.hardware.lock().rng.fork());
         let (net, addr) = (self.net.clone(), self.addr.clone());
         let host = Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() });
+        let disk_meter = DiskMeter::default();
         Platform {
             host: host.clone(),
-            disk: Arc::new(crate::named::NamedDisk(self.drive.mount_on(Some(host)))),
+            disk: Arc::new(crate::named::NamedDisk(
+                self.drive.mount_on(Some(host)),
+                disk_meter.clone(),
+            )),
+            disk_meter: disk_meter.clone(),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
             workers: Arc::new(SimWorkers {
                 rng,
                 delay: self.work_delay,
-                disk_time: self.disk_time,
+                disk_time: self.disk_time.clone(),
+                disk_meter,
                 disk_free_at: Mutex::new(booted),
                 life,
                 is_stalled: self.is_stalled.subscribe(),

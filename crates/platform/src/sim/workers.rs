@@ -1,6 +1,6 @@
 //! Workers that run tasks on the caller's own thread.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -8,15 +8,16 @@ use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::up_to;
-use crate::{PriorityWindow, Share, Task, Workers};
+use crate::{DiskMeter, PriorityWindow, Share, Task, Workers};
 
 pub(super) struct SimWorkers {
     pub rng: Mutex<Rng>,
     /// The longest that a task waits. With none, it runs inline.
     pub delay: Option<Duration>,
     /// How long each of the disk's tasks takes, and when it will have done those that it has.
-    pub disk_time: Duration,
+    pub disk_time: Arc<Mutex<Duration>>,
     pub disk_free_at: Mutex<Instant>,
+    pub disk_meter: DiskMeter,
     pub life: CancellationToken,
     /// While this is true, no task begins.
     pub is_stalled: watch::Receiver<bool>,
@@ -33,7 +34,7 @@ impl Workers for SimWorkers {
 
     fn spawn_disk(&self, _: Share, task: Task) {
         let now = Instant::now();
-        let done_at = now.max(*self.disk_free_at.lock()) + self.disk_time;
+        let done_at = now.max(*self.disk_free_at.lock()) + *self.disk_time.lock();
         *self.disk_free_at.lock() = done_at;
         self.spawn_after(done_at - now, task);
     }
@@ -59,7 +60,10 @@ impl Workers for SimWorkers {
 impl SimWorkers {
     fn spawn_after(&self, wait: Duration, task: Task) {
         let life = self.life.clone();
+        // The drive itself takes no time, so the wait stands for a call to it.
+        let call = (!wait.is_zero() || *self.is_stalled.borrow()).then(|| self.disk_meter.call(0));
         let run = move || {
+            drop(call);
             if !life.is_cancelled() {
                 task();
             }

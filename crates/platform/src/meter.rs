@@ -1,0 +1,100 @@
+//! How much a node's disk does in the time that it is busy, for all of the node's work together.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Times the calls to one node's disk. Clones share their figures.
+#[derive(Clone, Default)]
+pub struct DiskMeter(Arc<Mutex<Dial>>);
+
+/// What a [`DiskMeter`] shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskLoad {
+    /// The bytes that have been read or written.
+    pub bytes: u64,
+    /// The time for which at least one call has been open.
+    pub busy: Duration,
+    /// The age of the oldest call that is still open.
+    pub longest_call: Duration,
+}
+
+#[derive(Default)]
+struct Dial {
+    bytes: u64,
+    busy: Duration,
+    /// When `busy` was last brought up to date.
+    counted: Option<Instant>,
+    calls: u64,
+    /// When each open call began, by its number.
+    open: BTreeMap<u64, Instant>,
+}
+
+/// A call to the disk, which is open until this is dropped.
+pub(crate) struct DiskCall {
+    meter: DiskMeter,
+    number: u64,
+    bytes: u64,
+}
+
+impl DiskMeter {
+    /// Opens a call that moves this many bytes.
+    pub(crate) fn call(&self, bytes: usize) -> DiskCall {
+        let mut dial = self.0.lock();
+        let (now, number) = (dial.advance(), dial.calls);
+        dial.calls += 1;
+        dial.open.insert(number, now);
+        DiskCall { meter: self.clone(), number, bytes: bytes as u64 }
+    }
+
+    /// The figures since the node started.
+    pub fn load(&self) -> DiskLoad {
+        let mut dial = self.0.lock();
+        let now = dial.advance();
+        let longest_call = dial.open.values().next().map_or(Duration::ZERO, |&began| now - began);
+        DiskLoad { bytes: dial.bytes, busy: dial.busy, longest_call }
+    }
+}
+
+impl Drop for DiskCall {
+    fn drop(&mut self) {
+        let mut dial = self.meter.0.lock();
+        dial.advance();
+        dial.open.remove(&self.number);
+        dial.bytes += self.bytes;
+    }
+}
+
+impl Dial {
+    /// Counts the time up to now, which it gives.
+    fn advance(&mut self) -> Instant {
+        let now = Instant::now();
+        if let Some(counted) = self.counted.replace(now).filter(|_| !self.open.is_empty()) {
+            self.busy += now - counted;
+        }
+        now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_overlap_count_once_and_idle_time_not_at_all() {
+        let (meter, second) = (DiskMeter::default(), Duration::from_secs(1));
+        let first = meter.call(5);
+        advance(second).await;
+        let next = meter.call(7);
+        advance(second).await;
+        assert_eq!(meter.load(), DiskLoad { bytes: 0, busy: 2 * second, longest_call: 2 * second });
+        drop(first);
+        assert_eq!(meter.load(), DiskLoad { bytes: 5, busy: 2 * second, longest_call: second });
+        drop(next);
+        advance(second).await;
+        assert_eq!(meter.load(), DiskLoad { bytes: 12, busy: 2 * second, ..DiskLoad::default() });
+    }
+}
