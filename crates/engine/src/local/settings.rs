@@ -51,10 +51,7 @@ impl Default for Settings {
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             lines: 32,
-            // `WhenUseful` takes a fifth to a half off a cold scan if links are at least as fast as
-            // disks. It is off because it can slow a job on links of a quarter of that speed. Turn it
-            // on once the rig's `thin` and `bare` lose nothing: see journal/shared-reading.md.
-            sharing: Sharing::Never,
+            sharing: Sharing::WhenUseful,
         }
     }
 }
