@@ -164,8 +164,13 @@ impl Layout {
         self.minor_axes().all(|axis| positions.0[axis].end <= self.counts[axis])
     }
 
+    /// Whether the array had several bricks along an axis when it was created.
+    pub(crate) fn is_cut(&self, axis: usize) -> bool {
+        self.counts[axis] > 1
+    }
+
     /// Axes from the one that varies fastest in brick numbers, leaving out time.
-    fn minor_axes(&self) -> impl DoubleEndedIterator<Item = usize> {
+    pub(crate) fn minor_axes(&self) -> impl DoubleEndedIterator<Item = usize> {
         (0..self.cuts.len()).rev().filter(|&axis| axis != self.time_axis)
     }
 

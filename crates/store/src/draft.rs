@@ -10,8 +10,9 @@ use halocline_kernels::tile;
 use halocline_platform::{Access, Account, Activity, DIRECT_ALIGN, File};
 
 use crate::{
-    Buffer, Contents, Entry, Key, Store,
+    Buffer, Contents, Entry, Key, RimCutter, RimTerms, Store,
     index::{Extent, Index},
+    record::v1::Footer,
 };
 
 /// A buffer goes to the disk once it holds this much.
@@ -29,6 +30,9 @@ pub struct Packer {
     /// The place in the file of the buffer's first byte.
     offset: u64,
     len: usize,
+    rim: Option<(RimCutter, RimTerms)>,
+    /// A tile that is decoded only for its rim.
+    decoded: Buffer,
 }
 
 impl Packer {
@@ -48,12 +52,28 @@ impl Packer {
         let (shape, into) = (tiling.tile(position).shape(), &mut self.buffer[self.len..]);
         let len = tile::encode_with(*dtype, &shape, cells, self.compress, packings, into);
         self.record(position, len, tile::hash(cells));
+        if let Some((cutter, _)) = &mut self.rim {
+            cutter.cut(position, cells, packings);
+        }
     }
 
     /// Adds a tile in its stored form, which the caller has checked against `hash`.
     pub fn add_encoded(&mut self, position: &[u64], encoded: &[u8], hash: Digest) {
+        let (contents, mut cells) = (&mut self.index.contents, std::mem::take(&mut self.decoded));
+        let number = contents.number(position);
+        contents.tiles[number] = hash;
+        self.rim.take_if(|_| contents.decode(position, encoded, &mut cells).is_err());
+        self.add_decoded(position, encoded, hash, &cells);
+        self.decoded = cells;
+    }
+
+    /// The same for a caller that still has the tile's `cells`.
+    pub fn add_decoded(&mut self, position: &[u64], encoded: &[u8], hash: Digest, cells: &[u8]) {
         self.buffer[self.len..][..encoded.len()].copy_from_slice(encoded);
         self.record(position, encoded.len(), hash);
+        if let Some((cutter, _)) = &mut self.rim {
+            cutter.cut(position, cells, &tile::packings(encoded));
+        }
     }
 
     fn record(&mut self, position: &[u64], len: usize, hash: Digest) {
@@ -179,6 +199,8 @@ impl Draft {
             buffer: store.buffers.take(most.min(buffer_bytes())),
             offset: 0,
             len: 0,
+            rim: None,
+            decoded: Buffer::default(),
         };
         Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
     }
@@ -198,6 +220,12 @@ impl Draft {
     /// Records [`Contents::slabs`].
     pub fn set_slabs(&mut self, slabs: Vec<Digest>) {
         self.index().contents.slabs = slabs;
+    }
+
+    /// Has the rim cut from the tiles that are added from now on, and stored beside them.
+    pub fn cut_rim(&mut self, cutter: RimCutter, terms: RimTerms) {
+        self.packer.as_mut().expect("a draft is dropped after an error").rim =
+            Some((cutter, terms));
     }
 
     /// Runs `work`, which adds tiles while there is room, on a computing thread.
@@ -229,6 +257,19 @@ impl Draft {
         self.file.store.at_disk(self.account.share, len, write).boxed()
     }
 
+    /// Stores the rim of a file whose index has this hash.
+    fn write_rim(
+        &self,
+        cutter: RimCutter,
+        terms: RimTerms,
+        (id, size): (Digest, u64),
+    ) -> impl Future<Output = ()> + use<> {
+        let (draft, account, slices) = (self.file.clone(), self.account.clone(), cutter.finish());
+        let len = slices.values().map(|slice| slice.encoded.len() as u64).sum();
+        let write = move || draft.store.put_rim((draft.shard, id), size, &slices, terms, &account);
+        self.file.store.at_disk(self.account.share, len, write)
+    }
+
     async fn written(&mut self) -> io::Result<Option<Buffer>> {
         futures::future::OptionFuture::from(self.writing.take()).await.transpose()
     }
@@ -250,9 +291,13 @@ impl Draft {
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
         let (is_layered, account) = (!packer.index.layers.is_empty(), self.account.clone());
         store.platform.host.reached("brick.half_written");
-        let (tail, offset) = packer.end();
+        let (rim, (tail, offset)) = (packer.rim.take(), packer.end());
         let size = offset + tail.len() as u64;
+        let id = Footer::decode(tail.last_chunk().expect("it ends in its footer"))?.index_hash;
         store.buffers.give(self.write(tail, offset).await?);
+        if let Some((cutter, terms)) = rim {
+            self.write_rim(cutter, terms, (id, size)).await;
+        }
         drop(held);
         let named = store.blocking(move |store| {
             store.platform.host.reached("brick.before_sync");

@@ -102,7 +102,7 @@ impl Copier {
             let Some(position) = self.positions.next() else { break };
             let hash = self.brick.contents().tile_hash(&position);
             let (_, encoded) = self.brick.read_tile(&position, &mut self.cells)?;
-            packer.add_encoded(&position, encoded, hash);
+            packer.add_decoded(&position, encoded, hash, &self.cells);
         }
         Ok(())
     }
@@ -128,6 +128,7 @@ impl Store {
         if !self.has(to, entry) {
             self.link_layers(brick, to, 1..brick.layers().count())?;
             self.link_over(brick.path(0), to, &path(to, entry))?;
+            self.link_rim(brick, 0, to);
             self.remember(to, entry);
         }
         // A file may have been replaced or found damaged since it was opened, so see what was linked.
@@ -150,6 +151,7 @@ impl Store {
         let ids: Vec<Digest> = brick.layers().collect();
         for file in files {
             self.link_over(brick.path(file), to, &layer_path(to, ids[file]))?;
+            self.link_rim(brick, file, to);
         }
         // The layers' names are synced first, so that a power cut cannot leave a brick without them.
         brick.account().add(Counter::Fsyncs, 1);

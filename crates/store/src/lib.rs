@@ -4,6 +4,7 @@
 //! shards/JOB.STAGE.SHARD/KEY-HASH     a brick: its tiles, then their index
 //! shards/JOB.STAGE.SHARD/layer-HASH   an earlier brick, some of whose tiles a brick here shares
 //! shards/JOB.STAGE.SHARD/page-HASH    the shard's manifest, unless it has only one brick
+//! shards/JOB.STAGE.SHARD/rim-HASH     the outermost cells of a brick's or a layer's tiles
 //! totals/JOB                          the bricks' totals that this node made for a job
 //! ```
 //!
@@ -15,7 +16,7 @@
 //! recorded on the file itself, and a damaged file is never given another name.
 //!
 //! The module `record` defines every stored byte, apart from the tiles, whose codec is in
-//! `halocline_kernels::tile`.
+//! `halocline_kernels::tile`, and the rims, which a later release may cut again.
 
 mod brick;
 mod buffer;
@@ -30,6 +31,7 @@ mod manifest;
 mod names;
 mod queue;
 mod record;
+mod rims;
 mod rivals;
 mod shards;
 mod stretch;
@@ -46,6 +48,7 @@ pub use record::{
     FORMAT,
     v1::{decode_total, encode_total},
 };
+pub use rims::{RimCutter, RimTerms, Slice, SliceName, Slices, StoredRim};
 pub use shards::Store;
 pub use stretch::Stretch;
 pub use survey::StoredFile;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Digest, Result, ShardId};
+use halocline_platform::{Account, Share};
 
 use crate::{Entry, Key, Store, shards::path};
 
@@ -27,6 +28,9 @@ impl Store {
         let kept = BTreeSet::from_iter(manifest.0.values());
         let rivals = kept.iter().flat_map(|entry| self.rivals(shard, entry.key));
         for rival in rivals.filter(|rival| !kept.contains(rival)) {
+            if let Ok(brick) = self.brick(shard, rival, &Account::new(Share::outside_jobs(0))) {
+                self.remove_rim(shard, &brick);
+            }
             self.bricks.lock().remove(shard, rival);
             self.platform.disk.remove_file(&path(shard, rival))?;
         }

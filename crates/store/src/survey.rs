@@ -10,6 +10,7 @@ use crate::{
     condition::is_damaged,
     is_shortage,
     record::v1,
+    rims::RIM_PREFIX,
     shards::{DRAFT_PREFIX, MANIFEST_PREFIX, UNCACHED, folder, path},
 };
 
@@ -116,7 +117,7 @@ impl Store {
         Ok(entries.filter(|&entry| self.has(shard, entry)).collect())
     }
 
-    /// The finished files in a shard's folder, which may have been deleted meanwhile.
+    /// The bricks, layers and manifests in a shard's folder, which may have been deleted meanwhile.
     fn names_in(&self, shard: ShardId) -> Vec<String> {
         let listing = self.platform.disk.list(&folder(shard)).inspect_err(|cause| {
             if cause.kind() != io::ErrorKind::NotFound {
@@ -124,7 +125,7 @@ impl Store {
             }
         });
         let mut names = listing.unwrap_or_default();
-        names.retain(|name| !name.starts_with(DRAFT_PREFIX));
+        names.retain(|name| !name.starts_with(DRAFT_PREFIX) && !name.starts_with(RIM_PREFIX));
         names
     }
 

@@ -27,6 +27,7 @@ pub(crate) enum FileKind {
     Brick,
     Manifest,
     Totals,
+    Rim,
 }
 
 impl FileKind {
@@ -35,6 +36,7 @@ impl FileKind {
             Self::Brick => b"HLbr",
             Self::Manifest => b"HLpg",
             Self::Totals => b"HLtt",
+            Self::Rim => b"HLrm",
         }
     }
 
