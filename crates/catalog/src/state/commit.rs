@@ -10,7 +10,7 @@ use halocline_core::{JobId, NodeId, Result, StageId, ensure};
 use super::{
     State,
     names::{Entry, Stored},
-    sets::Shard,
+    shard_table::{Shard, ShardTable},
 };
 use crate::{
     FinishedShard, Input, JobState, Outcome, ReplicaSetId, Stats, Submission, Verdict, Version,
@@ -130,12 +130,12 @@ impl State {
         }
         let job = self.jobs[&id].clone();
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
-            let (nodes, kept) =
-                (replicas(shard), Shard { manifest: shard.manifest, bytes: shard.stored_bytes });
+            let (nodes, bytes) = (replicas(shard), shard.stored_bytes);
             let target = self.target_for(&job.submission, index, &nodes);
-            (index, self.attach(cells.shard(index), kept, &nodes, target))
+            let set = self.attach(cells.shard(index), bytes, &nodes, target);
+            Shard { index, set, manifest: shard.manifest, bytes }
         };
-        let shards = shards.iter().map(attach).collect();
+        let shards = ShardTable::new(&Vec::from_iter(shards.iter().map(attach)));
         if matches!(job.submission.input, Input::Fresh(_)) {
             self.grow_latecomers(id);
         }
@@ -157,7 +157,7 @@ impl State {
     ) -> ReplicaSetId {
         let source = job.placed_with().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
-        if let Some(&set) = alike.and_then(|source| source.shards.get(&index)) {
+        if let Some(Shard { set, .. }) = alike.and_then(|source| source.shards.get(index)) {
             return self.sets[&set].target.unwrap_or(set);
         }
         let meant =

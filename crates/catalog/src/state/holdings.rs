@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use halocline_core::{JobId, NodeId, StageId};
+use halocline_core::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
@@ -49,13 +49,15 @@ impl State {
             node.zip(inquiry.since).and_then(|(node, since)| node.discards.since(since));
         let only: Option<BTreeSet<_>> = discarded.map(|jobs| jobs.chain(asked()).collect());
         let shards = |set: &ReplicaSetRecord| -> (Vec<_>, Vec<_>) {
-            let first = |job| StageId { job, index: 0 }.shard(0);
-            let of = |&job: &JobId| set.shards.range(first(job)..first(JobId(job.0 + 1)));
             let found: Vec<_> = match &only {
-                Some(jobs) => jobs.iter().flat_map(of).collect(),
+                Some(jobs) => jobs.iter().flat_map(|&job| set.shards.of_job(job)).collect(),
                 None => set.shards.iter().collect(),
             };
-            found.into_iter().map(|(&id, shard)| ((id, shard.manifest), shard.bytes)).unzip()
+            let describe = |id| {
+                let shard = self.shard(id).expect("a shard is a version's");
+                ((id, shard.manifest), shard.bytes)
+            };
+            found.into_iter().map(describe).unzip()
         };
         let held = |&at: &ReplicaSetId| {
             let set = &self.sets[&at];

@@ -41,7 +41,8 @@ impl State {
             assert!(!set.shards.is_empty() || !set.temporaries.is_empty(), "{id:?} is unused");
             assert!(set.members().count() <= self.copies as usize, "{id:?} has too many members");
             assert!(set.replicas.keys().all(|node| self.nodes[node].sets.contains(id)), "{id:?}");
-            assert_eq!(set.bytes, set.shards.values().map(|it| it.bytes).sum::<u64>(), "{id:?}");
+            let shards = || set.shards.iter().map(|it| self.shard(it).expect("it is a version's"));
+            assert_eq!(set.bytes, shards().map(|it| it.bytes).sum::<u64>(), "{id:?}");
 
             // A move replaces one member by one arriving node.
             let arriving = set.with(ReplicaState::Arriving).count();
@@ -56,9 +57,7 @@ impl State {
 
             // The leader plans repairs only for the sets that are listed as unsettled.
             assert!(self.is_at_rest(set) || self.unsettled.contains(id), "{id:?} is overlooked");
-            for shard in set.shards.keys() {
-                assert_eq!(self.versions[&shard.stage].shards[&shard.index], *id);
-            }
+            shards().for_each(|shard| assert_eq!(shard.set, *id));
         }
         assert!(self.unsettled.iter().all(|id| self.sets.contains_key(id)));
     }
@@ -103,8 +102,9 @@ impl State {
             for number in &stored.numbers {
                 assert_eq!(self.names[&stored.version.name].readable[number].cells, *cells);
             }
-            for (&index, set) in &stored.shards {
-                assert!(self.sets[set].shards.contains_key(&cells.shard(index)), "{cells:?}");
+            for (index, set) in stored.shards.sets() {
+                let mut listed = self.sets[&set].shards.of_job(cells.job);
+                assert!(listed.any(|id| id == cells.shard(index)), "{cells:?}");
             }
         }
     }

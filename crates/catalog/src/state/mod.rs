@@ -37,6 +37,8 @@ mod recovery;
 pub(crate) mod revocations;
 mod room;
 mod sets;
+mod shard_ids;
+mod shard_table;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -59,7 +61,7 @@ use halocline_core::{Digest, Error, JobId, NodeId, Result, StageId};
 pub(crate) use moves::Step;
 pub(crate) use nodes::RosterUpdate;
 pub(crate) use owners::check_submitter;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub(crate) use tidy::Retention;
 pub(crate) use trail::Mark;
 
@@ -69,7 +71,7 @@ use crate::{Account, Acted, Job, Policy, Quota, ReplicaSetId};
 const HISTORY: usize = 20_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, remote = "Self")]
 pub(crate) struct State {
     /// Fixed by the first registration.
     copies: u32,
@@ -130,6 +132,20 @@ pub(crate) struct State {
     reusable: BTreeMap<JobId, jobs::Work>,
     tries: tries::Tries,
     trail: trail::Trail,
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut state = Self::deserialize(deserializer)?;
+        state.index_shards().ok_or_else(|| de::Error::custom("its shards do not fit together"))?;
+        Ok(state)
+    }
 }
 
 impl State {

@@ -180,9 +180,11 @@ impl State {
     /// The running jobs whose source has a shard in a replica set.
     fn readers(&self, set: &ReplicaSetRecord) -> BTreeSet<JobId> {
         let reads = |job: &JobId| {
-            self.jobs[job].submission.input.versions().any(|(.., cells)| {
-                set.shards.range(cells.shard(0)..=cells.shard(u32::MAX)).next().is_some()
-            })
+            self.jobs[job]
+                .submission
+                .input
+                .versions()
+                .any(|(.., cells)| set.shards.of_job(cells.job).next().is_some())
         };
         self.running.keys().copied().filter(reads).collect()
     }
@@ -227,26 +229,26 @@ impl State {
         if self.is_at_rest(set) {
             self.unsettled.remove(&id);
         } else if let Some(target) = self.merger(set) {
-            let shards: Vec<_> = set.shards.keys().copied().collect();
+            let shards: Vec<_> = set.shards.iter().collect();
             shards.into_iter().for_each(|shard| self.move_shard_between_sets(shard, id, target));
         }
     }
 
     pub(super) fn can_split(&self, set: &ReplicaSetRecord) -> bool {
-        let first = set.shards.keys().next().map(|shard| shard.index);
+        let first = set.shards.iter().next().map(|shard| shard.index);
         self.is_at_rest(set)
             && set.temporaries.is_empty()
-            && set.shards.keys().any(|shard| Some(shard.index) != first)
+            && set.shards.iter().any(|shard| Some(shard.index) != first)
     }
 
     /// Splits a set in two by the indices of its shards, so that an output's shard stays with the
     /// source's shard of the same index.
     fn split(&mut self, id: ReplicaSetId) {
         let set = self.sets[&id].clone();
-        let numbers: BTreeSet<u32> = set.shards.keys().map(|shard| shard.index).collect();
+        let numbers: BTreeSet<u32> = set.shards.iter().map(|shard| shard.index).collect();
         let half: BTreeSet<u32> = numbers.into_iter().step_by(2).collect();
         let new = self.create_set(&set.members().collect(), None);
-        for &shard in set.shards.keys().filter(|shard| half.contains(&shard.index)) {
+        for shard in set.shards.iter().filter(|shard| half.contains(&shard.index)) {
             self.move_shard_between_sets(shard, id, new);
         }
         self.replica_set_mut(id).epoch += 1;

@@ -9,8 +9,8 @@ use std::{
 use halocline_core::{Error, Result, StageId, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
-use super::State;
-use crate::{Located, ReplicaSetId, Version};
+use super::{State, shard_table::ShardTable};
+use crate::{Located, Version};
 
 /// The record of a name. It stays after the name is removed, so that version numbers are never
 /// reused. Unnamed results share one counter instead, and so leave no record behind.
@@ -45,7 +45,8 @@ pub(super) struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Stored {
     pub version: Version,
-    pub shards: BTreeMap<u32, ReplicaSetId>,
+    #[serde(default, rename = "table")]
+    pub shards: ShardTable,
     /// The readable versions that have them. Each restore adds one.
     pub numbers: BTreeSet<u64>,
 }
@@ -156,9 +157,9 @@ impl State {
         }
         self.versions.remove(&cells);
         self.labels.release(&stored.version.labels, self.clock_ms);
-        for (&index, &set) in &stored.shards {
-            self.announce_discard(cells.job, set);
-            self.detach(cells.shard(index), set);
+        for shard in stored.shards.iter() {
+            self.announce_discard(cells.job, shard.set);
+            self.detach(cells.shard(shard.index), shard.set, shard.bytes);
         }
     }
 
@@ -208,17 +209,15 @@ impl State {
         let gone = || error!(Gone, "this version has expired or been purged; open the name again");
         let shards = &self.versions.get(&cells).ok_or_else(gone)?.shards;
         let found: Vec<_> = match wanted {
-            Some(wanted) => wanted.iter().filter_map(|index| shards.get_key_value(index)).collect(),
+            Some(wanted) => wanted.iter().filter_map(|&index| shards.get(index)).collect(),
             None => shards.iter().collect(),
         };
-        let sets = || found.iter().map(|&(&index, set)| (index, &self.sets[set]));
+        let sets = || found.iter().map(|shard| (shard.index, &self.sets[&shard.set]));
         Ok(Located {
             heirs: sets()
                 .filter_map(|(index, set)| Some((index, self.heirs(set)?.map(|id| self.peer(id)))))
                 .collect(),
-            manifests: sets()
-                .map(|(index, set)| (index, set.shards[&cells.shard(index)].manifest))
-                .collect(),
+            manifests: found.iter().map(|shard| (shard.index, shard.manifest)).collect(),
             placement: sets()
                 .map(|(index, set)| (index, set.sources().map(|id| self.peer(id))))
                 .collect(),

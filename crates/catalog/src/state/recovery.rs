@@ -210,8 +210,7 @@ impl State {
             return;
         }
         for shard in shards {
-            let set = self.versions.get(&shard.stage).and_then(|it| it.shards.get(&shard.index));
-            if let Some(&set) = set
+            if let Some(set) = self.shard(shard).map(|shard| shard.set)
                 && !self.sets[&set].replicas.contains_key(&node)
             {
                 self.set_replica_state(set, node, ReplicaState::Former);
@@ -230,9 +229,10 @@ impl State {
 
     pub fn salvage(&self, survivors: &BTreeSet<NodeId>, last_change_ms: Option<u64>) -> Salvage {
         // A replica in any other state may lack some of the set's shards.
-        let is_kept =
-            |set| self.sets[set].with(ReplicaState::Settled).any(|node| survivors.contains(&node));
-        let is_unkept = |cells| !self.versions[cells].shards.values().all(is_kept);
+        let is_kept = |(_, set)| {
+            self.sets[&set].with(ReplicaState::Settled).any(|node| survivors.contains(&node))
+        };
+        let is_unkept = |cells| !self.versions[cells].shards.sets().all(is_kept);
         let mut unkept = Vec::new();
         for (name, record) in &self.names {
             let entries = record.readable.iter().filter(|(_, entry)| is_unkept(&entry.cells));

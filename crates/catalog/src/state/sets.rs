@@ -9,10 +9,10 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Digest, JobId, NodeId, ShardId};
+use halocline_core::{JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{State, nodes::NodeRecord};
+use super::{State, nodes::NodeRecord, shard_ids::ShardIds, shard_table::Unpacked};
 use crate::{ReplicaSetId, ReplicaState};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,8 +20,13 @@ pub(crate) struct ReplicaSetRecord {
     pub(super) epoch: u64,
     #[serde(rename = "keepers")]
     pub(super) replicas: BTreeMap<NodeId, ReplicaState>,
-    /// A set is dropped once it has no shards, and is the target of no temporary set.
-    pub(super) shards: BTreeMap<ShardId, Shard>,
+    /// A set is dropped once it has no shards, and is the target of no temporary set. This
+    /// list is rebuilt from the versions' tables when a snapshot is opened.
+    #[serde(skip)]
+    pub(super) shards: ShardIds,
+    /// Empty, except while an earlier release's snapshot is being opened.
+    #[serde(default, rename = "shards", skip_serializing)]
+    pub(super) unpacked: BTreeMap<ShardId, Unpacked>,
     /// The size of one copy of them all.
     pub(super) bytes: u64,
     /// The member that the arriving node will replace. Until it has, the set takes no new shards.
@@ -32,13 +37,6 @@ pub(crate) struct ReplicaSetRecord {
     pub(super) target: Option<ReplicaSetId>,
     #[serde(rename = "strays")]
     pub(super) temporaries: BTreeSet<ReplicaSetId>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Shard {
-    #[serde(rename = "page")]
-    pub manifest: Digest,
-    pub bytes: u64,
 }
 
 impl ReplicaSetRecord {
@@ -132,14 +130,14 @@ impl State {
     pub(super) fn attach(
         &mut self,
         id: ShardId,
-        shard: Shard,
+        bytes: u64,
         nodes: &BTreeSet<NodeId>,
         target: ReplicaSetId,
     ) -> ReplicaSetId {
         let mut family = [target].into_iter().chain(self.sets[&target].temporaries.iter().copied());
         let known = family.find(|set| self.sets[set].admits(nodes));
         let set = known.unwrap_or_else(|| self.create_set(nodes, Some(target)));
-        self.add_shard(set, id, shard);
+        self.add_shard(set, id, bytes);
         set
     }
 
@@ -164,15 +162,14 @@ impl State {
         id
     }
 
-    fn add_shard(&mut self, set: ReplicaSetId, id: ShardId, shard: Shard) {
-        let replaced = self.replica_set_mut(set).shards.insert(id, shard);
-        assert!(replaced.is_none(), "{id:?} joined {set:?} twice");
-        self.resize(set, |bytes| bytes + shard.bytes);
+    fn add_shard(&mut self, set: ReplicaSetId, id: ShardId, bytes: u64) {
+        assert!(self.replica_set_mut(set).shards.insert(id), "{id:?} joined {set:?} twice");
+        self.resize(set, |before| before + bytes);
     }
 
-    pub(super) fn detach(&mut self, id: ShardId, set: ReplicaSetId) {
-        let shard = self.replica_set_mut(set).shards.remove(&id).expect("the shard is in the set");
-        self.resize(set, |bytes| bytes - shard.bytes);
+    pub(super) fn detach(&mut self, id: ShardId, set: ReplicaSetId, bytes: u64) {
+        assert!(self.replica_set_mut(set).shards.remove(id), "{id:?} is not in {set:?}");
+        self.resize(set, |before| before - bytes);
         self.drop_if_unused(set);
     }
 
@@ -183,10 +180,11 @@ impl State {
         from: ReplicaSetId,
         to: ReplicaSetId,
     ) {
-        self.add_shard(to, id, self.sets[&from].shards[&id]);
-        let stored = self.versions.get_mut(&id.stage).expect("a shard is a version's");
-        Arc::make_mut(stored).shards.insert(id.index, to);
-        self.detach(id, from);
+        let bytes = self.shard(id).expect("a shard is a version's").bytes;
+        self.add_shard(to, id, bytes);
+        let stored = self.versions.get_mut(&id.stage).expect("it was just read");
+        Arc::make_mut(stored).shards.reassign(id.index, to);
+        self.detach(id, from, bytes);
     }
 
     fn resize(&mut self, id: ReplicaSetId, change: impl Fn(u64) -> u64) {
@@ -243,8 +241,8 @@ impl State {
     }
 
     pub(super) fn damaged(&mut self, node: NodeId, shard: ShardId) {
-        let id = self.versions.get(&shard.stage).and_then(|stored| stored.shards.get(&shard.index));
-        if let Some(&id) = id.filter(|id| self.sets[id].has_member(node)) {
+        let id = self.shard(shard).map(|shard| shard.set);
+        if let Some(id) = id.filter(|id| self.sets[id].has_member(node)) {
             self.set_replica_state(id, node, ReplicaState::Filling);
         }
     }

@@ -63,9 +63,8 @@ impl Loads {
         state.sets.iter().for_each(|(&id, set)| add(0, id, set.bytes as f64));
         for (measure, (stored, bytes)) in (1..).zip(&arrays) {
             let scale = *bytes as f64 / stored.version.stored_bytes as f64;
-            for (&index, id) in &stored.shards {
-                let shard = state.sets[id].shards[&stored.version.cells.shard(index)];
-                add(measure, *id, shard.bytes as f64 * scale);
+            for shard in stored.shards.iter() {
+                add(measure, shard.set, shard.bytes as f64 * scale);
             }
         }
 
@@ -154,7 +153,7 @@ fn largest_arrays(state: &State) -> Vec<(&Stored, u64)> {
     versions.sort_by_cached_key(|stored| Reverse(stored.version.stored_bytes));
     let mut arrays = Vec::<(&Stored, u64)>::new();
     for stored in versions.into_iter().take(VERSIONS) {
-        match arrays.iter().position(|(other, _)| other.shards == stored.shards) {
+        match arrays.iter().position(|(other, _)| other.shards.sets().eq(stored.shards.sets())) {
             Some(alike) => arrays[alike].1 += stored.version.stored_bytes,
             None if arrays.len() < ARRAYS => arrays.push((stored, stored.version.stored_bytes)),
             None => {}

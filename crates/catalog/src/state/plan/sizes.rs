@@ -27,7 +27,7 @@ impl<'a> Sizes<'a> {
 
     /// This reads all the set's shards, once in a round.
     pub fn of(&self, set: &ReplicaSetRecord) -> u64 {
-        let Some(&first) = set.shards.keys().next() else { return 0 };
+        let Some(first) = set.shards.iter().next() else { return 0 };
         *self.known.borrow_mut().entry(first).or_insert_with(|| {
             // Names share bricks too, which only the disks show.
             let holders = set.with(ReplicaState::Settled).filter_map(|node| self.used.get(&node));
@@ -38,8 +38,9 @@ impl<'a> Sizes<'a> {
     /// Its size, less what its versions share with later ones of their names.
     fn unshared(&self, set: &ReplicaSetRecord) -> u64 {
         let (mut charged, mut largest) = (0, BTreeMap::<u32, u64>::new());
-        for (id, shard) in &set.shards {
+        for id in set.shards.iter() {
             let stored = &self.state.versions[&id.stage];
+            let shard = stored.shards.get(id.index).expect("a shard is a version's");
             let name = self.state.names.get(&stored.version.name);
             let entries = stored.numbers.iter().filter_map(|number| name?.readable.get(number));
             let charge: u64 = entries.map(|entry| entry.charge).sum();

@@ -145,3 +145,14 @@ fn a_list_of_members_follows_by_differences_even_past_forgotten_nodes() {
     }
     assert_eq!(state.nodes().count(), 1003);
 }
+
+#[test]
+fn a_shard_adds_at_most_thirty_bytes_to_a_snapshot() {
+    let size_with = |shards| {
+        let mut state = State::with_nodes(3);
+        state.create("sst", &vec![[1, 2, 3]; shards]);
+        crate::codec::encode(&state).len()
+    };
+    let each = (size_with(4001) - size_with(1)) / 4000;
+    assert!(each <= 30, "a shard takes {each} bytes");
+}

@@ -1,7 +1,10 @@
 //! What a voter stores: the commands in its log, and the state in its snapshot.
 
-use halocline_core::NodeId;
+use std::collections::BTreeMap;
+
+use halocline_core::{Digest, NodeId, ShardId};
 use rmpv::Value;
+use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
     Sample, assert_every_variant, assert_frozen,
@@ -9,6 +12,7 @@ use super::{
     load, tree, variant,
 };
 use crate::{
+    Inquiry, ReplicaSetId,
     codec::{decode, encode},
     state::{Change, Command, State},
 };
@@ -55,13 +59,67 @@ fn the_history_has_every_kind_of_change() {
 fn every_field_that_a_release_stored_is_read() {
     for file in RELEASES {
         for Sample { name, bytes } in load(file) {
+            let mut stored = tree(&bytes);
             let written_again = if name.starts_with("state") {
+                drop_unpacked_shards(&mut stored);
                 encode(&decode::<State>(&bytes).unwrap())
             } else {
                 encode(&decode::<Command>(&bytes).unwrap())
             };
-            assert_holds(&tree(&written_again), &tree(&bytes), &format!("{file}: {name}"));
+            assert_holds(&tree(&written_again), &stored, &format!("{file}: {name}"));
         }
+    }
+}
+
+/// Removes the maps of shards from a state's sets and versions. The next test covers those.
+fn drop_unpacked_shards(state: &mut Value) {
+    fn entries(value: &mut Value) -> &mut Vec<(Value, Value)> {
+        let Value::Map(entries) = value else { panic!("a record is a map") };
+        entries
+    }
+    for (field, records) in entries(state) {
+        if matches!(field.as_str(), Some("groups" | "versions")) {
+            for (_, record) in entries(records) {
+                entries(record).retain(|(field, _)| field.as_str() != Some("shards"));
+            }
+        }
+    }
+}
+
+#[test]
+fn the_shards_that_earlier_releases_stored_unpacked_keep_their_sets_hashes_and_sizes() {
+    #[derive(Deserialize)]
+    struct OldState {
+        groups: BTreeMap<ReplicaSetId, OldSet>,
+    }
+    #[derive(Deserialize)]
+    struct OldSet {
+        keepers: BTreeMap<NodeId, IgnoredAny>,
+        shards: BTreeMap<ShardId, OldShard>,
+    }
+    #[derive(Deserialize)]
+    struct OldShard {
+        page: Digest,
+        bytes: u64,
+    }
+    for file in &RELEASES[..3] {
+        let mut compared = 0;
+        for sample in load(file).iter().filter(|sample| sample.name.starts_with("state")) {
+            let packed = encode(&decode::<State>(&sample.bytes).unwrap());
+            let state: State = decode(&packed).unwrap();
+            state.assert_invariants();
+            for (id, old) in decode::<OldState>(&sample.bytes).unwrap().groups {
+                let shards = old.shards.iter().map(|(&id, shard)| ((id, shard.page), shard.bytes));
+                let shards: (Vec<_>, Vec<_>) = shards.unzip();
+                for &node in old.keepers.keys() {
+                    let held = state.holdings(node, &Inquiry::default(), &<_>::default()).sets;
+                    let held = held.into_iter().find(|set| set.id == id).unwrap();
+                    assert_eq!((held.shards, held.sizes), shards, "{file}: {id:?}");
+                    compared += old.shards.len();
+                }
+            }
+        }
+        assert!(compared > 0, "{file} has no shards");
     }
 }
 
