@@ -49,7 +49,7 @@ class Job(ReadOnly):
 
     @property
     def progress(self) -> dict[str, int]:
-        """`bricks_done` of `bricks_total`, and `stage` of `stages`."""
+        """`bricks_done` of `bricks_total`, `stage` of `stages`, and `place` in the queue or 0."""
         return dict(self._refresh()["progress"])
 
     @property

@@ -130,7 +130,7 @@ pub fn label_bytes(labels: &Labels) -> u64 {
 
 /// A job, and how far it has come.
 pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Job> {
-    let halocline_engine::Progress { stage, stages, bricks_done, bricks_total } = progress;
+    let halocline_engine::Progress { stage, stages, bricks_done, bricks_total, place } = progress;
     let mut shown = Job {
         id: job.id.0,
         state: JobState::Running,
@@ -140,7 +140,7 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         submitted_ms: job.submitted_ms,
         ended_ms: job.ended_ms,
         coordinator: job.coordinator.map(|peer| node_url(&peer.addr)),
-        progress: Progress { stage, stages, bricks_done, bricks_total },
+        progress: Progress { stage, stages, bricks_done, bricks_total, place },
         stats: Stats { seconds: job.stats.seconds, counts: job.stats.counts },
         result: None,
         error: None,

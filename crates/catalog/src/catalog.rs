@@ -77,7 +77,12 @@ impl Catalog {
 
     /// Whether the newest leader that this node has heard of is the node itself.
     pub fn leads(&self) -> bool {
-        self.0.node.link.leader().is_some_and(|leader| leader.peer == *self.me())
+        self.leader().is_some_and(|leader| leader == *self.me())
+    }
+
+    /// The newest leader that this node has heard of.
+    pub fn leader(&self) -> Option<Peer> {
+        self.0.node.link.leader().map(|leader| leader.peer)
     }
 
     /// Whether a node is probably down, because its heartbeats are overdue or because it has just

@@ -50,6 +50,9 @@ impl Engine {
                 self.fan_out.forward_release(&call);
                 reply(call, |call| self.worker.release(call)).await
             }
+            Message::TakeTurns(call) => {
+                reply(call, |call| self.coordinator.usher.answer(call)).await
+            }
             Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,

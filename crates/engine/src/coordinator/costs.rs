@@ -20,6 +20,8 @@ pub struct Costs {
     pub reports: BTreeMap<(RunId, NodeId), Report>,
     pub times: Times,
     started: Instant,
+    /// How long the job waited for its turn.
+    pub queued: Duration,
     pub located: Instant,
 }
 
@@ -31,6 +33,7 @@ impl Costs {
             reports: BTreeMap::new(),
             times: Times::default(),
             started: now,
+            queued: Duration::ZERO,
             located: now,
         }
     }
@@ -102,7 +105,8 @@ impl Costs {
         let summarise = Duration::from_micros(total.get(Counter::SummariseMicros));
         let times = self.node_times();
         let phases = [
-            ("locate", Some(self.located - self.started)),
+            ("queue", Some(self.queued)),
+            ("locate", (self.located - self.started).checked_sub(self.queued)),
             ("summarise", summarise.checked_div(times.len() as u32)),
             ("exchange", self.reports.values().map(|report| report.longest_wait).max()),
             ("apply", Some(self.located.elapsed())),

@@ -20,11 +20,12 @@ use super::{
     shards,
     stage::{StageDriver, StageOutcome},
     tally::{Finished, Halt, Patience, Prospect, Stuck},
+    turns::Turn,
 };
 use crate::{
     local::{LocalNode, insist, user_number},
     timeouts,
-    wire::{Policy, RunId},
+    wire::{Policy, Progress, RunId},
 };
 
 /// What the node that took a request has in hand, and a successor would not.
@@ -65,6 +66,7 @@ pub struct JobDriver {
     budget: Budget,
     observers: Observers,
     costs: Costs,
+    turn: Option<Turn>,
     /// The furthest stage from which the job has gone back to its first.
     started_over_from: u32,
     /// Why an earlier stage lacks some shards. The job goes on only to finish what does not need them.
@@ -84,6 +86,7 @@ impl JobDriver {
             arrays: Arrays::default(),
             observers,
             costs: Costs::new(Account::new(share)),
+            turn: None,
             started_over_from: 0,
             failure: None,
         }
@@ -104,6 +107,28 @@ impl JobDriver {
             (None, Some(_)) => self.job.fence + 1,
             (None, None) => 0,
         }
+    }
+
+    /// Shows the job's place in the queue until it may start. The driver then keeps the turn.
+    pub async fn wait_for(&mut self, mut turn: Turn) {
+        let since = Instant::now();
+        loop {
+            let place = *turn.place.borrow_and_update();
+            self.observers.set_progress(Progress { place, ..Progress::default() });
+            if place == 0 {
+                break;
+            }
+            tokio::select! {
+                biased;
+                _ = turn.place.changed() => {}
+                // There is no stage to look into yet.
+                Some(_) = self.observers.next_look() => {}
+            }
+        }
+        // The source may have moved meanwhile.
+        self.initial.first_source.take_if(|_| since.elapsed() > timeouts::CALL_SILENCE);
+        self.costs.queued = since.elapsed();
+        self.turn = Some(turn);
     }
 
     pub async fn run(&mut self) -> Ending {
@@ -345,7 +370,8 @@ impl JobDriver {
     /// job when its lease ends, which is soon enough after a quick commit.
     pub fn announce_end(self, job: Box<Job>) {
         let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
-        let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL;
+        let is_heavy = self.turn.is_some_and(|turn| turn.is_heavy);
+        let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL && !is_heavy;
         if !was_quick || has_leftovers || !matches!(job.state, JobState::Committed(_)) {
             FanOut::new(self.local).release(&self.roll.peers(), job.id, has_leftovers);
         }

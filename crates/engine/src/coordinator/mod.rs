@@ -47,7 +47,7 @@ use tokio::time::sleep;
 use self::{
     job::{Ending, JobDriver},
     observers::{JobHandle, Observers},
-    turns::Turns,
+    turns::{Turns, Usher},
 };
 use crate::{local::LocalNode, timeouts};
 
@@ -58,12 +58,14 @@ pub struct Coordinator {
     /// The jobs that it is driving now.
     jobs: Arc<Mutex<BTreeMap<JobId, JobHandle>>>,
     turns: Arc<Turns>,
+    pub(crate) usher: Arc<Usher>,
 }
 
 impl Coordinator {
     /// Starts to take over the jobs that the catalog hands to this node.
     pub(crate) fn start(local: LocalNode) -> Self {
-        let coordinator = Self { local, jobs: Arc::default(), turns: Arc::default() };
+        let (turns, usher) = (Turns::start(local.clone()), Usher::start());
+        let coordinator = Self { local, jobs: Arc::default(), turns, usher };
         tokio::spawn(coordinator.clone().take_over_jobs());
         tokio::spawn(coordinator.clone().reopen_idle_uploads());
         coordinator
@@ -89,10 +91,15 @@ impl Coordinator {
         let (id, fence) = (job.id, job.fence);
         let output = &job.submission.program.output;
         let chunks = output.chunks_of(&output.region);
-        let turn = self.turns.wait_for(&job.submission.user, &job.submission.program);
+        // An upload needs no turn, since its client is what waits.
+        let is_upload = job.submission.program.stages[0].op == Op::Upload;
+        let placement = initial.first_source.as_ref().map(|located| &located.placement);
+        let turn = (!is_upload).then(|| self.turns.join(&job, placement));
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
         let driving = async {
-            let _turn = turn.await;
+            if let Some(turn) = turn {
+                driver.wait_for(turn).await;
+            }
             let running = async {
                 self.local.platform.host.take_up(id)?;
                 panics::contain(driver.run()).await

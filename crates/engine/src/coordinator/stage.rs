@@ -104,6 +104,7 @@ impl<'a> StageDriver<'a> {
         self.observers.set_progress(Progress {
             stage: run.stage.index,
             stages: self.job.submission.program.stages.len() as u32,
+            place: 0,
             bricks_done: 0,
             bricks_total: spec.layout.positions(&spec.stage.output).cells(),
         });

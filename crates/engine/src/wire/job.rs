@@ -8,7 +8,8 @@ use std::{
 use bytes::Bytes;
 use halocline_catalog::{Job, Located, Stats, Version};
 use halocline_core::{
-    BrickId, Counters, Digest, Error, Layout, Peer, Placement, Region, Stage, StageId, Stored,
+    BrickId, Counters, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region, Stage,
+    StageId, Stored,
 };
 use halocline_platform::Spent;
 use halocline_store::Manifest;
@@ -196,6 +197,31 @@ pub struct Progress {
     pub bricks_done: u64,
     /// The bricks of this stage.
     pub bricks_total: u64,
+    /// Its place in the queue, from 1, or 0 if it is not waiting for its turn.
+    pub place: u32,
+}
+
+/// What a job asks of its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub job: JobId,
+    pub user: u64,
+    /// It competes for room only with the jobs of the same line, which are of about its size.
+    pub line: u8,
+    /// The bytes that it goes through on each node.
+    pub work: u64,
+    /// How much of each node's room it takes.
+    pub part: u32,
+    /// None stands for all.
+    pub nodes: Option<Vec<NodeId>>,
+    pub is_running: bool,
+}
+
+/// The size of the largest array that a stage goes through.
+pub fn stage_bytes(stage: &Stage) -> u64 {
+    let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
+    let sizes = operators.map(|operator| operator.wanted.cells() * operator.dtype.size() as u64);
+    sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
 }
 
 /// What a job's coordinator tells those who wait for it.

@@ -98,6 +98,10 @@ calls! {
     /// Tells a replica that a job has ended, and whether it may hold copies that were not committed.
     Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
 
+    /// Tells the catalog's leader of all a coordinator's jobs, and waits a while for one to get its
+    /// turn. The reply has the waiting ones' places, which are 0 for those that may start.
+    Control TakeTurns { coordinator: NodeId, claims: Vec<Claim> } -> BTreeMap<JobId, u32>;
+
     /// Waits up to `hold` for a job to end, at its coordinator.
     Control Watch { job: JobId, hold: Duration } -> JobNews;
 

@@ -120,9 +120,12 @@ async fn follow(client: &Client, job: Job, out: Output) -> Result<()> {
 pub async fn watch(client: &Client, job: Job, out: Output) -> Result<Job> {
     let (id, bar) = (job.id, out.bar(Unit::Bricks, String::new(), 0));
     let draw = |job: &Job| {
-        let Progress { stage, stages, bricks_done, bricks_total } = job.progress;
-        let stage =
-            if stages > 1 { format!(", stage {} of {stages}", stage + 1) } else { String::new() };
+        let Progress { stage, stages, bricks_done, bricks_total, place } = job.progress;
+        let stage = match (place, stages) {
+            (1.., _) => format!(", number {place} in the queue"),
+            (0, 2..) => format!(", stage {} of {stages}", stage + 1),
+            _ => String::new(),
+        };
         bar.set_message(format!("job {id}{stage}"));
         bar.set_length(bricks_total);
         bar.set_position(bricks_done);
@@ -192,12 +195,13 @@ fn row(job: &Job) -> [String; 6] {
 }
 
 fn details(job: &Job) -> String {
-    let Progress { stage, stages, bricks_done, bricks_total } = job.progress;
+    let Progress { stage, stages, bricks_done, bricks_total, place } = job.progress;
     let progress =
         format!("{bricks_done} of {bricks_total} bricks, in stage {} of {stages}", stage + 1);
     let names = ["job", "state", "user", "submitted", "output", "request"];
     let optional = [
         ("progress", (job.state == JobState::Running && bricks_total > 0).then_some(progress)),
+        ("waiting", (place > 0).then(|| format!("number {place} in the queue"))),
         ("coordinator", job.coordinator.clone()),
         ("took", seconds(job).map(|seconds| format!("{seconds:.3} s"))),
         ("version", job.result.as_ref().map(|array| array.version.to_string())),

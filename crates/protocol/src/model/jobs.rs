@@ -152,6 +152,9 @@ pub struct Progress {
     pub bricks_done: u64,
     /// All bricks.
     pub bricks_total: u64,
+    /// Its place in the queue, from 1, or 0 if it is not waiting for its turn.
+    #[serde(default)]
+    pub place: u32,
 }
 
 /// What a job cost.

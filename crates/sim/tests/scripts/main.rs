@@ -13,6 +13,7 @@ mod miscalculation;
 mod moves;
 mod panics;
 mod patience;
+mod queues;
 mod quorum;
 mod readings;
 mod repairs;

@@ -3,7 +3,7 @@
 //! A run has only a few turns of each kind. That keeps the cores and the disk busy, and it stops a
 //! large job from queueing all its bricks for the node's memory ahead of a small one.
 
-use halocline_core::{BrickId, Counters, Stage};
+use halocline_core::{BrickId, Counters};
 use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -11,7 +11,7 @@ use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
     local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
-    wire::{RunId, Spec},
+    wire::{RunId, Spec, stage_bytes},
 };
 
 /// A stage that reads and writes no more than this on the average node goes ahead of others.
@@ -34,7 +34,7 @@ pub struct Resources {
 impl Resources {
     /// The resources of a stage that runs on this many `nodes`.
     pub fn new(local: LocalNode, id: RunId, spec: &Spec, nodes: usize, timer: &Stopwatch) -> Self {
-        let bytes = largest_bytes(&spec.stage).saturating_mul(local.catalog.copies().into());
+        let bytes = stage_bytes(&spec.stage).saturating_mul(local.catalog.copies().into());
         let is_small = bytes <= SMALL_BYTES * nodes as u64;
         let priority = if is_small { Priority::Small } else { Priority::Large };
         let account =
@@ -123,11 +123,4 @@ impl Resources {
     pub fn summary_capacity(&self, depth: usize) -> u64 {
         self.summary_inputs[depth].bytes()
     }
-}
-
-/// The size of the largest array that a stage goes through.
-fn largest_bytes(stage: &Stage) -> u64 {
-    let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
-    let sizes = operators.map(|operator| operator.wanted.cells() * operator.dtype.size() as u64);
-    sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
 }

@@ -1,0 +1,58 @@
+//! More jobs than the nodes have room for.
+
+use futures::future::join_all;
+use halocline_catalog::{Job, Version};
+use halocline_engine::Progress;
+use halocline_sim::{Client, Cluster, Setup};
+
+use crate::{SECOND, committed, cumsum, play, voters};
+
+const JOBS: usize = 40;
+
+async fn progress(cluster: &Cluster, job: &Job) -> Progress {
+    let (id, node) = (job.id, cluster.node_at(&job.coordinator.as_ref().unwrap().addr));
+    let watch = cluster.ask(node, async move |it| it.coordinator().watch(id, SECOND / 100).await);
+    watch.await.unwrap().1
+}
+
+/// Submits jobs that take seconds. Some must start, and the rest be told their places.
+async fn flood(client: &Client<'_>, source: &Version) -> Vec<Job> {
+    let (cluster, steps) = (client.cluster, cumsum());
+    let submit = async |_| client.derive(source, &steps, "b").await.unwrap();
+    let jobs = join_all((0..JOBS).map(submit)).await;
+    cluster.sleep(SECOND).await;
+    let seen = join_all(jobs.iter().map(|job| progress(cluster, job))).await;
+    let (waiting, started): (Vec<_>, Vec<_>) = seen.iter().partition(|it| it.place > 0);
+    assert!(started.len() >= 12 && waiting.len() >= 10, "{seen:?}");
+    assert!(waiting.iter().all(|it| it.stages == 0 && it.place as usize <= JOBS), "{seen:?}");
+    assert!(waiting.iter().any(|it| it.place >= 10), "places are not the cluster's: {seen:?}");
+    jobs
+}
+
+fn slow_cluster() -> Cluster {
+    Cluster::new(Setup { work_delay: SECOND / 8, ..Setup::new(0) })
+}
+
+#[test]
+fn waiting_jobs_are_shown_their_places_and_spend_no_attempts() {
+    play(&slow_cluster(), async |client, source| {
+        for job in flood(client, &source).await {
+            let (_, job) = committed(client, job).await;
+            assert_eq!((job.fence, job.attempts.spent), (1, 0));
+        }
+    });
+}
+
+#[test]
+fn the_queue_outlives_the_leader_that_kept_it() {
+    let cluster = slow_cluster();
+    play(&cluster, async |client, source| {
+        let leader = voters(&cluster).await[0];
+        let jobs = flood(client, &source).await;
+        cluster.machines[leader].crash();
+        for job in jobs {
+            committed(client, job).await;
+        }
+        cluster.boot(leader);
+    });
+}
