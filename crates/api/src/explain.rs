@@ -20,7 +20,8 @@ pub fn explain(job: &Job, stats: &Stats, now_ms: u64) -> Explanation {
     let mut timeline = Vec::new();
     if let Some(total) = total {
         let is_sent = matches!(job.request, Origin::Upload);
-        timeline.push(span(if is_sent { "upload" } else { "queued" }, (elapsed - total).max(0.0)));
+        let before = (elapsed - total).max(0.0) + known.get("queue").copied().unwrap_or_default();
+        timeline.push(span(if is_sent { "upload" } else { "queued" }, before));
         timeline.push(span("locate", known.get("locate").copied().unwrap_or_default()));
         let stages = (1..).zip(&timing.stages_us);
         timeline.extend(stages.map(|(number, &us)| span(&format!("stage {number}"), seconds(us))));
