@@ -12,6 +12,9 @@ use crate::{wire::Partial, worker::reuse::StoredTotals};
 
 /// Fewer time steps than this cost less to total again than their checkpoint costs to store.
 const LEAST_STEPS: u64 = 128;
+/// A checkpoint can be as large as twelve steps of the output, which is over 2% of a shorter array
+/// than this. Its scan leaves one only once it has been rerun.
+const SHORTEST_ARRAY: u64 = 512;
 
 /// The latest stored checkpoint that leaves out only slabs with these prefixes.
 pub async fn latest(totals: &StoredTotals, prefixes: &[Digest]) -> Checkpoint {
@@ -45,7 +48,8 @@ impl Outlook<'_> {
     pub fn due(&self) -> Vec<u64> {
         // A day that was replaced tonight is likely to be followed by the next one tomorrow.
         let mut due = Vec::from_iter(self.first_redone);
-        let is_long = self.cells.len(self.time_axis) >= LEAST_STEPS;
+        let times = &self.cells.0[self.time_axis];
+        let is_long = times.end - times.start >= LEAST_STEPS && times.end >= SHORTEST_ARRAY;
         if self.may_grow && (is_long || self.first_redone.is_some()) {
             due.push(self.slabs - 1);
         }
@@ -61,12 +65,14 @@ mod tests {
 
     #[test]
     fn checkpoints_are_left_where_the_next_rerun_is_likely_to_start() {
-        let (long, short) = (Region::of_shape(&[256]), Region::of_shape(&[64]));
+        let long = Region::of_shape(&[512]);
+        let short = long.with(0, 448..512);
         let cold =
             Outlook { cells: &long, slabs: 8, time_axis: 0, may_grow: true, first_redone: None };
         assert_eq!(cold.due(), [7]);
         assert_eq!(Outlook { may_grow: false, ..cold }.due(), [0; 0]);
         assert_eq!(Outlook { cells: &short, ..cold }.due(), [0; 0]);
+        assert_eq!(Outlook { cells: &Region::of_shape(&[256]), ..cold }.due(), [0; 0]);
         assert_eq!(Outlook { slabs: 1, ..cold }.due(), [0; 0]);
         assert_eq!(Outlook { cells: &short, first_redone: Some(7), ..cold }.due(), [7]);
         assert_eq!(Outlook { first_redone: Some(3), ..cold }.due(), [3, 7]);

@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use halocline_core::{Counter, Digest, Result};
+use halocline_core::{Counter, DType, Digest, Result};
 use halocline_store::{decode_total, encode_total};
 use tokio::time::timeout;
 
 use super::Reuse;
-use crate::{local::KeyLock, timeouts, wire::Partial, worker::context::Context};
+use crate::{
+    local::KeyLock,
+    timeouts,
+    wire::{PackedPartial, Partial},
+    worker::context::Context,
+};
 
 /// A larger total costs more to store than to make again.
 const MOST_STORED_BYTES: usize = 4 << 20;
@@ -57,9 +62,9 @@ impl StoredTotals {
         }
         let local = self.0.context.local.clone();
         let read = move || {
-            let mut lanes = decode_total(&local.totals.get(key)?)?;
-            let hash = lanes.pop()?;
-            Some(Partial::of(lanes)).filter(|total| total.hash.0[..] == hash)
+            let [packed] = decode_total(&local.totals.get(key)?)?.try_into().ok()?;
+            let (dtype, packed): (DType, PackedPartial) = postcard::from_bytes(&packed).ok()?;
+            packed.unpack(dtype).ok()
         };
         self.0.context.local.workers().io(read).await
     }
@@ -70,22 +75,33 @@ impl StoredTotals {
         self.store(key, &Partial::of(lanes.collect()), None);
     }
 
-    /// Stores a value in the background, and then gives up the lock. Its hash follows its lanes, so
+    /// Stores a value in the background, and then gives up the lock. Its hash goes with it, so
     /// that one which has changed since it was made is never read back.
     pub fn store(&self, key: Digest, total: &Partial, lock: Option<KeyLock>) {
         if total.lanes.iter().map(Bytes::len).sum::<usize>() > MOST_STORED_BYTES {
             return;
         }
-        let mut lanes = total.lanes.clone();
-        lanes.push(Bytes::copy_from_slice(&total.hash.0));
+        let total = Partial { proof: 0, rounds: 0, ..total.clone() };
         let Context { local, id, resources, .. } = &*self.0.context;
         let (node, job, account) =
             (local.clone(), id.stage.job, resources.exchange_account().clone());
         local.workers().spawn_io(Box::new(move || {
-            let bytes = encode_total(&lanes);
+            let bytes = encode_total(&[pack(&total, node.settings.compress).into()]);
             // A total that cannot be stored costs a later job a pass, and nothing else.
             drop(node.totals.put(job, key, &bytes, &account));
             drop(lock);
         }));
     }
+}
+
+/// A total, compressed as words of whichever size suits its middle lane.
+fn pack(total: &Partial, compress: bool) -> Vec<u8> {
+    let encode = |partial: &Partial, dtype: DType| {
+        let packed = (dtype, PackedPartial::pack(partial, dtype, compress));
+        postcard::to_stdvec(&packed).expect("a partial can be serialised")
+    };
+    let lanes = Vec::from_iter(total.lanes.get(total.lanes.len() / 2).cloned());
+    let sample = Partial { lanes, ..Partial::default() };
+    let is_wide = encode(&sample, DType::Float64).len() <= encode(&sample, DType::Float32).len();
+    encode(total, if is_wide { DType::Float64 } else { DType::Float32 })
 }
