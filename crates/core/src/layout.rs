@@ -208,6 +208,11 @@ impl Layout {
         cells.intersect(within)
     }
 
+    /// The number of shards.
+    pub fn shard_count(&self) -> u32 {
+        self.shards
+    }
+
     /// The shard that a brick belongs to. Dealing in turn balances bytes better than hashing.
     pub fn shard_of(&self, brick: BrickId) -> u32 {
         (brick.0 % u64::from(self.shards)) as u32

@@ -36,6 +36,7 @@ mod schema;
 mod stencil;
 mod step;
 mod stored_json;
+mod stripe;
 mod tree;
 mod weight;
 
@@ -67,5 +68,6 @@ pub use step::{
     Values, Weights, WrittenCoord,
 };
 pub use stored_json::parse_stored_json;
+pub use stripe::Stripe;
 pub use tree::{Column, Subtree};
 pub use weight::attrs_bytes;

@@ -1,5 +1,7 @@
 //! Writing a brick: one buffer fills on a computing thread while the other goes to the disk.
 
+mod rows;
+
 use std::{io, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
@@ -33,9 +35,21 @@ pub struct Packer {
     rim: Option<(RimCutter, RimTerms)>,
     /// A tile that is decoded only for its rim.
     decoded: Buffer,
+    /// The number of the tile that was added last.
+    latest: Option<usize>,
 }
 
 impl Packer {
+    fn new(dtype: DType, tiling: Tiling, compress: bool, buffer: Buffer) -> Self {
+        let count = tiling.positions().cells() as usize;
+        let (tiles, extents) = (vec![Digest::default(); count], vec![Extent::default(); count]);
+        let contents =
+            Contents { dtype, tiling, tiles, total_hashes: Vec::new(), slabs: Vec::new() };
+        let index = Index { contents, extents, layers: Vec::new() };
+        let (rim, decoded, latest) = Default::default();
+        Self { index, compress, buffer, offset: 0, len: 0, rim, decoded, latest }
+    }
+
     /// Whether another tile may be added before the next write.
     pub fn has_room(&self) -> bool {
         self.len < WRITE_BYTES
@@ -83,6 +97,7 @@ impl Packer {
         self.index.contents.tiles[number] = hash;
         self.index.extents[number] = Extent { file: 0, bytes: start..start + len as u64 };
         self.len += len;
+        self.latest = Some(number);
     }
 
     /// Swaps in an empty buffer. Gives the old one's whole blocks, and their place in the file.
@@ -186,22 +201,8 @@ impl Draft {
         account.add(Counter::FilesCreated, 1);
         let count = tiling.positions().cells() as usize;
         let most = count * tile::bound(tiling.largest_tile() as usize * dtype.size());
-        let contents = Contents {
-            dtype,
-            tiling,
-            tiles: vec![Digest::default(); count],
-            total_hashes: Vec::new(),
-            slabs: Vec::new(),
-        };
-        let packer = Packer {
-            index: Index { contents, extents: vec![Extent::default(); count], layers: Vec::new() },
-            compress: store.compress,
-            buffer: store.buffers.take(most.min(buffer_bytes())),
-            offset: 0,
-            len: 0,
-            rim: None,
-            decoded: Buffer::default(),
-        };
+        let buffer = store.buffers.take(most.min(buffer_bytes()));
+        let packer = Packer::new(dtype, tiling, store.compress, buffer);
         Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
     }
 

@@ -29,6 +29,7 @@ mod known;
 mod layers;
 mod manifest;
 mod names;
+pub mod parity;
 mod queue;
 mod record;
 mod rims;

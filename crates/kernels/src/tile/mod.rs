@@ -8,6 +8,7 @@
 //! | 1, constant | One cell, which all the others equal. |
 //! | 2, packed | Masks of the cells that are blank or unchanged since the row above, and the bit-packed differences of the rest. |
 //! | 3 + `axis`, turned | The packed form of the cells with that axis moved to the front. |
+//! | 254, trimmed | The first bytes of the cells. The rest are zeros. Only parity is stored so. |
 //! | 255, scaled | The integers that floats were unpacked from, packed or turned, and how to unpack them again. |
 //!
 //! Encodings keep every bit pattern, and are the same at every vector width. Nothing here needs
@@ -35,6 +36,7 @@ const RAW: u8 = 0;
 const CONSTANT: u8 = 1;
 const PACKED: u8 = 2;
 const TURNED: u8 = 3;
+const TRIMMED: u8 = 254;
 const SCALED: u8 = u8::MAX;
 
 /// The room that [`encode`] needs for this many bytes of cells.
@@ -76,6 +78,18 @@ pub fn encode_with(
     into.len()
 }
 
+/// Encodes the cells that start with these bytes and go on with zeros, and returns the length.
+pub fn encode_trimmed(start: &[u8], into: &mut [u8]) -> usize {
+    into[0] = TRIMMED;
+    into[1..][..start.len()].copy_from_slice(start);
+    bound(start.len())
+}
+
+/// The bytes that [`encode_trimmed`] was given, if it made this encoding.
+pub fn trimmed(encoded: &[u8]) -> Option<&[u8]> {
+    encoded.strip_prefix(&[TRIMMED])
+}
+
 fn scale(
     dtype: DType,
     shape: &[u64],
@@ -108,6 +122,10 @@ fn pack(dtype: DType, shape: &[u64], cells: &[u8], into: &mut [u8]) -> Option<us
 pub fn decode(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Result<()> {
     let decoded = match encoded {
         [RAW, body @ ..] => (body.len() == cells.len()).then(|| cells.copy_from_slice(body)),
+        [TRIMMED, body @ ..] => cells.split_at_mut_checked(body.len()).map(|(start, rest)| {
+            start.copy_from_slice(body);
+            rest.fill(0);
+        }),
         _ if cells.is_empty() || !cells.len().is_multiple_of(dtype.size()) => None,
         [CONSTANT, cell @ ..] => (cell.len() == dtype.size()).then(|| repeat(cell, cells)),
         [SCALED, body @ ..] => unscale(dtype, shape, body, cells),

@@ -25,6 +25,7 @@ pub(crate) const STAMP_BYTES: usize = 8;
 #[derive(Clone, Copy)]
 pub(crate) enum FileKind {
     Brick,
+    Row,
     Manifest,
     Totals,
     Rim,
@@ -34,6 +35,7 @@ impl FileKind {
     fn magic(self) -> &'static [u8; 4] {
         match self {
             Self::Brick => b"HLbr",
+            Self::Row => b"HLrw",
             Self::Manifest => b"HLpg",
             Self::Totals => b"HLtt",
             Self::Rim => b"HLrm",

@@ -4,6 +4,8 @@
 //! their fields in order, integers as LEB128 varints, and a list as its length and then its items.
 //! The others have a fixed size, with little-endian integers.
 
+pub mod row;
+
 use std::ops::Range;
 
 use bytes::Bytes;

@@ -1,0 +1,58 @@
+//! What parity needs of a packer: encoding tiles that are not stored, and adding a row's slots.
+
+use std::iter::repeat_n;
+
+use halocline_core::{DType, Digest, Tiling};
+use halocline_kernels::tile;
+
+use super::Packer;
+use crate::{Buffer, Contents, index::Extent};
+
+impl Packer {
+    /// A packer that belongs to no draft. It has room for one tile, until that is [taken](Self::take_latest).
+    pub fn detached(dtype: DType, tiling: Tiling, compress: bool) -> Self {
+        let buffer = Buffer::new(tile::bound(tiling.largest_tile() as usize * dtype.size()));
+        Self::new(dtype, tiling, compress, buffer)
+    }
+
+    /// Gives the [latest](Self::latest) tile of a [detached](Self::detached) packer, only once.
+    pub fn take_latest(&mut self) -> Option<(usize, &[u8])> {
+        let len = std::mem::take(&mut self.len);
+        Some((self.latest.take()?, &self.buffer[..len]))
+    }
+
+    /// What the brick holds so far.
+    pub fn contents(&self) -> &Contents {
+        &self.index.contents
+    }
+
+    /// The number and the stored form of the tile that has just been added.
+    pub fn latest(&self) -> (usize, &[u8]) {
+        let number = self.latest.expect("a tile has been added");
+        let start = self.index.extents[number].bytes.start - self.offset;
+        (number, &self.buffer[start as usize..self.len])
+    }
+
+    /// Adds the tile of bytes that starts with these and goes on with zeros. Gives them as they will
+    /// go to the disk.
+    pub(crate) fn add_trimmed(&mut self, number: usize, mut cells: Vec<u8>) -> &[u8] {
+        let tiling = &self.index.contents.tiling;
+        let position = tiling.positions().point(number as u64);
+        let len = tile::encode_trimmed(&cells, &mut self.buffer[self.len..]);
+        cells.resize(tiling.tile(&position).cells() as usize, 0);
+        self.record(&position, len, tile::hash(&cells));
+        &self.latest().1[1..]
+    }
+
+    /// Changes to a tiling that has more tiles. Those that it had become the last ones.
+    pub(crate) fn prepend(&mut self, tiling: Tiling) {
+        let more = tiling.positions().cells() as usize - self.index.extents.len();
+        let room = more * tile::bound(tiling.largest_tile() as usize);
+        // A small brick's buffer has room for just the tiles that it was to have.
+        let mut buffer = Buffer::new(super::buffer_bytes().min(self.len + room));
+        buffer[..self.len].copy_from_slice(&self.buffer[..self.len]);
+        self.index.extents.splice(..0, repeat_n(Extent::default(), more));
+        self.index.contents.tiles.splice(..0, repeat_n(Digest::default(), more));
+        (self.index.contents.tiling, self.buffer) = (tiling, buffer);
+    }
+}

@@ -1,0 +1,140 @@
+//! Rows are made, stored and read back, and every pair of places is lost.
+
+use halocline_core::{BrickId, DType, Digest, JobId, Region, Result, StageId, Tiling};
+use halocline_platform::{
+    Account, Share,
+    sim::{Machine, Net},
+};
+
+use super::{Attestation, Folder, Parity, RowIndex, signature::Signature};
+use crate::{Buffer, Contents, Draft, Entry, Key, Packer, Store};
+
+/// A member's brick, and its stored tiles by number.
+struct Given {
+    key: Key,
+    contents: Contents,
+    tiles: Vec<Vec<u8>>,
+}
+
+/// Tiles are 16 by 24, less at the edges, and their stored forms have any length.
+fn brick(number: u64, shape: [u64; 2]) -> Given {
+    let tiling = Tiling::from_grid(Region::of_shape(&shape), vec![(0, 16), (0, 24)]).unwrap();
+    let mut packer = Packer::detached(DType::UInt8, tiling.clone(), true);
+    let encode = |(tile, position): (usize, Vec<u64>)| {
+        let draw = |at: u64| Digest::of_value(&(number, tile, at)).number() as u64;
+        let len = draw(0) % (1 + tiling.tile(&position).cells());
+        packer.add_trimmed(tile, (0..len).map(|at| draw(at) as u8).collect());
+        packer.take_latest().unwrap().1.to_vec()
+    };
+    let tiles = tiling.positions().points().enumerate().map(encode).collect();
+    let key = Key { cache_key: Digest::of_value(&number), lineage_key: 7, brick: BrickId(number) };
+    Given { key, contents: packer.contents().clone(), tiles }
+}
+
+fn bricks() -> Vec<Option<Given>> {
+    let shapes = [[64, 48], [50, 30], [0, 0], [3, 5], [64, 48], [70, 50], [16, 24], [64, 47]];
+    (0..).zip(shapes).map(|(at, shape)| (shape[0] > 0).then(|| brick(at, shape))).collect()
+}
+
+struct Row {
+    entry: Entry,
+    attestation: Attestation,
+    slots: Vec<Vec<u8>>,
+}
+
+/// Folds the tiles in an order that the `seed` picks, and reads the row back from the disk.
+async fn make(parity: Parity, seed: u64, computed: fn(&mut [u8])) -> Result<Row> {
+    let bricks = bricks();
+    let tilings = bricks.iter().map(|it| Some(it.as_ref()?.contents.tiling.clone()));
+    let mut folder = Folder::new(parity, DType::UInt8, &Vec::from_iter(tilings));
+    let given = || bricks.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?)));
+    let tiles = given().flat_map(|(at, it)| it.tiles.iter().enumerate().map(move |it| (at, it)));
+    let mut tiles = Vec::from_iter(tiles);
+    tiles.sort_by_key(|(place, (number, _))| Digest::of_value(&(seed, place, number)));
+    given().for_each(|(place, it)| folder.begin(place, it.key));
+    tiles.into_iter().for_each(|(place, (number, tile))| _ = folder.fold(place, number, tile));
+    given().for_each(|(place, it)| folder.end(place, it.contents.clone()));
+
+    let store = Store::open(Machine::new(&Net::new(1), "a:1").boot(), true, |_| {})?;
+    let shard = StageId { job: JobId(1), index: 0 }.shard(0);
+    let (account, (dtype, tiling)) = (Account::new(Share::outside_jobs(0)), folder.form());
+    let mut draft = Draft::new(&store, shard, dtype, tiling, &account).await?;
+    let (key, mut more) = (folder.key(BrickId(2)).unwrap(), true);
+    while more {
+        (more, folder) = draft.pack(move |it| Ok((folder.advance(it, computed)?, folder))).await?;
+    }
+    let (entry, _) = draft.finish(key, Vec::new(), ()).await?;
+    let (mut brick, mut cells) = (store.brick(shard, entry, &account)?, Buffer::default());
+    let positions = brick.contents().tiling.positions().points();
+    let slots = positions.map(|it| brick.read_tile(&it, &mut cells).map(|_| cells.to_vec()));
+    let slots = slots.collect::<Result<_>>()?;
+    Ok(Row { entry, attestation: folder.attestation().unwrap(), slots })
+}
+
+#[tokio::test]
+async fn every_tile_is_rebuilt_with_any_other_place_lost_or_wrong() {
+    let p = make(Parity::P, 1, |_| {}).await.unwrap();
+    let q = make(Parity::Q, 2, |_| {}).await.unwrap();
+    assert_eq!(p.attestation, q.attestation);
+    assert_eq!(RowIndex::read(&p.slots[0]), Ok(None));
+    let (index, bricks) = (RowIndex::read(&q.slots.concat()).unwrap().unwrap(), bricks());
+    for (wanted, given) in bricks.iter().enumerate().filter_map(|it| Some((it.0, it.1.as_ref()?))) {
+        let entry = index.members[wanted].as_ref().unwrap().entry();
+        assert_eq!(entry, Entry { key: given.key, hash: given.contents.hash() });
+        for (number, tile) in given.tiles.iter().enumerate() {
+            let tiles = bricks.iter().map(|it| Some(&it.as_ref()?.tiles.get(number)?[..]));
+            let sums =
+                [&p, &q].map(|it| Some(&it.slots[it.slots.len() - index.sums() + number][..]));
+            let mut found = Vec::from_iter(tiles.chain(sums));
+            found[wanted] = None;
+            for (other, instead) in (0..10).flat_map(|it| [(it, None), (it, Some(&[9u8; 99][..]))])
+            {
+                let mut found = found.clone();
+                found[other] = instead;
+                assert_eq!(index.rebuild(wanted, number, &found).as_ref(), Ok(tile));
+            }
+            found[8..].fill(Some(&[9; 99]));
+            assert!(index.rebuild(wanted, number, &found).is_err());
+        }
+    }
+}
+
+/// Repair makes a lost row again, and the catalog knows it only by the hash of its name.
+#[tokio::test]
+async fn a_row_has_one_name_in_any_order_and_in_every_release() {
+    for (parity, name) in Parity::BOTH.into_iter().zip([
+        "2.6e6cca93f6d3ed9471ae50b85db50eae-143fb2a1663793ab-347c805b1d50870c2584dd30b37b6a99",
+        "2.b7473e768d9cacc9579587773eccb4e2-be39686ff92936a5-22c16df98eeb1185005090ca90227948",
+    ]) {
+        for seed in 0..3 {
+            let entry = make(parity, seed, |_| {}).await.unwrap().entry;
+            assert_eq!(crate::record::v1::file_name(entry), name);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_sum_is_never_stored() {
+    for parity in Parity::BOTH {
+        let error = make(parity, 1, |sum| sum[0] ^= 1).await.err().unwrap();
+        assert!(error.message.contains("miscalculated"), "{error}");
+    }
+}
+
+#[test]
+fn a_signature_sees_any_one_byte_and_a_stuck_bit() {
+    let hash = |bytes: &[u8]| {
+        let mut signature = Signature::default();
+        signature.add(3, bytes);
+        signature.hash()
+    };
+    let with = |len, is_set: &dyn Fn(usize) -> bool| {
+        hash(&Vec::from_iter((0..len).map(|at| u8::from(is_set(at)))))
+    };
+    for wrong in (0..9000).step_by(37) {
+        assert_ne!(with(9000, &|at| at == wrong), hash(&[]));
+    }
+    for stride in [1, 64, 4096] {
+        assert_ne!(with(1 << 18, &|at| at % stride == 0), hash(&[]));
+    }
+}
