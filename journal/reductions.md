@@ -83,6 +83,24 @@ no new kind of node. An axis with groups, or with fewer than three cells, is sti
 
 The bytes read halve, which should matter most for a source that is not cached. The bytes sent rise by 10 to 20%.
 
+## Many periods
+
+A fault run failed because a job had made 1,233 of 6,246 bricks after three minutes. A node was miscalculating at the time, so that was the first suspect, but the job was as slow on a healthy cluster.
+It reduced by periods of six hours, so its result was as long as its source. Each brick of the result had a tree over the whole column, in which all but one or two leaves
+gave an empty total, and two witnesses checked each of those. The work grew as the square of the column's length. A daily mean of an hourly archive has the same shape.
+
+A portion's tree now leaves out the subtrees that have no member of its groups. The bits are the same, since joining an empty total copies the other.
+Cutting the column to the span of the groups would have been simpler, but does nothing for days of the year, which come round again.
+
+These are single runs of that job's steps, on seven debug nodes with bricks of 1 KiB, on a busy machine.
+
+| Source | Before, cancelled after 40 s | Now |
+|---|---|---|
+| 24 steps, 73 days apart | 336 of 1,920 bricks, in the second of three stages | 4.8 s |
+| 6,717 steps, six hours apart | 224 of 1,920 bricks, in the first | 6.9 s |
+
+The fault run is unchanged. It draws its sources from whatever has been committed, so it meets such a job only now and then.
+
 ## What is left
 
 - A mean by day runs at half a sum's speed. Slicing the counts in loops of fixed length did not change that.

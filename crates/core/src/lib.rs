@@ -69,5 +69,5 @@ pub use step::{
 };
 pub use stored_json::parse_stored_json;
 pub use stripe::Stripe;
-pub use tree::{Column, Subtree};
+pub use tree::{Column, GroupLeaves, Subtree};
 pub use weight::attrs_bytes;

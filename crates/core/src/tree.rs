@@ -6,8 +6,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Action, BrickId, Layout, Operator, Region};
+use crate::{Action, BrickId, Layout, Operator, Reduce, Region};
 
 /// An aligned run of `2^level` leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +30,28 @@ impl Subtree {
     }
 }
 
+/// For each group of a reduction, the leaves that have members of it, in ascending order.
+#[derive(Debug)]
+pub struct GroupLeaves(Vec<SmallVec<[u64; 2]>>);
+
+impl GroupLeaves {
+    /// None unless the operator reduces by groups.
+    pub fn of(layout: &Layout, operator: &Operator) -> Option<Self> {
+        let Action::Reduce(Reduce { axis, groups: Some(groups), .. }) = &operator.action else {
+            return None;
+        };
+        let cut = &layout.cuts[*axis];
+        let mut all = vec![SmallVec::new(); *groups.iter().max()? as usize + 1];
+        for (cell, &group) in operator.domain.0[*axis].clone().zip(groups.iter()) {
+            let leaf = cut.bricks(&(cell..cell + 1)).start / cut.pieces();
+            if all[group as usize].last() != Some(&leaf) {
+                all[group as usize].push(leaf);
+            }
+        }
+        Some(Self(all))
+    }
+}
+
 /// The bricks that one scan passes through, in a line along its axis.
 #[derive(Clone, Debug)]
 pub struct Column<'a> {
@@ -40,6 +63,8 @@ pub struct Column<'a> {
     bricks: Range<u64>,
     /// Bricks to a leaf.
     pieces: u64,
+    /// The leaves of each group that is wanted, if the tree leaves out all others.
+    wanted: Option<&'a [SmallVec<[u64; 2]>]>,
 }
 
 impl<'a> Column<'a> {
@@ -57,7 +82,22 @@ impl<'a> Column<'a> {
         };
         let (cut, position) = (&layout.cuts[axis], layout.position(through));
         let bricks = cut.bricks(&reads.0[axis]);
-        Some(Self { layout, axis, reverse, position, bricks, pieces: cut.pieces() })
+        Some(Self { layout, axis, reverse, position, bricks, pieces: cut.pieces(), wanted: None })
+    }
+
+    /// Leaves the subtrees that have no member of these groups out of [`children`](Self::children).
+    /// They add nothing to a total, and visiting them would cost each group the whole column.
+    pub fn for_groups(self, leaves: &'a GroupLeaves, groups: Range<u32>) -> Self {
+        Self { wanted: Some(&leaves.0[groups.start as usize..groups.end as usize]), ..self }
+    }
+
+    fn is_wanted(&self, subtree: Subtree) -> bool {
+        let Range { start, end } = subtree.leaves();
+        let meets = |leaves: &[u64]| {
+            leaves.get(leaves.partition_point(|&it| it < start)).is_some_and(|&it| it < end)
+        };
+        !self.span(subtree).is_empty()
+            && self.wanted.is_none_or(|groups| groups.iter().any(|leaves| meets(leaves)))
     }
 
     /// The smallest subtree that holds it all.
@@ -133,7 +173,7 @@ impl<'a> Column<'a> {
         let order = if self.reverse { [1, 0] } else { [0, 1] };
         order.map(|side| {
             let child = Subtree { level: parent.level - 1, index: 2 * parent.index + side };
-            (!self.span(child).is_empty()).then_some(child)
+            self.is_wanted(child).then_some(child)
         })
     }
 

@@ -5,7 +5,7 @@ use halocline_core::DType;
 use halocline_reference::{Calendar, Coordinate, Sources};
 use serde_json::json;
 
-use crate::{cases::Cases, jobs::SMALL_BRICKS, lab::Lab, plans::Scene};
+use crate::{cases::Cases, jobs::SMALL_BRICKS, lab::Lab, plan_reruns::daily, plans::Scene};
 
 /// A sea whose times are uneven, and now and then skip a season.
 async fn scene(lab: &Lab, calendar: Calendar) -> Scene<'_> {
@@ -41,6 +41,20 @@ async fn periods_match_the_reference() {
             scene.check(&anomalies).await.unwrap();
         }
         scene.check(&json!([{"op": "cumsum", "dim": "time", "by": "time.MS"}])).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_period_visits_only_the_bricks_that_have_its_members() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 1KiB").await;
+    let (sea, others) = daily([1024, 4, 4], [4, 4, 4]);
+    let scene = Scene::new(&lab, "sea", sea, others).await;
+    let bricks = 1024 / scene.source.info.brick_shape[0];
+    assert!(bricks >= 64);
+    for by in ["time.D", "time.2D", "time.dayofyear"] {
+        let sums = scene.check(&json!([{"op": "sum", "by": by}])).await.unwrap();
+        let checks = sums.count("cross_checks");
+        assert!(checks <= 16 * bricks, "{checks} checks for {bricks} bricks by {by}");
     }
 }
 

@@ -53,7 +53,7 @@ struct Evaluators {
 
 impl<'a> ColumnTree<'a> {
     pub fn new(exchange: &'a Arc<Exchange>, tree: Tree) -> Result<Self> {
-        Ok(Self { exchange, tree, column: exchange.plan.column(tree.operator, tree.column)? })
+        Ok(Self { exchange, tree, column: exchange.plan.column_of(tree)? })
     }
 
     pub fn portion(&self) -> Portion {

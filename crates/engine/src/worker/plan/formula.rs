@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use halocline_core::{
-    Action, BrickId, Column, Digest, Error, Formula, Gather, Layout, Operator, Region, Result,
-    Stored, Table, ensure, error,
+    Action, BrickId, Column, Digest, Error, Formula, Gather, GroupLeaves, Layout, Operator, Region,
+    Result, Stored, Table, ensure, error,
 };
 use serde::Serialize;
 
 use super::StagePlan;
-use crate::{local::DEPTHS, wire::Kept};
+use crate::{
+    local::DEPTHS,
+    wire::{Kept, Portion, Tree},
+};
 
 /// An operator is named by its place in the formula.
 pub struct FormulaPlan {
@@ -20,6 +23,7 @@ pub struct FormulaPlan {
     depths: Vec<usize>,
     /// Whether each operator's cells go into some scan, stencil or reduction.
     feeds_exchange: Vec<bool>,
+    group_leaves: Vec<Option<GroupLeaves>>,
     /// The stored arrays that it gathers from.
     tables: BTreeMap<Stored, Kept>,
 }
@@ -38,7 +42,9 @@ impl FormulaPlan {
                 inputs.iter().for_each(|&input| feeds_exchange[input] = true);
             }
         }
-        Ok(Self { stage, formula, outlines, depths, feeds_exchange, tables })
+        let group_leaves =
+            formula.operators.iter().map(|it| GroupLeaves::of(stage.layout(), it)).collect();
+        Ok(Self { stage, formula, outlines, depths, feeds_exchange, group_leaves, tables })
     }
 
     pub fn stage(&self) -> &StagePlan {
@@ -96,6 +102,17 @@ impl FormulaPlan {
         let this = self.formula.operators.get(operator);
         let column = this.and_then(|this| Column::of(self.layout(), this, &this.reads(), through));
         column.ok_or_else(|| error!(Internal, "operator {operator} has no tree"))
+    }
+
+    /// The column that a tree is over, through its first brick.
+    pub fn column_of(&self, tree: Tree) -> Result<Column<'_>> {
+        let column = self.column(tree.operator, tree.column)?;
+        Ok(match (&self.group_leaves[tree.operator], tree.portion) {
+            (Some(leaves), Portion::Lanes { groups: (start, end), .. }) => {
+                column.for_groups(leaves, start..end)
+            }
+            _ => column,
+        })
     }
 
     /// A scan's column among the bricks of the output, if the pass that makes this brick's output
