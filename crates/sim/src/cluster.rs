@@ -16,7 +16,7 @@ use fastrand::Rng;
 use futures::FutureExt;
 use halocline_catalog::Config;
 use halocline_core::{Digest, Result, error};
-use halocline_engine::{Engine, Settings, Sharing};
+use halocline_engine::{Engine, Rims, Settings, Sharing};
 use halocline_platform::{
     Handler,
     sim::{Machine, Net},
@@ -36,6 +36,8 @@ const EVENTUALLY: Duration = Duration::from_secs(600);
 
 /// From this seed on, the voters of every job share their reading, however small it is.
 pub const SHARING_SEEDS: u64 = 1_000_000_000;
+/// From this seed on, every brick has a stored rim too.
+pub const RIM_SEEDS: u64 = 1_500_000_000;
 
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
@@ -82,6 +84,7 @@ impl Setup {
         } else {
             Sharing::Always
         };
+        let is_for_rims = rng.get_seed() >= RIM_SEEDS;
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
             nodes: pick(&[5, 6, 7, 7, 7, 9]) as usize,
@@ -92,6 +95,7 @@ impl Setup {
                 scrub_interval: Duration::from_secs(pick(&[60, 1 << 20])),
                 lines: pick(&[1, 2, 32, 32]) as usize,
                 sharing,
+                rims: if is_for_rims { Rims::Always } else { Settings::default().rims },
             },
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),
             dead_after: Duration::from_secs(pick(&[8, 20, 60])),

@@ -20,7 +20,7 @@ const FLAWS: [&[&str]; 6] = [
     &["cells"],
     &["total", "results"],
     &["sum", "results"],
-    &["halo"],
+    &["halo", "rim"],
     &["import"],
     &["held total", "held halo", "held import"],
 ];

@@ -131,16 +131,29 @@ impl CrossCheck {
         if role == Role::Witness || self.catalog.copies() == 1 {
             return own.await;
         }
-        self.admit()?;
-        let Self { catalog, peers, account, policy: Policy { suspects, .. }, .. } = self;
-        let (panel, max_wait) = (&Checkers { crosscheck: self, claim: &claim }, claim.max_wait);
         let own = own.map_ok(|value| {
             let vote = self.author.vote(hash(&value));
             (value, vote)
         });
+        self.check_vote(claim, own).await
+    }
+
+    /// The same for an author that casts its own vote.
+    pub async fn check_vote<T>(
+        &self,
+        claim: Claim,
+        own: impl Future<Output = Result<(T, Vote<Digest>)>>,
+    ) -> Result<T> {
+        if self.catalog.copies() == 1 {
+            return Ok(own.await?.0);
+        }
+        self.admit()?;
+        let Self { catalog, peers, account, policy: Policy { suspects, .. }, .. } = self;
+        let (panel, max_wait) = (&Checkers { crosscheck: self, claim: &claim }, claim.max_wait);
+        let own = own.map_ok(|(value, vote)| ((value, vote.value), vote));
         let canvass = Canvass { catalog, peers, account, suspects, panel, max_wait };
-        let (value, outcome) = canvass.hold(own).await?;
-        self.conclude(&claim, hash(&value), outcome).await.map(|()| value)
+        let ((value, hash), outcome) = canvass.hold(own).await?;
+        self.conclude(&claim, hash, outcome).await.map(|()| value)
     }
 
     /// Fails unless a value that this node is giving out still has the hash that it was made with.

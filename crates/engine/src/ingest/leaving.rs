@@ -66,7 +66,7 @@ impl Ingest {
             let parts = self.local.store.blocking(move |store| store.bricks_in(shard)).await?;
             let hand_on = |entry| {
                 let from = self.local.me().clone();
-                self.hand_on(Take { user: REPAIR_USER, shard, entry, from }, &heirs)
+                self.hand_on(Take { user: REPAIR_USER, shard, entry, from, rim: None }, &heirs)
             };
             let handing = stream::iter(parts).map(hand_on).buffer_unordered(PARTS_AT_ONCE);
             handing.try_collect::<()>().await?;

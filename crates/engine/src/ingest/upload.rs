@@ -22,7 +22,7 @@ use crate::{
         Ingest,
         arrival::{Arrival, Arrived},
     },
-    local::{Tiler, errand, is_sound, normalise, pack_tile, sent_tiles, user_number},
+    local::{Form, Tiler, errand, is_sound, normalise, pack_tile, sent_tiles, user_number},
     replicator::Restorer,
     source::Source,
     timeouts,
@@ -129,7 +129,8 @@ impl Ingest {
         let job = self.local.catalog.job(job).await?;
         let (layout, schema) = (&job.submission.layout, &job.submission.program.output);
         let shard = StageId { job: job.id, index: 0 }.shard(layout.shard_of(part));
-        let replicas = placement(&job)?.replicas(shard.index);
+        let replica_set = self.local.replicas(placement(&job)?, shard.index);
+        let replicas = replica_set.all();
         let end = layout.positions(sent(&job)).0[layout.time_axis].end;
         let region = Some(part).filter(|&part| layout.position(part)[layout.time_axis] < end);
         let region = region.and_then(|part| layout.clip(part, sent(&job)));
@@ -137,8 +138,10 @@ impl Ingest {
             region.ok_or_else(|| error!(NotFound, "upload {} has no part {part}", job.id))?;
 
         let account = errand(user_number(&job.submission.user));
-        let cells = (schema.dtype, layout.tiling(&region));
-        let arrival = Arc::new(self.receive((part, body), cells.clone(), &account).await?);
+        let rim = self.local.rim_order(layout, (part, &region), replica_set.members());
+        let form = Form { dtype: schema.dtype, tiling: layout.tiling(&region), rim: rim.clone() };
+        let cells = (form.dtype, form.tiling.clone());
+        let arrival = Arc::new(self.receive((part, body), cells, &account).await?);
         if !job.submission.is_admin {
             self.local.catalog.count_part(job.id, part, arrival.encoded_bytes()).await?;
         }
@@ -146,12 +149,13 @@ impl Ingest {
         let entry = Entry { key, hash: arrival.contents.hash() };
         self.arrivals.offer(shard, entry, &arrival);
 
-        let take = Take { user: account.share.user, shard, entry, from: self.local.me().clone() };
+        let take =
+            Take { user: account.share.user, shard, entry, from: self.local.me().clone(), rim };
         let keep = async |replica: &Peer| {
             if replica == self.local.me() && !self.local.store.has(shard, entry) {
                 self.check_resent(take.user, shard, entry).await?;
                 let tiles = Box::new(Arrived { arrival: arrival.clone(), done: 0 });
-                self.local.write_brick(shard, key, cells.clone(), tiles, &account, None).await?;
+                self.local.write_brick(shard, key, form.clone(), tiles, &account, None).await?;
             }
             self.local.peers.call(replica, &take, None).await
         };
@@ -168,11 +172,17 @@ impl Ingest {
         kept.map(|_| entry.hash).map_err(lost_part)
     }
 
-    pub(crate) async fn take_upload(&self, Take { user, shard, entry, from }: Take) -> Result<()> {
+    pub(crate) async fn take_upload(
+        &self,
+        Take { user, shard, entry, from, rim }: Take,
+    ) -> Result<()> {
         let account = errand(user);
         self.check_resent(user, shard, entry).await?;
         let source = Source::new(&self.local, shard, &[from], &account);
-        Restorer::new(&self.local, &account, false).restore(&source, entry, shard).await?;
+        Restorer::new(&self.local, &account, false)
+            .with_rim(rim)
+            .restore(&source, entry, shard)
+            .await?;
         self.note_resent(user, shard, entry.key).await?;
         // The client will not send it again, so it must outlast a power cut.
         self.local.store.sync_names(shard, &account).await?;

@@ -7,15 +7,24 @@ use std::{
 
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
 use halocline_platform::Account;
-use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, Size};
+use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, RimCutter, Size};
 use tokio::sync::SemaphorePermit;
 
 use super::LocalNode;
+use crate::wire::RimOrder;
 
 /// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
 pub const STEP_TILES: usize = 12;
 /// The tiles, the state and the bytes read ahead that one producer holds.
 pub const PRODUCER_BYTES: u64 = 6 << 20;
+
+/// What a new brick is to be like.
+#[derive(Clone)]
+pub struct Form {
+    pub dtype: DType,
+    pub tiling: Tiling,
+    pub rim: Option<RimOrder>,
+}
 
 /// Makes a brick's tiles, in whatever order suits it.
 pub trait Producer: Send + 'static {
@@ -91,19 +100,45 @@ impl Producer for TileByTile {
 }
 
 impl LocalNode {
+    /// Starts a brick of a shard.
+    pub(crate) async fn draft(
+        &self,
+        shard: ShardId,
+        form: Form,
+        account: &Account,
+    ) -> Result<Draft> {
+        let cutter = self.cutter(&form);
+        let mut draft = Draft::new(&self.store, shard, form.dtype, form.tiling, account).await?;
+        if let Some((cutter, is_keeper)) = cutter {
+            draft.cut_rim(cutter, self.rim_terms(shard.stage.job, is_keeper));
+        }
+        Ok(draft)
+    }
+
+    /// The most memory that such a draft holds.
+    pub(crate) fn draft_bytes(&self, form: &Form) -> u64 {
+        Draft::memory_bytes() + self.cutter(form).map_or(0, |(cutter, _)| cutter.memory_bytes())
+    }
+
+    fn cutter(&self, Form { dtype, tiling, rim }: &Form) -> Option<(RimCutter, bool)> {
+        let RimOrder { rim, keeper } = rim.clone()?;
+        let is_keeper = keeper == self.me().id;
+        Some((RimCutter::new(&self.store, rim, (*dtype, tiling.clone()), is_keeper), is_keeper))
+    }
+
     /// Makes and syncs a brick. Gives its entry, its size and its total hashes.
     /// The `turn` is given up before the sync, which needs no core.
     pub(crate) async fn write_brick(
         &self,
         shard: ShardId,
         key: Key,
-        form: (DType, Tiling),
+        form: Form,
         producer: Box<dyn Producer>,
         account: &Account,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(Entry, Size, Vec<Digest>)> {
         let memory =
-            self.memory.buffers(Draft::memory_bytes() + producer.memory_bytes(), account).await;
+            self.memory.buffers(self.draft_bytes(&form) + producer.memory_bytes(), account).await;
         self.write_holding((memory, turn), shard, key, form, producer, account).await
     }
 
@@ -113,11 +148,11 @@ impl LocalNode {
         held: impl Send,
         shard: ShardId,
         key: Key,
-        (dtype, tiling): (DType, Tiling),
+        form: Form,
         mut producer: Box<dyn Producer>,
         account: &Account,
     ) -> Result<(Entry, Size, Vec<Digest>)> {
-        let mut draft = Draft::new(&self.store, shard, dtype, tiling, account).await?;
+        let mut draft = self.draft(shard, form, account).await?;
         draft.set_slabs(producer.slab_keys());
         if let Some(inheritance) = producer.inheritance() {
             draft.inherit(inheritance).await?;

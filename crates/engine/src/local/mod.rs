@@ -5,12 +5,13 @@ mod budget;
 mod health;
 mod locks;
 mod peers;
+mod rims;
 mod settings;
 mod tiles;
 
 use std::{ops::Deref, sync::Arc};
 
-pub use bricks::{PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
+pub use bricks::{Form, PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
@@ -18,7 +19,7 @@ use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
-pub use settings::{Settings, Sharing};
+pub use settings::{Rims, Settings, Sharing};
 pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 

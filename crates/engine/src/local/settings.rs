@@ -19,6 +19,19 @@ pub struct Settings {
     pub lines: usize,
     /// When a brick's voters share the reading of it.
     pub sharing: Sharing,
+    /// Which bricks have their outermost cells stored again, for their neighbours' stencils.
+    pub rims: Rims,
+}
+
+/// Which bricks get a stored [rim](halocline_core::Rim).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rims {
+    /// Every halo takes a pass over its brick.
+    Never,
+    /// Those whose rim adds little to the disks.
+    WhenThin,
+    /// All, so that the simulator's tiny ones have rims too.
+    Always,
 }
 
 /// When one voter reads tiles, and the others take them from its memory.
@@ -51,6 +64,7 @@ impl Default for Settings {
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             lines: 32,
+            rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,
         }
     }

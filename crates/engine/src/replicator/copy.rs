@@ -8,11 +8,12 @@ use std::{
 use halocline_core::{Digest, Result, ShardId};
 use halocline_pass::TileSource;
 use halocline_platform::Account;
-use halocline_store::{Buffer, Contents, Draft, Inheritance, Packer};
+use halocline_store::{Buffer, Contents, Inheritance, Packer};
 
 use crate::{
-    local::{LocalNode, Producer},
+    local::{Form, LocalNode, Producer},
     source::OpenBrick,
+    wire::RimOrder,
 };
 
 /// Gives a shard a copy of a brick, and gives its size. It reads only the tiles that are not inherited.
@@ -21,6 +22,7 @@ pub async fn write_copy(
     mut brick: OpenBrick,
     into: ShardId,
     inheritance: Option<Inheritance>,
+    rim: Option<RimOrder>,
     account: &Account,
 ) -> Result<u64> {
     let (key, Contents { dtype, tiling, .. }) = (brick.entry().key, brick.contents().clone());
@@ -28,11 +30,12 @@ pub async fn write_copy(
     let tiles: VecDeque<_> =
         tiling.positions().points().filter(|position| !inherited.contains(position)).collect();
     brick.read_ahead(&mut tiles.iter().cloned());
+    let form = Form { dtype, tiling, rim };
     // Repair must not queue behind large jobs, so a copy takes memory as a small job's inputs do.
-    let bytes = Draft::memory_bytes() + brick.memory_bytes();
+    let bytes = local.draft_bytes(&form) + brick.memory_bytes();
     let memory = local.memory.inputs.reserve(bytes).await;
     let copy = Box::new(Copy { brick, tiles, inheritance, scratch: Buffer::default() });
-    Ok(local.write_holding(memory, into, key, (dtype, tiling), copy, account).await?.1.stored)
+    Ok(local.write_holding(memory, into, key, form, copy, account).await?.1.stored)
 }
 
 struct Copy {

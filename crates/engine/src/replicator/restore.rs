@@ -13,6 +13,7 @@ use super::copy::write_copy;
 use crate::{
     local::LocalNode,
     source::{OpenBrick, Source},
+    wire::RimOrder,
 };
 
 /// Restores bricks for one job, or for one spell of repair. A number that it gives is a brick's size.
@@ -24,11 +25,23 @@ pub struct Restorer {
     /// The bricks that it has written or read through. Hundreds of versions may share one, and it
     /// is checked once.
     sound: Mutex<BTreeSet<(ShardId, Entry)>>,
+    rim: Option<RimOrder>,
 }
 
 impl Restorer {
     pub fn new(local: &LocalNode, account: &Account, may_share: bool) -> Self {
-        Self { local: local.clone(), account: account.clone(), may_share, sound: Mutex::default() }
+        Self {
+            local: local.clone(),
+            account: account.clone(),
+            may_share,
+            sound: Mutex::default(),
+            rim: None,
+        }
+    }
+
+    /// The same for one brick, whose rim is to be cut if it is copied.
+    pub fn with_rim(self, rim: Option<RimOrder>) -> Self {
+        Self { rim, ..self }
     }
 
     /// Makes sure that a shard has a brick of a source.
@@ -63,7 +76,7 @@ impl Restorer {
     pub async fn copy(&self, brick: OpenBrick, into: ShardId) -> Result<u64> {
         let (entry, contents) = (brick.entry(), brick.contents().clone());
         let inheritance = self.inheritance(entry, &contents).await;
-        write_copy(&self.local, brick, into, inheritance, &self.account).await
+        write_copy(&self.local, brick, into, inheritance, self.rim.clone(), &self.account).await
     }
 
     /// Whether it has written a brick, or read it through.

@@ -172,7 +172,7 @@ impl OpenBrick {
         scratch: &mut Buffer,
     ) -> Poll<Result<()>> {
         ready!(self.read_tile(position, scratch))?;
-        packer.add_encoded(position, self.last_read(), self.contents.tile_hash(position));
+        packer.add_decoded(position, self.last_read(), self.contents.tile_hash(position), scratch);
         Poll::Ready(Ok(()))
     }
 

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use halocline_catalog::Version;
-use halocline_core::{BrickId, DType, Digest, Region, Result, StageId, TILE_CELLS, ensure};
+use halocline_core::{
+    BrickId, DType, Digest, NodeId, Region, Result, Rim, StageId, TILE_CELLS, ensure,
+};
 use halocline_kernels::tile;
 use halocline_store::{Buffer, Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,14 @@ pub struct StretchName {
     pub stage: StageId,
     /// The hash of its brick's hash and its tiles' numbers.
     pub tiles: Digest,
+}
+
+/// What a brick's replicas are to do about its rim as they write it. Each stores its hashes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RimOrder {
+    pub rim: Rim,
+    /// The one that stores its cells too.
+    pub keeper: NodeId,
 }
 
 /// A manifest, and each of its bricks with the stored form of all its tiles.

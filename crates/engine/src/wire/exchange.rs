@@ -7,7 +7,7 @@ use halocline_core::{BrickId, Counters, DType, Digest, Region, Result, Subtree, 
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{EncodedCells, encode};
+use super::cells::{StoredTile, encode};
 
 /// The tree of one of a formula's operators over one column of bricks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,15 +50,17 @@ pub enum Subject {
     Boundary { operator: usize, brick: BrickId, bands: Vec<Region>, times: HaloTimes },
     /// A box of cells from an import's files.
     Imported(Region),
+    /// What an operator reads of a stored brick's rim, at some times.
+    Rim { read: usize, brick: BrickId, times: HaloTimes },
 }
 
 impl Subject {
     /// The brick that it is made from, if a witness needs its own copy of one.
     pub fn brick(&self) -> Option<BrickId> {
         match self {
-            Self::Partial { term: Term::Brick(brick), .. } | Self::Boundary { brick, .. } => {
-                Some(*brick)
-            }
+            Self::Partial { term: Term::Brick(brick), .. }
+            | Self::Boundary { brick, .. }
+            | Self::Rim { brick, .. } => Some(*brick),
             Self::Partial { .. } | Self::Imported(_) => None,
         }
     }
@@ -69,7 +71,7 @@ impl fmt::Display for Subject {
         f.write_str(match self {
             Self::Partial { term: Term::Carry(_), .. } => "a carry",
             Self::Partial { .. } => "a total",
-            Self::Boundary { .. } => "a halo",
+            Self::Boundary { .. } | Self::Rim { .. } => "a halo",
             Self::Imported(_) => "the cells of a file",
         })
     }
@@ -195,11 +197,12 @@ impl HaloTimes {
 }
 
 /// What one brick has of another's window.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HaloReply {
     pub fingerprints: Fingerprints,
-    /// None if none of the halo lies at the times that were asked for.
-    pub cells: Option<EncodedCells>,
+    /// Boxes that together make up the halo at the times that were asked for. None if it has no cell
+    /// at those, or if a rim was asked for that is not in use.
+    pub cells: Option<Vec<StoredTile>>,
 }
 
 /// What a witness is asked to work out outside any job.

@@ -112,7 +112,7 @@ calls! {
     Bulk GetPartial { run: RunId, tree: Tree, term: Term } -> (PackedPartial, Counters), CarryBytesSent;
 
     /// Asks for cells at the edge of a brick of a stencil's input: the fingerprints of all of
-    /// them, and the cells themselves at some `times`.
+    /// them, and the cells themselves at some `times`. If the `operator` is a read, the cells are its own.
     Bulk GetHalo { run: RunId, operator: usize, brick: BrickId, region: Region, times: HaloTimes, taker: NodeId } -> (HaloReply, Counters), HaloBytesSent;
 
     /// Has a witness compute what the caller is about to give out.
@@ -165,7 +165,7 @@ calls! {
     Bulk GetShard { user: u64, shard: ShardId, manifest: Digest } -> WholeShard, CopyBytesSent;
 
     /// Has a replica copy an uploaded brick.
-    Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer } -> ();
+    Control Take { user: u64, shard: ShardId, entry: Entry, from: Peer, rim: Option<RimOrder> } -> ();
 
     /// Asks for a tile of an import, for a replica, from a node that reads its files.
     Bulk GetImported { run: RunId, tiles: Vec<Region>, taker: NodeId } -> Vec<EncodedCells>, CopyBytesSent;

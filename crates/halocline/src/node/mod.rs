@@ -23,7 +23,7 @@ pub(crate) use format::version;
 use futures::future::join;
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, check_name, limits};
-use halocline_engine::{Engine, Sharing};
+use halocline_engine::{Engine, Rims, Sharing};
 use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
 pub(crate) use permit::Permit;
@@ -172,6 +172,11 @@ impl Options {
                 Some("always") => Sharing::Always,
                 Some(_) => Sharing::WhenUseful,
                 None => default.sharing,
+            },
+            rims: match settings.rims.as_deref() {
+                Some("never") => Rims::Never,
+                Some("always") => Rims::Always,
+                _ => default.rims,
             },
             ..default
         }

@@ -34,6 +34,9 @@ pub struct Settings {
     /// When a brick's voters share the reading of it, for benchmarks and fault tests
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
     pub sharing: Option<String>,
+    /// Which bricks get a stored rim, for benchmarks and fault tests
+    #[arg(long, hide = true, value_parser = ["never", "when-thin", "always"])]
+    pub rims: Option<String>,
     /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub retention: Option<Duration>,
@@ -98,6 +101,7 @@ impl Settings {
             copies: self.copies.or(earlier.copies),
             founders: self.founders.or(earlier.founders),
             sharing: self.sharing.clone().or_else(|| earlier.sharing.clone()),
+            rims: self.rims.clone().or_else(|| earlier.rims.clone()),
             retention: self.retention.or(earlier.retention),
             dead_after: self.dead_after.or(earlier.dead_after),
             request_rate: self.request_rate.or(earlier.request_rate),
@@ -123,6 +127,7 @@ impl Settings {
             flag("copies", self.copies),
             flag("founders", self.founders),
             flag("sharing", self.sharing.as_ref()),
+            flag("rims", self.rims.as_ref()),
             flag("retention", time(self.retention)),
             flag("dead-after", time(self.dead_after)),
             flag("scrub-interval", time(self.scrub_interval)),
@@ -214,7 +219,7 @@ mod tests {
     fn settings_survive_being_passed_on() {
         let typed = "--memory 1GiB --threads 2 --brick-bytes 4096 --no-compress --copies 1 \
                      --founders 1 --retention 0 --dead-after 1500ms --scrub-interval 2h \
-                     --plain-http --sharing always";
+                     --plain-http --sharing always --rims never";
         let settings = parse(typed.split_whitespace());
         assert_eq!(settings.memory, Some(1 << 30));
         assert_eq!(settings.dead_after, Some(Duration::from_millis(1500)));

@@ -18,6 +18,7 @@ mod quorum;
 mod readings;
 mod repairs;
 mod retries;
+mod rims;
 mod rot;
 mod seals;
 mod sharing;

@@ -8,6 +8,7 @@ use halocline_core::{BrickId, Counter, Digest, Result};
 use super::{
     boundary::Boundary,
     memo::{Memo, Pending, Weigh},
+    rims::{FoundRim, HeldHalo, RimId, Want},
 };
 use crate::{
     crosscheck::Role,
@@ -33,6 +34,10 @@ pub enum Question {
     Finding(Digest),
     /// Tiles of a table that other nodes store, by a hash of their brick's name and their cells.
     TableTiles(Digest),
+    FoundRim(RimId, Want),
+    AgreedRim(RimId),
+    /// Part of a rim, by a hash of the rim's [`Subject`] and of its cells.
+    Halo(Digest),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +52,8 @@ pub struct BoundaryId {
 pub enum BoundaryPart {
     /// All its bands, at some times.
     Whole(HaloTimes),
+    /// Those that its stored rim does not serve, at some times.
+    OffRim(HaloTimes),
     /// The band with this number, at all times.
     Band(usize),
 }
@@ -66,6 +73,9 @@ pub enum Answer {
     Boundary(Arc<Boundary>),
     Finding(Finding),
     TableTiles(Arc<[StoredTile]>),
+    FoundRim(Arc<FoundRim>),
+    AgreedRim(Option<Digest>),
+    Halo(Arc<HeldHalo>),
 }
 
 impl Question {
@@ -77,7 +87,9 @@ impl Question {
             }
             Self::Partial { term: Term::Results(_), .. } => u32::MAX,
             Self::Partial { term: Term::Brick(_), .. } => 0,
-            Self::Boundary(_) | Self::Finding(_) | Self::TableTiles(_) => 0,
+            Self::Boundary(_) | Self::Finding(_) | Self::TableTiles(_) | Self::Halo(_) => 0,
+            Self::FoundRim(..) => 1,
+            Self::AgreedRim(_) => 2,
         }
     }
 }
@@ -87,11 +99,10 @@ impl Weigh for Answer {
         let cells: usize = match self {
             Self::Partial(partial) => partial.lanes.iter().map(|lane| lane.len()).sum(),
             Self::Boundary(boundary) => boundary.bytes(),
-            Self::Finding(_) => 0,
-            Self::TableTiles(tiles) => tiles
-                .iter()
-                .map(|it| size_of_val(it) + size_of_val(&it.region.0[..]) + it.cells.encoded.len())
-                .sum(),
+            Self::Finding(_) | Self::AgreedRim(_) => 0,
+            Self::TableTiles(tiles) => tiles.iter().map(tile_bytes).sum(),
+            Self::FoundRim(rim) => rim.bytes,
+            Self::Halo(held) => held.reply.cells.iter().flatten().map(tile_bytes).sum(),
         };
         cells as u64 + OVERHEAD_BYTES
     }
@@ -100,6 +111,10 @@ impl Weigh for Answer {
         let &Self::Finding(Finding { hash, .. }) = self else { return None };
         Some(Self::Finding(Finding { hash, boundary: None }))
     }
+}
+
+fn tile_bytes(tile: &StoredTile) -> usize {
+    size_of_val(tile) + size_of_val(&tile.region.0[..]) + tile.cells.encoded.len()
 }
 
 /// One run's view of the memo. In each method, `make` is run only if the answer is not there or
@@ -170,6 +185,42 @@ impl Answers {
         match self.get(Question::TableTiles(name), make).await? {
             Answer::TableTiles(tiles) => Ok(tiles),
             _ => unreachable!("a question about a table is answered with its tiles"),
+        }
+    }
+
+    pub async fn found_rim(
+        &self,
+        id: RimId,
+        want: Want,
+        make: BoxFuture<'static, Result<FoundRim>>,
+    ) -> Result<Arc<FoundRim>> {
+        let make = make.map_ok(|rim| Answer::FoundRim(rim.into())).boxed();
+        match self.get(Question::FoundRim(id, want), make).await? {
+            Answer::FoundRim(rim) => Ok(rim),
+            _ => unreachable!("a question about a rim is answered with one"),
+        }
+    }
+
+    pub async fn agreed_rim(
+        &self,
+        id: RimId,
+        make: BoxFuture<'static, Result<Option<Digest>>>,
+    ) -> Result<Option<Digest>> {
+        match self.get(Question::AgreedRim(id), make.map_ok(Answer::AgreedRim).boxed()).await? {
+            Answer::AgreedRim(hash) => Ok(hash),
+            _ => unreachable!("a question about a rim's hash is answered with one"),
+        }
+    }
+
+    pub async fn halo(
+        &self,
+        name: Digest,
+        make: BoxFuture<'static, Result<HeldHalo>>,
+    ) -> Result<Arc<HeldHalo>> {
+        let make = make.map_ok(|halo| Answer::Halo(halo.into())).boxed();
+        match self.get(Question::Halo(name), make).await? {
+            Answer::Halo(halo) => Ok(halo),
+            _ => unreachable!("a question about a halo is answered with one"),
         }
     }
 

@@ -1,10 +1,10 @@
 //! A brick's *boundary*: the bands along its edges that other bricks' windows reach.
 
-use halocline_core::{DType, Digest, Region, Result, copy_cells};
+use halocline_core::{DType, Digest, Region, Result, copy_cells, ensure};
 use halocline_kernels::tile;
 use halocline_store::Buffer;
 
-use crate::wire::{EncodedCells, Fingerprints};
+use crate::wire::{EncodedCells, Fingerprints, StoredTile};
 
 pub struct Boundary {
     /// Those of the whole brick.
@@ -56,6 +56,23 @@ impl Band {
 /// Room for a region's cells.
 pub fn blank(region: &Region, dtype: DType) -> Buffer {
     Buffer::new(region.cells() as usize * dtype.size())
+}
+
+/// The cells of a region, from boxes that together make it up.
+pub fn assemble(boxes: &[StoredTile], region: &Region, dtype: DType) -> Result<Buffer> {
+    let inside = boxes.iter().filter(|it| region.contains(&it.region));
+    let is_whole = inside.map(|it| it.region.cells()).sum::<u64>() == region.cells();
+    ensure!(is_whole, Corrupt, "a halo from another node lacks some cells");
+    let mut part = Buffer::default();
+    if let [only] = boxes {
+        return only.cells.unpack(dtype, region, &mut part).map(|()| part);
+    }
+    let mut whole = blank(region, dtype);
+    for it in boxes {
+        it.cells.unpack(dtype, &it.region, &mut part)?;
+        copy_cells((&it.region, &part), (region, &mut whole), dtype.size());
+    }
+    Ok(whole)
 }
 
 impl Boundary {

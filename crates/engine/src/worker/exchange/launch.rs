@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use halocline_core::{Action, BrickId, DType, Region, Result, Scan};
 use halocline_pass::{Builder, Demand, FinishedScan, Goal, Input, Pass, ScanStart};
-use halocline_store::Buffer;
 
 use super::{
     Exchange,
+    boundary::assemble,
     checkpoints::{self, Outlook},
     reductions::ReduceOperator,
     stencils::StencilOperator,
@@ -180,9 +180,6 @@ fn for_pass(Halo { region, cells, .. }: Halo, dtype: DType) -> halocline_pass::H
     let cells = cells.expect("a halo lies within the times that its window reaches");
     halocline_pass::Halo::new(region.clone(), move || match cells {
         HaloCells::Plain(cells) => Ok(cells),
-        HaloCells::Encoded(encoded) => {
-            let mut cells = Buffer::default();
-            encoded.unpack(dtype, &region, &mut cells).map(|()| cells)
-        }
+        HaloCells::Encoded(boxes) => assemble(&boxes, &region, dtype),
     })
 }

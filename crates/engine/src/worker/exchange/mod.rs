@@ -7,6 +7,7 @@
 //! | Every replica makes its output from | the carry | the halos | the results |
 //!
 //! There are no barriers. A brick asks for what it needs, and is made as soon as that has come.
+//! A halo that is one cell wide comes from the brick's stored [rim](rims), and takes no reading.
 //! A replica that stores whole columns along time makes their carries itself ([`local_carries`]).
 //! In any other large scan, a [`queue`] lets a brick's total and its output share one reading.
 //!
@@ -27,6 +28,7 @@ mod partials;
 mod portions;
 mod queue;
 mod reductions;
+mod rims;
 mod scans;
 mod stencils;
 mod summaries;
@@ -37,7 +39,7 @@ mod tree;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use halocline_core::{Action, BrickId, Digest, Region, Result, error};
+use halocline_core::{Action, BrickId, Digest, Operator, Region, Result, error};
 
 pub use self::{
     answers::AnswerMemo,
@@ -48,8 +50,15 @@ pub use self::{
     summaries::pass_bytes,
 };
 use self::{
-    answers::Answers, local_carries::LocalCarries, overflow::Overflow, queue::BrickQueue,
-    reductions::ReduceOperator, scans::ScanOperator, stencils::StencilOperator, tables::Tables,
+    answers::Answers,
+    local_carries::LocalCarries,
+    overflow::Overflow,
+    queue::BrickQueue,
+    reductions::ReduceOperator,
+    rims::{ArrayRims, RimId},
+    scans::ScanOperator,
+    stencils::StencilOperator,
+    tables::Tables,
     tree::ColumnTree,
 };
 use super::{
@@ -59,9 +68,9 @@ use super::{
     reuse::{Reuse, StoredTotals},
 };
 use crate::{
-    crosscheck::{CrossCheck, Role},
+    crosscheck::{Author, CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, HaloReply, HaloTimes, PackedPartial, Subject, Term, Tree},
+    wire::{GetHalo, HaloReply, HaloTimes, PackedPartial, Subject, Term, Tree, Vote},
 };
 
 /// One run's exchange.
@@ -252,19 +261,31 @@ impl Exchange {
     /// Answers a request for a halo.
     pub async fn serve_halo(self: &Arc<Self>, call: GetHalo) -> Result<HaloReply> {
         self.crosscheck.admit()?;
+        if let Some(Operator { action: Action::Read(_), .. }) =
+            self.plan.formula().operators.get(call.operator)
+        {
+            let Some(rims) = ArrayRims::of(self, call.operator) else {
+                return Ok(HaloReply::default());
+            };
+            return Ok(rims.serve(call.brick, &call.region, call.times).await?.unwrap_or_default());
+        }
         StencilOperator::new(self, call.operator)?.serve(call).await
     }
 
-    /// Computes again what another node is about to give out, and gives its hash.
-    pub async fn witness(self: &Arc<Self>, subject: Subject) -> Result<Digest> {
+    /// Computes again what another node is about to give out, and votes on its hash.
+    pub async fn witness(self: &Arc<Self>, subject: Subject) -> Result<Vote<Digest>> {
         match subject {
             Subject::Partial { tree, term } => {
                 let evaluating = ColumnTree::new(self, tree)?.evaluate(term, Role::Witness);
-                Ok(evaluating.await?.hash)
+                Ok(self.context.vote(evaluating.await?.hash))
             }
             Subject::Boundary { operator, brick, bands, times } => {
                 let stencil = StencilOperator::new(self, operator)?;
-                Ok(stencil.finding(brick, bands, times, Role::Witness).await?.hash)
+                let finding = stencil.finding(brick, bands, times, Role::Witness).await?;
+                Ok(self.context.vote(finding.hash))
+            }
+            Subject::Rim { read, brick, times } => {
+                ArrayRims::witness(self, RimId { read, brick, times }).await
             }
             Subject::Imported(_) => Err(error!(Internal, "a formula imports nothing")),
         }

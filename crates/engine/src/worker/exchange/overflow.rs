@@ -63,7 +63,7 @@ impl Overflow {
 
     async fn write(&self, boundary: &Arc<Boundary>, dtype: DType) -> Result<Vec<SpilledBand>> {
         let Context { local, resources, .. } = &*self.context;
-        Spill::ensure_room(&local.platform, boundary.bytes() as u64 + self.output_bytes()).await?;
+        self.ensure_room(boundary.bytes() as u64).await?;
         let open = || async { Spill::on(local.platform.clone()).await.map(RwLock::new) };
         let file = self.file.get_or_try_init(open).await?;
         let mut spilled = Vec::new();
@@ -81,12 +81,14 @@ impl Overflow {
         Ok(spilled)
     }
 
-    /// The space that the file must leave for this node's part of the run's output, uncompressed.
-    fn output_bytes(&self) -> u64 {
+    /// Fails unless the disk has room for so many bytes, besides this node's part of the run's
+    /// output, uncompressed.
+    pub async fn ensure_room(&self, bytes: u64) -> Result<()> {
         let Context { local, plan, routes, .. } = &*self.context;
         let (stage, nodes) = (plan.stage(), routes.nodes().len().max(1) as u64);
         let share = stage.output.cells() / nodes * stage.dtype.size() as u64;
-        LARGEST_SHARE * share * u64::from(local.catalog.copies())
+        let output_bytes = LARGEST_SHARE * share * u64::from(local.catalog.copies());
+        Spill::ensure_room(&local.platform, bytes + output_bytes).await
     }
 
     /// A boundary with only the band in which a halo lies, if that is in the file.

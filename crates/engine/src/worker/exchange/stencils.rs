@@ -2,6 +2,7 @@
 //!
 //! Halos are made from stored bricks, and never taken from a running pass, so any replica can give
 //! them. One replica makes a brick's whole boundary in one pass, and serves all its neighbours from that.
+//! Any band that lies on the brick's stored [rim](super::rims) is left to that.
 //!
 //! Cache keys are made from the fingerprints of halos, and not from their cells. So a rerun first asks
 //! for fingerprints alone, which cost no reading, and then for cells only at the times that have changed.
@@ -21,12 +22,13 @@ use super::{
     Exchange, HaloFetch, Purpose,
     answers::{BoundaryId, BoundaryPart, Finding},
     boundary::{Band, Boundary, blank},
+    rims::{ArrayRims, RimPasses},
     summaries::{grace, pass_bytes, summarise},
 };
 use crate::{
     crosscheck::{Claim, Role},
     timeouts,
-    wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, Subject},
+    wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, StoredTile, Subject},
     worker::inputs::{Halo, HaloCells, Opened},
 };
 
@@ -104,18 +106,9 @@ impl<'a> StencilOperator<'a> {
     }
 
     async fn fetch(&self, brick: BrickId, region: Region, times: HaloTimes) -> Result<Halo> {
-        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
-        let (local, account) = (&context.local, context.resources.output_account());
-        let call =
-            GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
-        let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
-        let (nodes, grace) = (context.routes.replicas(brick), || grace(context));
-        let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
-        let (HaloReply { fingerprints, cells }, counts) = asking.await?;
-        account.merge(&counts);
-        account.add(Counter::MostRounds, 1);
-        local.platform.host.reached("halo.received");
-        Ok(Halo { region: call.region, fingerprints, cells: cells.map(HaloCells::Encoded) })
+        let asking = ask_for_halo(self.exchange, self.operator, brick, region.clone(), times);
+        let HaloReply { fingerprints, cells } = asking.await?;
+        Ok(Halo { region, fingerprints, cells: cells.map(HaloCells::Encoded) })
     }
 
     /// Makes a halo from a brick that this node stores, for one window alone.
@@ -140,6 +133,12 @@ impl<'a> StencilOperator<'a> {
     pub async fn serve(&self, call: GetHalo) -> Result<HaloReply> {
         let GetHalo { brick, region, times, taker, .. } = call;
         let Exchange { context, plan, crosscheck, .. } = &**self.exchange;
+        if let Some(rims) = self.rims()
+            && let Some(reply) = rims.serve(brick, &region, times).await?
+        {
+            context.local.platform.host.reached("halo.before_send");
+            return Ok(reply);
+        }
         let boundary = self.boundary_for(brick, &region, times).await?;
 
         let (dtype, time) = (self.dtype, plan.time_axis());
@@ -158,12 +157,18 @@ impl<'a> StencilOperator<'a> {
             // The taker holds the cells against this hash, and the band ties that to the vote.
             let cells = EncodedCells::pack(dtype, &region, &cells, compress);
             let is_intact = band.confirms(&region, dtype, cells.hash);
-            Result::<_>::Ok((HaloReply { fingerprints, cells: Some(cells) }, is_intact))
+            let cells = Some(vec![StoredTile { region, cells }]);
+            Result::<_>::Ok((HaloReply { fingerprints, cells }, is_intact))
         };
         let (reply, is_intact) = context.compute_for_exchange(cut).await?;
         crosscheck.ensure_intact(is_intact, "a halo").await?;
         context.local.platform.host.reached("halo.before_send");
         Ok(reply)
+    }
+
+    /// The rims of its input, if that is a stored array.
+    fn rims(&self) -> Option<ArrayRims> {
+        ArrayRims::of(self.exchange, self.exchange.plan.operator(self.operator).inputs[0])
     }
 
     /// Checked bands that have a halo: from the memo, or else from the overflow, or else from a pass.
@@ -175,7 +180,7 @@ impl<'a> StencilOperator<'a> {
     ) -> Result<Arc<Boundary>> {
         let Exchange { plan, answers, overflow, .. } = &**self.exchange;
         let (exchange, operator, dtype) = (self.exchange.clone(), self.operator, self.dtype);
-        let (part, bands) = self.bands_for(brick, halo, times)?;
+        let (part, bands) = self.bands_for(brick, halo, times).await?;
         let id = BoundaryId { operator, brick, part };
         if !answers.has_boundary(id)
             && let Some(cells) = times.clip(halo, plan.time_axis())
@@ -198,7 +203,7 @@ impl<'a> StencilOperator<'a> {
 
     /// The bands to make for one halo. That is all of them, unless the boundary is too large for the
     /// memo to keep until all its neighbours have asked.
-    fn bands_for(
+    async fn bands_for(
         &self,
         brick: BrickId,
         halo: &Region,
@@ -213,6 +218,14 @@ impl<'a> StencilOperator<'a> {
             && let Some(number) = bands.iter().position(|band| band.contains(halo))
         {
             return Ok((BoundaryPart::Band(number), vec![bands.swap_remove(number)]));
+        }
+        if let Some(rims) = self.rims()
+            && rims.side_with(brick, halo).is_none()
+            && bands.iter().any(|band| rims.side_with(brick, band).is_some())
+            && rims.agreed(brick, times).await?.is_some()
+        {
+            bands.retain(|band| rims.side_with(brick, band).is_none());
+            return Ok((BoundaryPart::OffRim(times), bands));
         }
         Ok((BoundaryPart::Whole(times), bands))
     }
@@ -278,7 +291,13 @@ impl<'a> StencilOperator<'a> {
             bands.iter().filter_map(|it| times.clip(it, plan.time_axis())).collect();
         let input = plan.operator(operator).inputs[0];
 
-        let _room = exchange.reserve_summary(operator, brick, role).await;
+        // For a few times, a pass that resumes from a checkpoint reads less than the rims have.
+        let on_rims =
+            (times == HaloTimes::All).then(|| RimPasses::plan(exchange, input, brick, &boxes));
+        let on_rims = on_rims.flatten();
+        let bytes = exchange.input_bytes(brick, &[input])
+            + on_rims.as_ref().map_or(0, RimPasses::input_bytes);
+        let _room = context.resources.reserve_summary(plan.depth(operator), bytes, role).await;
         let halos = if times == HaloTimes::All { HaloFetch::Now } else { HaloFetch::Later };
         let inputs = exchange.summary_inputs(operator, brick, halos).await?;
         let opened = Opened::for_summary(inputs, context).await?;
@@ -286,13 +305,19 @@ impl<'a> StencilOperator<'a> {
         if boxes.is_empty() {
             return Ok(Boundary { fingerprints, bands: Vec::new() });
         }
-        let bounds = plan.operator(input).wanted.clone();
-        let goal = Goal::Tiles { boxes: boxes.clone(), bounds, ascending: None };
-        let pass = exchange.launch(opened, Purpose::Summary(goal)).await?.pass;
-        let bytes = pass_bytes(&pass);
+        let passes = if let Some(on_rims) = on_rims
+            && let Some(passes) = on_rims.launch(&opened.inputs).await?
+        {
+            passes
+        } else {
+            let bounds = plan.operator(input).wanted.clone();
+            let goal = Goal::Tiles { boxes: boxes.clone(), bounds, ascending: None };
+            vec![exchange.launch(opened, Purpose::Summary(goal)).await?.pass]
+        };
+        let bytes = passes.iter().map(pass_bytes).max().unwrap_or(0);
         let start = move || {
             let bands: Vec<_> = boxes.into_iter().map(|it| (blank(&it, dtype), it)).collect();
-            (pass, bands, dtype.size())
+            (passes, bands, dtype.size())
         };
         let running = summarise(
             context,
@@ -300,13 +325,17 @@ impl<'a> StencilOperator<'a> {
             role,
             bytes,
             start,
-            |(pass, ..), context| pass.poll_ready(context),
-            |(pass, bands, size)| {
-                pass.advance(|_, tile| {
+            |(passes, ..), context| passes[0].poll_ready(context),
+            |(passes, bands, size)| {
+                let has_more = passes[0].advance(|_, tile| {
                     for (cells, region) in bands.iter_mut() {
                         copy_cells((&tile.region, &tile.cells), (region, cells), *size);
                     }
-                })
+                })?;
+                if !has_more {
+                    passes.swap_remove(0);
+                }
+                Ok(!passes.is_empty())
             },
         );
         let (_, bands, _) = running.await?;
@@ -317,6 +346,27 @@ impl<'a> StencilOperator<'a> {
         let bands = bands.collect();
         Ok(Boundary { fingerprints, bands })
     }
+}
+
+/// Puts a [`GetHalo`] to a brick's replicas.
+pub async fn ask_for_halo(
+    exchange: &Exchange,
+    operator: usize,
+    brick: BrickId,
+    region: Region,
+    times: HaloTimes,
+) -> Result<HaloReply> {
+    let Exchange { context, plan, .. } = exchange;
+    let (local, account) = (&context.local, context.resources.output_account());
+    let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
+    let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
+    let (nodes, grace) = (context.routes.replicas(brick), || grace(context));
+    let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
+    let (reply, counts) = asking.await?;
+    account.merge(&counts);
+    account.add(Counter::MostRounds, 1);
+    local.platform.host.reached("halo.received");
+    Ok(reply)
 }
 
 /// Cuts a halo into parts that fit in a message. The kernel allows cuts only on an axis that it reaches along.

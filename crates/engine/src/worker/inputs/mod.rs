@@ -15,7 +15,7 @@ use halocline_store::Buffer;
 
 pub use self::{fingerprints::BrickFingerprints, opened::Opened};
 use super::{context::StoredBrick, plan::FormulaPlan};
-use crate::wire::{EncodedCells, Fingerprints, Partial, hash_lanes};
+use crate::wire::{Fingerprints, Partial, StoredTile, hash_lanes};
 
 /// One brick of some of a formula's operators.
 pub struct BrickInputs {
@@ -68,8 +68,8 @@ pub struct Halo {
 }
 
 pub enum HaloCells {
-    /// As another node sent them.
-    Encoded(EncodedCells),
+    /// As another node sent them, in boxes.
+    Encoded(Vec<StoredTile>),
     /// As this node made them.
     Plain(Buffer),
 }

@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join_all;
-use halocline_core::{BrickId, Digest, NodeId, Region, Result, ShardId, Tiling, ensure};
-use halocline_store::{Buffer, Draft, Key};
+use halocline_core::{BrickId, Digest, NodeId, Region, Result, ShardId, ensure};
+use halocline_store::{Buffer, Key};
 use tokio::sync::OnceCell;
 
+use super::write::form_of;
 use crate::{
     Outside, Phase,
     crosscheck::CrossCheck,
@@ -92,7 +93,6 @@ impl ImportMaker {
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
         let Context { plan, progress, .. } = &*self.context;
         let (supply, cells) = (self.supply().await?, plan.cells_of(brick));
-        let tiling = plan.layout().tiling(&cells);
         // The list of files is not part of the key, so a brick is reused when only other files have changed.
         let inputs =
             Digest::by_names(&("imported", plan.stage().dtype, supply.fingerprint(&cells)));
@@ -102,25 +102,21 @@ impl ImportMaker {
             return Ok(placed.into_made(Origin::Linked));
         }
         let _phase = progress.enter(brick, Phase::Copying);
-        self.collect(supply, shard, key, tiling).await
+        self.collect(supply, shard, key).await
     }
 
     /// Pulls a brick's tiles in the order in which a scan along time reads them, and checks each.
-    async fn collect(
-        &self,
-        supply: &Supply,
-        shard: ShardId,
-        key: Key,
-        tiling: Tiling,
-    ) -> Result<Made> {
+    async fn collect(&self, supply: &Supply, shard: ShardId, key: Key) -> Result<Made> {
         let Context { local, plan, resources, .. } = &*self.context;
         let (dtype, account) = (plan.stage().dtype, resources.output_account());
+        let form = form_of(&self.context, key.brick);
+        let tiling = form.tiling.clone();
         let tile_bytes = tiling.largest_tile() * dtype.size() as u64;
         // It waits on the network, so it takes its memory from the budget whose holders may do that.
         let memory = resources
-            .reserve_inputs(Draft::memory_bytes() + TILES_AT_ONCE as u64 * tile_bytes)
+            .reserve_inputs(local.draft_bytes(&form) + TILES_AT_ONCE as u64 * tile_bytes)
             .await;
-        let mut draft = Draft::new(&local.store, shard, dtype, tiling.clone(), account).await?;
+        let mut draft = local.draft(shard, form, account).await?;
         let mut cells = Buffer::default();
         let positions: Vec<_> = tiling.positions().points_along(plan.layout().time_axis).collect();
         for positions in positions.chunks(TILES_AT_ONCE) {
@@ -135,7 +131,7 @@ impl ImportMaker {
                         && let Some(((position, region), tile)) = step.next()
                     {
                         tile.unpack(dtype, &region, &mut cells)?;
-                        packer.add_encoded(&position, &tile.encoded, tile.hash);
+                        packer.add_decoded(&position, &tile.encoded, tile.hash, &cells);
                     }
                     Ok((arrived, cells))
                 });

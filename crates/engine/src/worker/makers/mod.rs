@@ -177,13 +177,15 @@ impl Maker {
         let Context { local, plan, routes, .. } = &*self.context;
         let shard = subject.brick().map(|brick| plan.layout().shard_of(brick));
         let shard = shard.filter(|&it| routes.replica_set(it).members().contains(local.me()));
-        let hash = match subject {
-            Subject::Imported(cells) => self.importer()?.witness(cells).await,
+        let vote = match subject {
+            Subject::Imported(cells) => {
+                self.importer()?.witness(cells).await.map(|hash| self.context.vote(hash))
+            }
             _ => self.exchange()?.witness(subject).await,
         };
-        match (hash, shard) {
+        match (vote, shard) {
             (Err(_), Some(shard)) if self.has_lost_source(shard).await => Ok(None),
-            (hash, _) => hash.map(|hash| Some(self.context.vote(hash))),
+            (vote, _) => vote.map(Some),
         }
     }
 }

@@ -46,7 +46,12 @@ impl Reuse {
 
     /// Whether the run may reuse what this node made for a job.
     fn trusts(&self, job: JobId) -> bool {
-        self.is_allowed && Some(job) > self.doubted_until
+        self.is_allowed && !self.doubts(job)
+    }
+
+    /// Whether this node may have miscalculated in a job.
+    pub fn doubts(&self, job: JobId) -> bool {
+        Some(job) <= self.doubted_until
     }
 
     /// Waits for any other job that is making this key here, and keeps others waiting in turn.
