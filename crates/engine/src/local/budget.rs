@@ -129,7 +129,7 @@ pub struct Memory {
     buffers: SharedBudget,
     /// Cells being packed for other nodes, or on their way.
     pub replies: Budget,
-    /// Stored tiles that were read for a brick's total, and wait for its output.
+    /// Stored tiles that have been loaded for a brick's summaries and its output.
     pub kept_tiles: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,
@@ -145,7 +145,7 @@ impl Memory {
             witness_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(1))),
             buffers: SharedBudget::new(sixteenths(5)),
             replies: Budget::new(sixteenths(1)),
-            kept_tiles: Budget::new(sixteenths(3)),
+            kept_tiles: Budget::new(sixteenths(4)),
             memo_bytes: bytes / 16 * 3,
         }
     }

@@ -18,7 +18,7 @@ use halocline_store::{Contents, Entry, Manifest, Store};
 use tokio::time::timeout;
 
 pub use self::{
-    open::{KeptTiles, OpenBrick},
+    open::{LoadedBrick, OpenBrick},
     run::{Run, run_length},
 };
 use crate::{

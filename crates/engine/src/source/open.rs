@@ -3,11 +3,12 @@
 //! Such a thread never waits for the network. If a tile is not at hand, the read is `Pending`. The
 //! caller then gives up its core, waits for [`TileSource::poll_ready`], and reads that tile again.
 
+mod loaded;
+
 use std::{
     collections::BTreeMap,
     iter::repeat,
     mem,
-    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -21,8 +22,8 @@ use halocline_core::{Packing, Region, Result, copy_cells};
 use halocline_kernels::tile;
 use halocline_pass::TileSource;
 use halocline_store::{Brick, Buffer, Contents, Entry, Packer};
-use parking_lot::Mutex;
 
+pub use self::loaded::LoadedBrick;
 use super::{Run, Source, run_length};
 use crate::wire::{Named, StoredTile};
 
@@ -49,12 +50,9 @@ pub struct OpenBrick {
     /// The stored form of the tile that was last read, unless that was from `own`.
     last_sent: Option<Bytes>,
     whole_tile: Buffer,
-    kept: Option<KeptTiles>,
+    /// Whether it is a [`LoadedBrick`], whose tiles have all arrived, in memory that another has reserved.
+    is_loaded: bool,
 }
-
-/// The stored forms of tiles that one reader of a brick leaves for the next, by number.
-#[derive(Clone, Default)]
-pub struct KeptTiles(Arc<Mutex<BTreeMap<u64, Bytes>>>);
 
 /// The tile of a read that was `Pending`.
 #[derive(Default)]
@@ -92,24 +90,13 @@ impl OpenBrick {
             awaited,
             last_sent,
             whole_tile,
-            kept: None,
+            is_loaded: false,
         }
     }
 
     /// The same brick, once all its tiles have arrived.
     pub(super) fn with(self, tiles: Vec<Bytes>) -> Self {
         Self { arrived: (0..).zip(tiles).collect(), ..self }
-    }
-
-    /// Keeps each tile that is read from now on. No other voter shares this reading.
-    pub fn keep_in(&mut self, kept: KeptTiles) {
-        (self.kept, self.source.voters) = (Some(kept), None);
-    }
-
-    /// Takes the tiles that another reader has kept, so that they are not read again.
-    pub fn take_from(&mut self, kept: &KeptTiles) {
-        self.arrived.append(&mut kept.0.lock());
-        self.source.voters.take_if(|_| !self.arrived.is_empty());
     }
 
     /// This node's copy, unless the brick is borrowed.
@@ -133,7 +120,7 @@ impl OpenBrick {
         let number = self.contents.number(position) as u64;
         let (sent, is_last_try) = match mem::take(&mut self.awaited) {
             Awaited::Fetched(encoded) => (Some(encoded), true),
-            _ => (self.arrived.remove(&number), self.source.peers.is_empty()),
+            _ => (self.arrived.remove(&number), self.source.peers.is_empty() && !self.is_loaded),
         };
         self.last_sent = sent;
         let is_shared = self.source.voters.is_some();
@@ -154,9 +141,6 @@ impl OpenBrick {
                 return Poll::Pending;
             }
         };
-        if let Some(kept) = self.kept.as_ref().filter(|_| read.is_ok()) {
-            kept.0.lock().insert(number, Bytes::copy_from_slice(self.last_read()));
-        }
         if read.is_ok() || is_last_try {
             return Poll::Ready(read);
         }
@@ -187,7 +171,8 @@ impl OpenBrick {
     }
 
     fn fetch_alone(&mut self, number: u64) {
-        let (source, run) = (self.source.clone().held(false), self.run(vec![number]));
+        let has_own_left = self.is_loaded && self.source.is_held;
+        let (source, run) = (self.source.clone().held(has_own_left), self.run(vec![number]));
         let hash = self.contents.tiles[number as usize];
         let fetching = async move {
             let is_meant = move |tile: &StoredTile, _: &[u8]| tile.cells.hash == hash;
@@ -211,6 +196,9 @@ impl TileSource for OpenBrick {
 
     /// No peer is asked until the first tile is awaited, by when the caller has reserved the memory.
     fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
+        if self.is_loaded {
+            return;
+        }
         if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
             (self.arriving, self.shared_bytes) = voters.stream((own, self.entry.hash), positions);
             return;
@@ -259,6 +247,9 @@ impl TileSource for OpenBrick {
     }
 
     fn memory_bytes(&self) -> u64 {
+        if self.is_loaded {
+            return 0;
+        }
         let Contents { dtype, tiling, .. } = &self.contents;
         let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };
         let cells = (runs * run_length(tiling)) as u64 * tiling.largest_tile();

@@ -14,7 +14,12 @@ use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::{Value, json};
 
-use crate::{SECOND, committed, cumsum, derive, on_reached, patience::laborious_in_periods, play};
+use crate::{
+    SECOND, committed, cumsum, derive, on_reached,
+    patience::laborious_in_periods,
+    play,
+    rot::{rot, verify},
+};
 
 fn noise(shape: [u64; 3]) -> Array {
     let mut rng = Rng::with_seed(3);
@@ -96,6 +101,32 @@ fn a_total_and_an_output_share_one_reading_in_either_direction() {
     for steps in [cumsum(), json!([{"op": "cumsum", "dim": "time", "reverse": true}])] {
         assert_reads_at_most(3.05, &cramped(32), LONG, &steps);
     }
+}
+
+#[test]
+fn totals_that_have_witnesses_share_that_reading_too() {
+    let steps = json!([{"op": "cummax", "dim": "time"}, {"op": "cumsum", "dim": "time"}]);
+    assert_reads_at_most(3.2, &cramped(32), LONG, &steps);
+}
+
+#[test]
+fn scans_that_cross_each_other_do_not_wait_in_a_circle() {
+    let back = json!({"op": "bfill", "dim": "time"});
+    assert_reads_at_most(7.1, &cramped(32), LONG, &json!([back, {"op": "cumsum", "dim": "time"}]));
+}
+
+#[test]
+fn a_damaged_tile_that_has_been_loaded_is_found_and_repaired() {
+    let cluster = cramped(32);
+    play(&cluster, async |client, _| {
+        let (source, _) = committed(client, client.upload("a", noise([2048, 16, 16])).await).await;
+        rot(&cluster.machines[5..6], source.cells);
+        let (_, job) = derive(client, &source, &cumsum()).await;
+        assert_eq!(job.stats.counts["disagreements"], 0);
+        cluster.sleep(30 * SECOND).await;
+        let found = verify(&cluster, &source).await;
+        assert_eq!(found.copies_good, 3 * found.bricks, "{found:?}");
+    });
 }
 
 #[test]

@@ -4,7 +4,10 @@
 //! brick's voters therefore come to it at about the same time, and can [share](crate::sharing) its
 //! reading. A brick that is not ready holds up no other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use halocline_core::BrickId;
 use parking_lot::Mutex;
@@ -17,6 +20,8 @@ type Place = (usize, u32);
 pub struct Lineup {
     places: Mutex<BTreeMap<BrickId, Place>>,
     waiting: watch::Sender<BTreeSet<Place>>,
+    /// Tells apart several passes over one brick.
+    arrivals: AtomicU32,
 }
 
 /// A brick waits until this is dropped.
@@ -37,6 +42,15 @@ impl Lineup {
     /// Waits for a `turn`, and stands back whenever an earlier brick wants one too.
     pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
         let Some(place) = self.places.lock().remove(&brick) else { return turn().await };
+        self.at(place, turn).await
+    }
+
+    /// The same in the order of the bricks' numbers.
+    pub async fn by_number<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
+        self.at((brick.0 as usize, self.arrivals.fetch_add(1, Relaxed)), turn).await
+    }
+
+    async fn at<F: Future>(&self, place: Place, turn: impl Fn() -> F) -> F::Output {
         self.waiting.send_if_modified(|waiting| waiting.insert(place));
         let (_waiting, mut news) = (Waiting(self, place), self.waiting.subscribe());
         let is_first = |waiting: &BTreeSet<Place>| waiting.first().is_none_or(|&it| it >= place);

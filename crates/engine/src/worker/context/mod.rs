@@ -12,8 +12,8 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use halocline_core::{Choice, Counter, Digest, Placement, Result, ensure};
-use halocline_platform::Stopwatch;
+use halocline_core::{BrickId, Choice, Counter, Digest, Placement, Result, ensure};
+use halocline_platform::{Account, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
@@ -27,6 +27,7 @@ use crate::{
     crosscheck::Author,
     local::LocalNode,
     replicator::Restorer,
+    sharing::Voters,
     wire::{RunId, Setup, Spec, Subject, Vote},
 };
 
@@ -81,6 +82,11 @@ impl Context {
 
     pub fn has_resumed(&self) -> bool {
         self.has_resumed.load(SeqCst)
+    }
+
+    /// Those with whom this node may share the reading of a brick.
+    pub fn voters(&self, brick: BrickId, account: &Account) -> Option<Arc<Voters>> {
+        Voters::new(&self.local, self.id.stage, self.routes.replicas(brick), account)
     }
 
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.

@@ -24,8 +24,8 @@ pub struct Resources {
     output_turns: Semaphore,
     lineup: Lineup,
     summary_turns: Semaphore,
-    /// Witnesses queue apart from summaries, since an author is waiting for them.
-    witness_turns: Semaphore,
+    /// An author and its witnesses keep the same order, and so can share their reading.
+    summary_lineup: Lineup,
     /// A run may take half of each of the node's budgets for carries and halos.
     inputs: Budget,
     summary_inputs: [Budget; DEPTHS],
@@ -46,8 +46,8 @@ impl Resources {
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2),
             lineup: Lineup::default(),
-            summary_turns: Semaphore::new(cores + 1),
-            witness_turns: Semaphore::new(cores),
+            summary_turns: Semaphore::new(2 * cores + 1),
+            summary_lineup: Lineup::default(),
             inputs: half(&local.memory.inputs),
             summary_inputs: local.memory.summary_inputs.each_ref().map(half),
             local,
@@ -87,13 +87,10 @@ impl Resources {
         self.lineup.in_order(brick, || self.output_turn()).await
     }
 
-    /// Waits for a turn at a pass that other bricks wait for.
-    pub async fn summary_turn(&self, role: Role) -> SemaphorePermit<'_> {
-        let turns = match role {
-            Role::Author => &self.summary_turns,
-            Role::Witness => &self.witness_turns,
-        };
-        turns.acquire().await.expect("turns are never closed")
+    /// Waits for a turn at a pass over a brick that other bricks wait for.
+    pub async fn summary_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
+        let turn = self.summary_lineup.by_number(brick, || self.summary_turns.acquire());
+        turn.await.expect("turns are never closed")
     }
 
     /// Waits for room for what one of the output's bricks gets from other nodes.

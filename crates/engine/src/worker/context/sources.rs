@@ -1,7 +1,10 @@
 //! The shards that a stage reads on its own grid: those that this node holds, and those that it
 //! *borrows*, so as to vote on them. A borrowed brick streams from its lenders, and is never stored.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use halocline_core::{BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, error};
 use halocline_platform::Account;
@@ -12,7 +15,7 @@ use tokio::sync::OnceCell;
 use crate::{
     local::LocalNode,
     sharing::Voters,
-    source::{OpenBrick, Source},
+    source::{LoadedBrick, OpenBrick, Source},
     wire::{Loan, SourceShard},
     worker::plan::StagePlan,
 };
@@ -60,6 +63,8 @@ pub struct Sources {
     account: Account,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
+    /// The bricks whose tiles are in memory, for as long as somebody holds them.
+    loaded: Mutex<BTreeMap<(Stored, BrickId), Weak<LoadedBrick>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
     bricks_a_node: u64,
 }
@@ -80,6 +85,7 @@ impl Sources {
             arrays: stages.clone(),
             account: account.clone(),
             manifests: Mutex::default(),
+            loaded: Mutex::default(),
             bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.max(1) as u64,
         }
     }
@@ -126,8 +132,18 @@ impl Sources {
         account: &Account,
     ) -> Result<OpenBrick> {
         let manifest = self.manifest(array, brick)?;
+        if let Some(loaded) = self.loaded.lock().get(&(array, brick)).and_then(Weak::upgrade) {
+            return Ok(loaded.open(self.source(&manifest, account)));
+        }
         let entry = self.find(&manifest, brick).await?.entry;
         self.source(&manifest, account).shared_with(voters).open(entry).await
+    }
+
+    /// Has later passes over a brick use these tiles.
+    pub fn note_loaded(&self, array: Stored, brick: BrickId, tiles: &Arc<LoadedBrick>) {
+        let mut loaded = self.loaded.lock();
+        loaded.retain(|_, it| it.strong_count() > 0);
+        loaded.insert((array, brick), Arc::downgrade(tiles));
     }
 
     /// Where a shard's bytes are to be had.

@@ -63,7 +63,7 @@ use self::{
 };
 use super::{
     context::Context,
-    inputs::{BrickInputs, Supplied},
+    inputs::{BrickInputs, Opened, Supplied},
     plan::FormulaPlan,
     reuse::{Reuse, StoredTotals},
 };
@@ -107,9 +107,8 @@ impl Exchange {
         let answers = Answers::new(context.clone(), memo);
         let tables = Tables::new(context.clone(), plan.clone(), answers.clone());
         let local_carries = LocalCarries::of(&context, &plan);
-        let input_bytes = |brick| estimate::input_bytes(&plan, &tables, brick, &[plan.root()]);
         Self {
-            queue: BrickQueue::of(&context, &plan, input_bytes).filter(|_| local_carries.is_none()),
+            queue: BrickQueue::of(&context, &plan).filter(|_| local_carries.is_none()),
             tables,
             local_carries,
             overflow: Overflow::new(context.clone()),
@@ -214,17 +213,30 @@ impl Exchange {
         }
     }
 
-    /// Waits until a brick is near the head of this node's queue, if the run has one.
-    pub async fn ticket(&self, brick: BrickId) -> Option<Ticket<'_>> {
-        self.queue.as_ref()?.join(brick).await
+    /// Waits until a brick is at the head of this node's queue and is loaded, if the run has one.
+    pub async fn ticket<'a>(self: &'a Arc<Self>, brick: BrickId) -> Option<Ticket<'a>> {
+        let queue = self.queue.as_ref()?;
+        let has_part = |scan| ScanOperator::new(self, scan).part_in_total(brick).is_some();
+        let is_summarised = queue.scans().any(has_part);
+        queue.join(brick, is_summarised).await
     }
 
-    /// Makes a queued brick's total, if this is the node that will be asked for it. After the
-    /// output, that would take another reading.
+    /// Makes those totals of a queued brick that this node will be asked for. After the output, they
+    /// would take another reading.
     pub async fn summarise_ahead(self: &Arc<Self>, brick: BrickId) {
-        if let Some(queue) = &self.queue {
-            ScanOperator::new(self, queue.scan()).summarise_ahead(brick).await;
+        for scan in Vec::from_iter(self.queue.iter().flat_map(BrickQueue::scans)) {
+            ScanOperator::new(self, scan).summarise_ahead(brick).await;
         }
+    }
+
+    /// Opens the inputs of a summary, once the [`queue`] has loaded them if it is about to. Keep the
+    /// second result until the pass has ended.
+    async fn open_in_turn(&self, inputs: BrickInputs) -> Result<(Opened, impl Send + use<>)> {
+        let overtaking = match &self.queue {
+            Some(queue) => queue.wait_for(inputs.brick()).await,
+            None => None,
+        };
+        Ok((Opened::for_summary(inputs, &self.context).await?, overtaking))
     }
 
     /// Waits for the brick before this one in its column, if this node makes its own carries.

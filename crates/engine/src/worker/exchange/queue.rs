@@ -1,12 +1,13 @@
-//! One reading of a brick for both its total and its output, in a large scan that uses the tree.
+//! One reading of a brick for all its passes, in a large scan that uses the tree.
 //!
-//! The pass for a total keeps the stored tiles that it has read, and the pass for the output takes
-//! them. That needs little memory only if the two are close in time. So a node's bricks stand in one
-//! *queue* across all its shards, in the scan's direction, and only the first few ask for carries.
-//! If other nodes are ahead, a total waits until the bricks before it have made room for its tiles.
+//! A node's bricks stand in one *queue* across all its shards, in the scan's direction. Those at its
+//! head are *loaded*: their stored tiles stay in memory until the output is made, and serve any
+//! total, witness or boundary meanwhile. Every node has the same order, so a brick's voters load it
+//! at about the same time, and [share](crate::sharing) that reading.
 //!
-//! A brick waits here only for bricks that are ahead of it, and its carry needs only such bricks
-//! too. So no wait closes a circle.
+//! A summary of a brick that is further back waits for it, but only while this node has *work*: a
+//! brick that is being read, or an output that has all its inputs. Neither waits for a summary, so
+//! no wait closes a circle. A node without work lets one summary *overtake*, and read for itself.
 //!
 //! A source that is in the page cache gains nothing by this, so its bricks do not queue.
 
@@ -16,233 +17,269 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
-use halocline_core::{Action, BrickId, Result};
+use futures::{FutureExt, future::try_join_all};
+use halocline_core::{Action, BrickId, Region, Result, Scan, Stored};
 use halocline_store::Brick;
 use tokio::{
-    sync::{OnceCell, watch},
-    time::{Instant, sleep, sleep_until},
+    sync::{OnceCell, Semaphore, watch},
+    time::sleep,
 };
 
 use super::summaries::grace;
 use crate::{
     local::Reservation,
-    source::{KeptTiles, OpenBrick},
+    source::{LoadedBrick, OpenBrick},
     timeouts,
     worker::{context::Context, plan::FormulaPlan},
 };
 
-/// The time that the tasks of one assignment get to join the queue, before its head is let through.
-const GATHERING: Duration = Duration::from_millis(2);
+/// The time that tasks which are ready get to take their next step, before the queue is judged.
+const SETTLING: Duration = Duration::from_millis(2);
 
 /// A brick's place in the queue. Lower ones go first.
-type Rank = u64;
+pub type Rank = (u64, BrickId);
 
 pub struct BrickQueue {
     context: Arc<Context>,
     plan: Arc<FormulaPlan>,
-    /// The formula's last scan.
-    scan: usize,
-    reverse: bool,
-    /// How many bricks may be gathering their inputs or waiting for a turn.
+    /// The scans in an output's pass that cross bricks, by operator. The last one sets the order.
+    scans: BTreeMap<usize, Scan>,
+    /// How many bricks may be under way.
     head: usize,
     /// Whether the source has to come from the disk, to judge by the first brick that is used.
     is_cold: OnceCell<bool>,
+    loads: Semaphore,
     state: watch::Sender<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// None until the first brick has joined.
-    opens_at: Option<Instant>,
-    /// The output's bricks whose passes have yet to start.
+    /// The bricks whose outputs have yet to end.
     queued: BTreeSet<Rank>,
-    /// The bricks whose totals are waiting for room.
-    wanting: BTreeSet<Rank>,
-    kept: BTreeMap<Rank, (Reading, Reservation)>,
+    /// Those of them that have yet to get room for their tiles, and to load them.
+    roomless: BTreeSet<Rank>,
+    unloaded: BTreeSet<Rank>,
+    /// The bricks for which a summary is waiting.
+    awaited: BTreeSet<Rank>,
+    /// The bricks on which work is under way, and on which a summary is overtaking.
+    working: BTreeSet<Rank>,
+    overtaking: BTreeSet<Rank>,
 }
 
-impl State {
-    /// Whether a brick's output is still to come. Others may ask before this node's tasks have begun.
-    fn is_due(&self, rank: Rank) -> bool {
-        self.queued.contains(&rank) || self.opens_at.is_none()
-    }
-}
+type Set = fn(&mut State) -> &mut BTreeSet<Rank>;
 
-/// The stored tiles that one pass has read for another, by the operator that reads them.
-#[derive(Clone, Default)]
-pub struct Reading(BTreeMap<usize, KeptTiles>);
-
-impl Reading {
-    /// Has a pass over these bricks add its tiles.
-    pub fn fill_from(&self, bricks: &mut BTreeMap<usize, OpenBrick>) {
-        for (operator, tiles) in &self.0 {
-            bricks.entry(*operator).and_modify(|brick| brick.keep_in(tiles.clone()));
-        }
-    }
-}
-
-/// One of the output's bricks in the queue. It leaves when this is dropped.
-pub struct Ticket<'a> {
-    queue: &'a BrickQueue,
+/// A brick is in one of the state's sets until this is dropped.
+pub struct Mark {
+    state: watch::Sender<State>,
+    set: Set,
     rank: Rank,
 }
 
+impl Drop for Mark {
+    fn drop(&mut self) {
+        self.state.send_if_modified(|state| (self.set)(state).remove(&self.rank));
+    }
+}
+
+/// One of the output's bricks at the head of the queue. It leaves when this is dropped.
+pub struct Ticket<'a> {
+    queue: &'a BrickQueue,
+    _loaded: Option<(Vec<Arc<LoadedBrick>>, Reservation)>,
+    queued: Mark,
+}
+
+impl Ticket<'_> {
+    /// Notes that the output has all its inputs.
+    pub fn start_work(&self) -> Mark {
+        self.queue.mark(self.queued.rank, |it| &mut it.working)
+    }
+}
+
+/// A stored brick, and the cells of it that a formula reads.
+type Read = (Stored, OpenBrick, Region);
+
 impl BrickQueue {
-    /// None unless the formula ends in a scan that crosses bricks, and this node has far more bricks
-    /// than the head of the queue. `input_bytes` gives what one brick gathers.
-    pub fn of(
-        context: &Arc<Context>,
-        plan: &Arc<FormulaPlan>,
-        input_bytes: impl Fn(BrickId) -> u64,
-    ) -> Option<Self> {
-        let mut operators = plan.formula().in_pass(&[plan.root()]).into_iter().rev();
-        let (scan, action) = operators.find_map(|it| match plan.operator(it).action {
-            Action::Scan(scan) if !plan.feeds_exchange(it) => Some((it, scan)),
-            _ => None,
-        })?;
-        let (local, layout, root) = (&context.local, plan.layout(), plan.formula().root());
-        let positions = layout.positions(&root.wanted);
-        let bricks = positions.cells();
+    /// None unless a scan crosses bricks, and the work is large.
+    pub fn of(context: &Arc<Context>, plan: &Arc<FormulaPlan>) -> Option<Self> {
+        let (local, root) = (&context.local, plan.formula().root());
+        let positions = plan.layout().positions(&root.wanted);
+        let operators = plan.formula().in_pass(&[plan.root()]).into_iter();
+        let scans =
+            BTreeMap::from_iter(operators.filter_map(|it| match plan.operator(it).action {
+                Action::Scan(scan) if positions.len(scan.axis) > 1 => Some((it, scan)),
+                _ => None,
+            }));
+        let (bricks, cores) = (positions.cells(), local.workers().cores());
         let brick_bytes = root.wanted.cells() / bricks * root.dtype.size() as u64;
         let own =
             bricks * u64::from(local.catalog.copies()) / context.routes.nodes().len().max(1) as u64;
-        // A node makes the totals of one in three of its bricks, so these leave some room to spare.
-        let head = (2 * local.memory.kept_tiles.bytes() / brick_bytes)
-            .max(local.workers().cores() as u64 + 4);
-        // The pieces of a chunk take their totals in turn, so many chunks must be under way at once.
-        let has_pieces = plan.formula().operators.iter().any(
-            |it| matches!(it.action, Action::Scan(scan) if layout.cuts[scan.axis].pieces() > 1),
-        );
-        if has_pieces || positions.len(action.axis) == 1 || own < 2 * head {
-            return None;
-        }
-        // Later bricks could otherwise fill the budget for inputs while they wait for an earlier one.
-        let middle = Vec::from_iter(positions.0.iter().map(|it| it.start.midpoint(it.end - 1)));
-        let fits = 4 * head * input_bytes(layout.brick_at(&middle)) <= local.memory.inputs.bytes();
-        fits.then(|| Self {
+        let head = (2 * local.memory.kept_tiles.bytes() / brick_bytes).max(cores as u64 + 4);
+        let may_share =
+            local.settings.sharing.covers(context.resources.output_account().priority());
+        (!scans.is_empty() && (may_share || own >= 2 * head)).then(|| Self {
             context: context.clone(),
             plan: plan.clone(),
-            scan,
-            reverse: action.reverse,
+            scans,
             head: head as usize,
             is_cold: OnceCell::new(),
+            loads: Semaphore::new(cores + 1),
             state: watch::Sender::default(),
         })
     }
 
-    pub fn scan(&self) -> usize {
-        self.scan
+    pub fn scans(&self) -> impl Iterator<Item = usize> {
+        self.scans.keys().copied()
     }
 
     pub fn rank(&self, brick: BrickId) -> Rank {
-        if self.reverse { u64::MAX - brick.0 } else { brick.0 }
+        let (_, &Scan { axis, reverse, .. }) = self.scans.last_key_value().expect("it has a scan");
+        let layout = self.plan.layout();
+        let mut step = brick.0;
+        // The pieces of a chunk take their totals in turn. So columns start at even intervals, with
+        // one under way for each node. Along time, all of them are under way in any case.
+        if layout.cuts[axis].pieces() > 1 && axis != layout.time_axis {
+            let (all, at) =
+                (layout.positions(&self.plan.formula().root().wanted), layout.position(brick));
+            let across = (0..at.len()).filter(|&it| it != axis);
+            let column = across.fold(0, |column, it| column * all.len(it) + at[it]);
+            step = column * all.len(axis) + at[axis] * self.context.routes.nodes().len() as u64;
+        }
+        (if reverse { u64::MAX - step } else { step }, brick)
     }
 
-    /// The stored bricks that a brick's total is made from, by the operator that reads them.
-    async fn sources(&self, brick: BrickId) -> Result<BTreeMap<usize, OpenBrick>> {
-        let (Context { sources, resources, .. }, mut bricks) = (&*self.context, BTreeMap::new());
-        for operator in self.plan.formula().in_pass(&[self.scan]) {
-            if let Action::Read(array) = self.plan.operator(operator).action {
-                let opening = sources.open(array, brick, None, resources.exchange_account());
-                bricks.insert(operator, opening.await?);
+    fn mark(&self, rank: Rank, set: Set) -> Mark {
+        // Nobody waits for a set to grow.
+        self.state.send_if_modified(|state| {
+            set(state).insert(rank);
+            false
+        });
+        Mark { state: self.state.clone(), set, rank }
+    }
+
+    async fn until(&self, holds: impl FnMut(&State) -> bool) {
+        drop(self.state.subscribe().wait_for(holds).await);
+    }
+
+    async fn open(&self, brick: BrickId) -> Result<Vec<Read>> {
+        let (Self { context, plan, .. }, mut wanted) = (self, BTreeMap::<_, Region>::new());
+        for operator in plan.formula().in_pass(&[plan.root()]) {
+            if let Action::Read(array) = plan.operator(operator).action {
+                let cells = plan.cells_made(operator, brick)?;
+                wanted.entry(array).and_modify(|it| *it = it.hull(&cells)).or_insert(cells);
             }
         }
-        Ok(bricks)
+        let account = context.resources.output_account();
+        let open = |(array, cells)| async move {
+            let opening =
+                context.sources.open(array, brick, context.voters(brick, account), account);
+            Ok((array, opening.await?, cells))
+        };
+        try_join_all(wanted.into_iter().map(open)).await
     }
 
+    /// By the time that this first ends, the bricks of one assignment have all joined.
     async fn is_cold(&self, brick: BrickId) -> bool {
         let look = || async {
-            let bricks = self.sources(brick).await.unwrap_or_default();
+            let reads = self.open(brick).await.unwrap_or_default();
             let is_cold =
-                move || bricks.values().any(|it| !it.own().is_some_and(Brick::seems_cached));
-            self.context.local.workers().io(is_cold).await
+                move || reads.iter().any(|it| !it.1.own().is_some_and(Brick::seems_cached));
+            let is_cold = self.context.local.workers().io(is_cold).await;
+            if is_cold {
+                sleep(SETTLING).await;
+            }
+            is_cold
         };
         *self.is_cold.get_or_init(look).await
     }
 
-    /// Waits until a brick is among the first few that this node has yet to start.
-    pub async fn join(&self, brick: BrickId) -> Option<Ticket<'_>> {
+    /// Waits until a brick is at the head of the queue, and loads it. One that no other voter reads
+    /// with this node is loaded only if it `is_summarised` here.
+    pub async fn join(&self, brick: BrickId, is_summarised: bool) -> Option<Ticket<'_>> {
+        let rank = self.rank(brick);
+        let sets: [Set; 3] = [|it| &mut it.queued, |it| &mut it.roomless, |it| &mut it.unloaded];
+        let [queued, roomless, _unloaded] = sets.map(|set| self.mark(rank, set));
         if !self.is_cold(brick).await {
             return None;
         }
-        let (rank, mut opens_at) = (self.rank(brick), Instant::now() + GATHERING);
-        let ticket = Ticket { queue: self, rank };
-        self.state.send_if_modified(|state| {
-            state.queued.insert(rank);
-            opens_at = *state.opens_at.get_or_insert(opens_at);
-            false
-        });
-        sleep_until(opens_at).await;
-        let is_in_head = |state: &State| state.queued.range(..rank).nth(self.head - 1).is_none();
-        drop(self.state.subscribe().wait_for(is_in_head).await);
-        Some(ticket)
+        self.until(|state| state.queued.range(..rank).nth(self.head - 1).is_none()).await;
+        Some(Ticket {
+            queue: self,
+            _loaded: self.load(brick, is_summarised, roomless).await,
+            queued,
+        })
     }
 
-    /// Waits for room for the tiles that the pass for a brick's total will read. None if its output
-    /// is not about to be made here, or if no room comes.
-    pub async fn make_room(&self, brick: BrickId) -> Option<Reading> {
-        if !self.is_cold(brick).await {
+    /// None leaves each pass to read for itself, and to meet any failure.
+    async fn load(
+        &self,
+        brick: BrickId,
+        is_summarised: bool,
+        roomless: Mark,
+    ) -> Option<(Vec<Arc<LoadedBrick>>, Reservation)> {
+        let rank = roomless.rank;
+        let opening = self.mark(rank, |it| &mut it.working);
+        let reads = self.open(brick).await.ok()?;
+        drop(opening);
+        if !is_summarised && reads.iter().all(|(_, source, _)| source.is_read_alone()) {
+            return None;
+        }
+        let bytes = reads.iter().map(|(_, source, cells)| source.stored_bytes(cells)).sum();
+        let room = self.make_room(rank, bytes).await?;
+        let _working = self.mark(rank, |it| &mut it.working);
+        let _turn = self.loads.acquire().await;
+        drop(roomless);
+        let mut loaded = Vec::new();
+        for (array, source, cells) in reads {
+            let tiles = source.load(&cells, self.plan.time_axis()).await.ok()?;
+            self.context.sources.note_loaded(array, brick, &tiles);
+            loaded.push(tiles);
+        }
+        Some((loaded, room))
+    }
+
+    /// Waits for room in the queue's order. None if the brick would take most of it, or if another
+    /// job keeps it all.
+    async fn make_room(&self, rank: Rank, bytes: u64) -> Option<Reservation> {
+        let budget = &self.context.local.memory.kept_tiles;
+        if 2 * bytes > budget.bytes() {
+            return None;
+        }
+        self.until(|state| state.roomless.range(..rank).next().is_none()).await;
+        let holds_none = self.until(|state| state.queued.len() <= state.roomless.len());
+        tokio::select! {
+            biased;
+            room = budget.reserve(bytes) => Some(room),
+            () = holds_none.then(|()| sleep(timeouts::SLOW_READ)) => None,
+        }
+    }
+
+    /// Waits until a summary of a brick may start. Keep the result until its pass has ended.
+    pub async fn wait_for(&self, brick: BrickId) -> Option<Mark> {
+        let is_in_output = self.plan.cells_made(self.plan.root(), brick).is_ok();
+        if !is_in_output || !self.is_cold(brick).await {
             return None;
         }
         let rank = self.rank(brick);
-        let is_due = self.state.send_if_modified(|state| {
-            state.is_due(rank) && !state.kept.contains_key(&rank) && state.wanting.insert(rank)
-        });
-        if !is_due {
-            return None;
-        }
-        let kept = tokio::select! {
+        tokio::select! {
             biased;
-            kept = self.reserve(brick) => kept,
+            () = self.until(|state| !state.unloaded.contains(&rank)) => None,
+            overtaking = self.overtake(rank) => Some(overtaking),
             () = sleep(timeouts::SLOW_SUMMARY).then(|()| grace(&self.context)) => None,
-        };
-        let mut reading = None;
-        self.state.send_modify(|state| {
-            state.wanting.remove(&rank);
-            if let Some(kept) = kept.filter(|_| state.is_due(rank)) {
-                reading = Some(kept.0.clone());
-                state.kept.insert(rank, kept);
-            }
-        });
-        reading
-    }
-
-    async fn reserve(&self, brick: BrickId) -> Option<(Reading, Reservation)> {
-        let (mut reading, mut bytes, rank) = (Reading::default(), 0, self.rank(brick));
-        for (operator, source) in self.sources(brick).await.ok()? {
-            bytes += source.own()?.stored_bytes();
-            reading.0.insert(operator, KeptTiles::default());
-        }
-        let (mut changes, mut room) = (self.state.subscribe(), None);
-        let is_settled = |state: &State| {
-            if state.wanting.first() != Some(&rank) {
-                return false;
-            }
-            room = self.context.local.memory.kept_tiles.try_reserve(bytes);
-            let will_free = |(ahead, _)| state.queued.contains(ahead);
-            room.is_some() || !state.kept.range(..rank).any(will_free)
-        };
-        drop(changes.wait_for(is_settled).await);
-        Some((reading, room?))
-    }
-}
-
-impl Ticket<'_> {
-    /// Gives a pass over these bricks the tiles that have been kept for it.
-    pub fn supply(&self, bricks: &mut BTreeMap<usize, OpenBrick>) {
-        let state = self.queue.state.borrow();
-        for (operator, tiles) in state.kept.get(&self.rank).into_iter().flat_map(|it| &it.0.0) {
-            bricks.entry(*operator).and_modify(|brick| brick.take_from(tiles));
         }
     }
-}
 
-impl Drop for Ticket<'_> {
-    fn drop(&mut self) {
-        self.queue.state.send_modify(|state| {
-            state.queued.remove(&self.rank);
-            state.kept.remove(&self.rank);
-        });
+    /// Waits until this node has no work, and no summary waits for an earlier brick.
+    async fn overtake(&self, rank: Rank) -> Mark {
+        let _awaited = self.mark(rank, |it| &mut it.awaited);
+        let may_overtake = |State { working, overtaking, awaited, .. }: &State| {
+            working.is_empty() && overtaking.is_empty() && awaited.range(..rank).next().is_none()
+        };
+        loop {
+            self.until(may_overtake).await;
+            sleep(SETTLING).await;
+            if may_overtake(&self.state.borrow()) {
+                return self.mark(rank, |it| &mut it.overtaking);
+            }
+        }
     }
 }

@@ -138,7 +138,7 @@ impl<'a> ReduceOperator<'a> {
         let exchange = exchange.clone();
         let pass = Box::pin(async move {
             let _room = room;
-            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed, role).await
+            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed).await
         });
         let making = async {
             context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
@@ -180,7 +180,7 @@ impl<'a> ReduceOperator<'a> {
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
         let inputs = try_join_all(inputs).await.ok()?;
-        self.add_up(tree.portion(), inputs, None, role).await.ok()
+        self.add_up(tree.portion(), inputs, None).await.ok()
     }
 
     /// Runs the passes that find a portion's total, over bricks that follow each other.
@@ -189,7 +189,6 @@ impl<'a> ReduceOperator<'a> {
         portion: Portion,
         bricks: Vec<BrickInputs>,
         seed: Option<Partial>,
-        role: Role,
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
@@ -210,7 +209,7 @@ impl<'a> ReduceOperator<'a> {
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0);
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
-        let added = summarise(context, first, role, bytes, || adding, ready, advance).await?;
+        let added = summarise(context, first, bytes, || adding, ready, advance).await?;
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
         Ok(Partial::of(lanes.collect()))
     }

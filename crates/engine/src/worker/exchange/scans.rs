@@ -8,14 +8,13 @@ use halocline_pass::Goal;
 
 use super::{
     Exchange, HaloFetch, PromisedTotal, Purpose, partials,
-    queue::Reading,
     summaries::{pass_bytes, summarise},
     tree::{Asker, ColumnTree},
 };
 use crate::{
     crosscheck::Role,
     wire::{Partial, Portion, Term, Tree},
-    worker::inputs::{BrickInputs, Carry, Opened, Supplied},
+    worker::inputs::{BrickInputs, Carry, Supplied},
 };
 
 /// One scan of a run's formula.
@@ -65,14 +64,7 @@ impl<'a> ScanOperator<'a> {
         role: Role,
     ) -> Result<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
-        let Exchange { context, plan, reuse, totals, queue, .. } = &**exchange;
-        // This comes first, since the bricks that it waits for need the summaries' memory.
-        let reading = match queue {
-            Some(queue) if queue.scan() == operator && reuse.previous_output(brick).is_none() => {
-                queue.make_room(brick).await
-            }
-            _ => None,
-        };
+        let Exchange { context, plan, totals, .. } = &**exchange;
         let room = exchange.reserve_summary(operator, brick, role).await;
         let cells = plan.cells_read(operator, brick)?;
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
@@ -90,7 +82,7 @@ impl<'a> ScanOperator<'a> {
         let exchange = exchange.clone();
         let pass = Box::pin(async move {
             let _room = room;
-            ScanOperator::new(&exchange, operator).add_up(inputs, reading, role).await
+            ScanOperator::new(&exchange, operator).add_up(inputs).await
         });
         let making = async {
             if role == Role::Author {
@@ -126,20 +118,13 @@ impl<'a> ScanOperator<'a> {
     }
 
     /// Runs the pass that finds a brick's total.
-    async fn add_up(
-        &self,
-        inputs: BrickInputs,
-        reading: Option<Reading>,
-        role: Role,
-    ) -> Result<Partial> {
+    async fn add_up(&self, inputs: BrickInputs) -> Result<Partial> {
         let (context, brick) = (&self.exchange.context, inputs.brick());
-        let mut opened = Opened::for_summary(inputs, context).await?;
-        reading.unwrap_or_default().fill_from(&mut opened.bricks);
+        let (opened, _turn) = self.exchange.open_in_turn(inputs).await?;
         let pass = self.exchange.launch(opened, Purpose::Summary(Goal::Total)).await?.pass;
         let running = summarise(
             context,
             brick,
-            role,
             pass_bytes(&pass),
             || pass,
             |pass, context| pass.poll_ready(context),
@@ -151,20 +136,27 @@ impl<'a> ScanOperator<'a> {
         Ok(Partial::of(lanes.collect()))
     }
 
-    /// The tree that asks this node for a brick's total, if it needs no witness for that.
-    fn unwitnessed_tree(&self, brick: BrickId) -> Option<Tree> {
+    /// The tree that will ask this node for a brick's total, and the role in which the pass is made.
+    /// An author that has witnesses [finds](ColumnTree::finding) the total as they do.
+    pub fn part_in_total(&self, brick: BrickId) -> Option<(Tree, Role)> {
         let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
-        let is_summariser = context.routes.replicas(brick).first() == Some(context.local.me());
+        plan.confirmed_column(operator, brick).filter(|it| it.dependants() > 0)?;
+        let place =
+            context.routes.replicas(brick).iter().position(|it| it == context.local.me())?;
         let column = plan.column(operator, brick).ok()?.id();
         let tree = Tree { operator, column, portion: Portion::All };
-        (is_summariser && !self.needs_witness(brick)).then_some(tree)
+        match self.needs_witness(brick) {
+            true => Some((tree, Role::Witness)),
+            false => (place == 0).then_some((tree, Role::Author)),
+        }
     }
 
     /// See [`Exchange::summarise_ahead`]. A failure is left for whoever asks to get round.
     pub async fn summarise_ahead(&self, brick: BrickId) {
-        let tree = self.unwitnessed_tree(brick).map(|tree| ColumnTree::new(self.exchange, tree));
-        if let Some(Ok(tree)) = tree {
-            drop(tree.evaluate(Term::Brick(brick), Role::Author).await);
+        if let Some((tree, role)) = self.part_in_total(brick)
+            && let Ok(tree) = ColumnTree::new(self.exchange, tree)
+        {
+            drop(tree.evaluate(Term::Brick(brick), role).await);
         }
     }
 
@@ -173,7 +165,7 @@ impl<'a> ScanOperator<'a> {
     pub fn offer(&self, brick: BrickId, total: &PromisedTotal) {
         let (answers, operator) = (&self.exchange.answers, self.operator);
         // Such a total has no witness, so it serves only if the balance is check enough.
-        let Some(tree) = self.unwitnessed_tree(brick) else { return };
+        let Some((tree, Role::Author)) = self.part_in_total(brick) else { return };
         let (exchange, PromisedTotal { key, lanes, .. }) = (self.exchange.clone(), total.clone());
         let making = async move {
             let lanes = lanes.map(|lanes| {

@@ -322,7 +322,6 @@ impl<'a> StencilOperator<'a> {
         let running = summarise(
             context,
             brick,
-            role,
             bytes,
             start,
             |(passes, ..), context| passes[0].poll_ready(context),

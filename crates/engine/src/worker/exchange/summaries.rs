@@ -1,13 +1,12 @@
 //! Running the passes that other bricks wait for.
 
-use futures::future::join3;
+use futures::future::join;
 use halocline_core::{BrickId, Counter, Result};
 use halocline_pass::Pass;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Phase,
-    crosscheck::Role,
     local::{PRODUCER_BYTES, PollReady},
     worker::context::Context,
 };
@@ -28,13 +27,12 @@ pub fn pass_bytes(pass: &Pass) -> u64 {
 pub async fn summarise<S: Send + 'static>(
     context: &Context,
     brick: BrickId,
-    role: Role,
     bytes: u64,
     start: impl FnOnce() -> S,
     poll_ready: PollReady<S>,
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
-    let _turn = context.resources.summary_turn(role).await;
+    let _turn = context.resources.summary_turn(brick).await;
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
@@ -50,11 +48,9 @@ pub async fn summarise<S: Send + 'static>(
 /// out of work it ends at once.
 pub async fn grace(context: &Context) {
     let (resources, started) = (&context.resources, Instant::now());
-    join3(
-        async { drop(resources.summary_turn(Role::Author).await) },
-        async { drop(resources.summary_turn(Role::Witness).await) },
-        async { drop(resources.output_turn().await) },
-    )
+    join(async { drop(resources.summary_turn(BrickId(u64::MAX)).await) }, async {
+        drop(resources.output_turn().await)
+    })
     .await;
     sleep((LONGER_QUEUE - 1) * started.elapsed()).await;
 }

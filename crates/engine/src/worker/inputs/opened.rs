@@ -7,7 +7,7 @@ use halocline_core::{Action, Result};
 use halocline_platform::Account;
 
 use super::{BrickFingerprints, BrickInputs};
-use crate::{sharing::Voters, source::OpenBrick, worker::context::Context};
+use crate::{source::OpenBrick, worker::context::Context};
 
 pub struct Opened {
     pub inputs: BrickInputs,
@@ -20,8 +20,7 @@ impl Opened {
     /// Gets each stored brick's index, but none of its tiles.
     pub async fn new(inputs: BrickInputs, context: &Context, account: &Account) -> Result<Self> {
         let (mut opening, brick) = (Vec::new(), inputs.brick);
-        let replicas = context.routes.replicas(brick);
-        let voters = Voters::new(&context.local, context.id.stage, replicas, account);
+        let voters = context.voters(brick, account);
         for &operator in inputs.parts.keys() {
             if let Action::Read(array) = inputs.plan.operator(operator).action {
                 let open = context.sources.open(array, brick, voters.clone(), account);

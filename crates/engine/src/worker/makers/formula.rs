@@ -25,7 +25,7 @@ use crate::{
     },
 };
 
-/// What a brick holds among the node's other bricks until its pass starts.
+/// What a brick holds among the node's other bricks.
 #[derive(Default)]
 struct Place<'a> {
     column_turn: Option<ColumnTurn<'a>>,
@@ -108,7 +108,7 @@ impl FormulaMaker {
         &self,
         shard: ShardId,
         key: Key,
-        Work { mut opened, slab_keys }: Work,
+        Work { opened, slab_keys }: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
         Place { column_turn, ticket }: Place<'_>,
@@ -117,13 +117,10 @@ impl FormulaMaker {
         let mut totals = ScanTotals::of(&opened.inputs);
         let scans = column_turn.iter().flat_map(ColumnTurn::scans);
         let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
-        if let Some(ticket) = &ticket {
-            ticket.supply(&mut opened.bricks);
-        }
         let launched = self.exchange.launch(opened, purpose).await?;
 
+        let _working = ticket.as_ref().map(Ticket::start_work);
         let turn = resources.brick_turn(key.brick).await;
-        drop(ticket);
         if let Some(column_turn) = column_turn {
             self.exchange.hand_on(column_turn, promised);
         }
