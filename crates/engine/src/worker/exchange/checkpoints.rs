@@ -13,7 +13,7 @@ use crate::{wire::Partial, worker::reuse::StoredTotals};
 /// Fewer time steps than this cost less to total again than their checkpoint costs to store.
 const LEAST_STEPS: u64 = 128;
 /// A checkpoint can be as large as twelve steps of the output, which is over 2% of a shorter array
-/// than this. Its scan leaves one only once it has been rerun.
+/// than this. A large job on such an array leaves one only when it is rerun.
 const SHORTEST_ARRAY: u64 = 512;
 
 /// The latest stored checkpoint that leaves out only slabs with these prefixes.
@@ -39,6 +39,7 @@ pub struct Outlook<'a> {
     pub time_axis: usize,
     /// Whether the array ends with these cells, so that an append would add to this brick.
     pub may_grow: bool,
+    pub is_small_job: bool,
     /// If the pass redoes only part of the brick, the first slab that it needs of this scan.
     pub first_redone: Option<u64>,
 }
@@ -49,7 +50,8 @@ impl Outlook<'_> {
         // A day that was replaced tonight is likely to be followed by the next one tomorrow.
         let mut due = Vec::from_iter(self.first_redone);
         let times = &self.cells.0[self.time_axis];
-        let is_long = times.end - times.start >= LEAST_STEPS && times.end >= SHORTEST_ARRAY;
+        let is_long = times.end - times.start >= LEAST_STEPS
+            && (self.is_small_job || times.end >= SHORTEST_ARRAY);
         if self.may_grow && (is_long || self.first_redone.is_some()) {
             due.push(self.slabs - 1);
         }
@@ -67,8 +69,14 @@ mod tests {
     fn checkpoints_are_left_where_the_next_rerun_is_likely_to_start() {
         let long = Region::of_shape(&[512]);
         let short = long.with(0, 448..512);
-        let cold =
-            Outlook { cells: &long, slabs: 8, time_axis: 0, may_grow: true, first_redone: None };
+        let cold = Outlook {
+            cells: &long,
+            slabs: 8,
+            time_axis: 0,
+            may_grow: true,
+            is_small_job: false,
+            first_redone: None,
+        };
         assert_eq!(cold.due(), [7]);
         assert_eq!(Outlook { may_grow: false, ..cold }.due(), [0; 0]);
         assert_eq!(Outlook { cells: &short, ..cold }.due(), [0; 0]);

@@ -153,6 +153,13 @@ impl Launch<'_> {
                 slabs: slabs.end - slabs.start,
                 time_axis,
                 may_grow: is_domain_end && self.stored_end == Some(end),
+                is_small_job: self
+                    .exchange
+                    .context
+                    .resources
+                    .output_account()
+                    .priority()
+                    .is_small(),
                 first_redone: matches!(self.purpose, Purpose::Redo(_)).then_some(first_needed),
             };
             start.save_after = outlook.due();

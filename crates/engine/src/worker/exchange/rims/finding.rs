@@ -10,7 +10,6 @@ use halocline_store::{Buffer, RimCutter, SliceName, Slices, StoredRim};
 
 use super::ArrayRims;
 use crate::{
-    crosscheck::Role,
     local::PRODUCER_BYTES,
     source::OpenBrick,
     wire::{EncodedCells, Fingerprints, HaloTimes, StoredTile, Subject, Vote},
@@ -94,7 +93,20 @@ impl ArrayRims {
         let surveying = self.exchange.context.local.store.blocking(move |store| {
             let brick = opened.bricks.remove(&read).expect("it is open");
             let is_trusted = |job| !exchange.crosscheck.is_suspect() && !exchange.reuse.doubts(job);
-            let stored = brick.own().map(|own| store.rim(found.shard, own, is_trusted));
+            // A brick that has been loaded has no file open.
+            let reopened = (brick.own().is_none() && store.has(found.shard, found.entry))
+                .then(|| {
+                    store
+                        .brick(
+                            found.shard,
+                            found.entry,
+                            exchange.context.resources.exchange_account(),
+                        )
+                        .ok()
+                })
+                .flatten();
+            let own = brick.own().or(reopened.as_ref());
+            let stored = own.map(|own| store.rim(found.shard, own, is_trusted));
             let (tiling, mut names) = (&brick.contents().tiling, Vec::new());
             for side in rim.sides_at(&tiling.region, &cells) {
                 names.extend(tiling.touching(&side.of(&cells)).points().map(|tile| (side, tile)));
@@ -169,7 +181,6 @@ impl ArrayRims {
         let cutting = summarise(
             context,
             number,
-            if keeps_cells { Role::Author } else { Role::Witness },
             PRODUCER_BYTES + brick.memory_bytes() + cutter.memory_bytes(),
             move || (brick, VecDeque::from(tiles), cutter, Buffer::default()),
             |(brick, ..), context| brick.poll_ready(context),
