@@ -313,6 +313,7 @@ The recorder's error was the new [refusal of a file whose last step is unwritten
 
 Both flawed seeds met the known contained panic in a grouped reduction, and seed 34 was followed further. Its job was a grouped `count`, whose total may hold no values. The simulator changes a total's first byte, which is then
 part of a group's number, and `conclude` misses that group. The job committed, and the audit passed. Which seeds meet this changes with the timing of messages.
+A node now refuses to conclude such a total, and another is asked. A script makes the fault on purpose, and panicked before that change.
 
 ### Changed tests, read by someone else
 

@@ -1,5 +1,7 @@
 //! From the total of a whole axis to the results.
 
+use std::ops::Range;
+
 use bytemuck::cast_slice_mut;
 use halocline_core::{DType, Fold, Reduce, Region};
 
@@ -16,6 +18,12 @@ use crate::{
 };
 
 impl Reducer {
+    /// Whether a total has all of these groups, as that of a whole axis must.
+    pub fn has_groups(&self, total: &[u8], groups: &Range<u32>) -> bool {
+        let total = Total::read(total, self.value_size());
+        self.groups.of_results(groups).all(|group| total.planes(group).is_some())
+    }
+
     /// Writes the results of some groups, in C order. `cells` is the lane's box, with the places of
     /// those results on the axis.
     pub fn conclude(

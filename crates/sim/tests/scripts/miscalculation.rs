@@ -17,6 +17,7 @@ use halocline_platform::{
     Channel, Handler,
     sim::{DiskFaults, Machine},
 };
+use halocline_reference::{Calendar, Coordinate};
 use halocline_sim::{Cluster, Setup, miscalculate, suspects};
 use serde_json::{Value, json};
 
@@ -78,6 +79,27 @@ fn a_node_that_is_always_wrong_gives_out_nothing_and_is_named() {
         }
         assert!(named > 0, "no node that was wrong in a {kind} was ever asked for one");
     }
+}
+
+/// With no cell missing, a count's total has no values, so its first byte is a group's number.
+#[test]
+fn a_node_that_gets_the_number_of_a_group_wrong_neither_panics_nor_fails_the_job() {
+    let mut daily = noise(3);
+    let values = (0..64).map(|day| f64::from(24 * day)).collect();
+    daily.coords.insert("time".into(), Coordinate { values, calendar: Some(Calendar::Standard) });
+    let mut named = 0;
+    for node in 0..7 {
+        let cluster = Cluster::new(few_bricks(node as u64));
+        play(&cluster, async |client, _| {
+            let (source, _) = committed(client, client.upload("a", daily.clone()).await).await;
+            miscalculate(&cluster.machines[node], vec!["total", "sum"], 1.0, Rng::with_seed(0));
+            derive(client, &source, &json!([{"op": "count", "by": "time.month"}])).await;
+            let suspects = suspects(client).await;
+            assert!(suspects.keys().all(|&suspect| suspect == node), "{suspects:?}");
+            named += suspects.len();
+        });
+    }
+    assert!(named > 0, "no node that was wrong was ever asked for a total");
 }
 
 #[test]

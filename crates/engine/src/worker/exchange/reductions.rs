@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, error,
+    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, ensure, error,
 };
 use halocline_pass::Goal;
 use halocline_store::Buffer;
@@ -226,6 +226,12 @@ impl<'a> ReduceOperator<'a> {
         let concluding = context.compute_for_exchange(move || {
             let (this, mut buffer) = (plan.operator(operator), Buffer::default());
             let conclude = |(lane, total): (&Region, &Bytes)| {
+                // This node's own total has had no vote yet. If it is wrong, another node is asked.
+                ensure!(
+                    reducer.has_groups(total, &groups),
+                    Unavailable,
+                    "a total has lost a group"
+                );
                 let cells = lane.with(axis, along.clone());
                 let results = buffer.reset(cells.cells() as usize * this.dtype.size());
                 reducer.conclude(total, &cells, results).map_err(|overflow| {
