@@ -5,8 +5,11 @@
 >>> heat.to_xarray()
 """
 
+from ._blocks import Parts, histogram
 from ._elementwise import hypot, where
 from ._explain import Explanation
+from ._lines import Fit, polyval
+from ._moving import concat
 from ._reductions import GroupBy
 from ._rolling import Cumulative, Rolling
 from ._weighted import Weighted
@@ -40,6 +43,7 @@ __all__ = [
     "Cumulative",
     "Denied",
     "Explanation",
+    "Fit",
     "Full",
     "Gone",
     "GroupBy",
@@ -52,12 +56,16 @@ __all__ = [
     "JobTimeout",
     "Latest",
     "NotFound",
+    "Parts",
     "Plan",
     "Rolling",
     "Unauthenticated",
     "Unavailable",
     "Weighted",
+    "concat",
     "connect",
+    "histogram",
     "hypot",
+    "polyval",
     "where",
 ]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import sys
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
@@ -30,6 +31,8 @@ UNARY: dict[str, Callable[[Elementwise], Plan]] = {
     "absolute": abs,
     "deg2rad": lambda x: x * (math.pi / 180),
     "rad2deg": lambda x: x * (180 / math.pi),
+    "radians": lambda x: x * (math.pi / 180),
+    "degrees": lambda x: x * (180 / math.pi),
     "invert": lambda x: ~x,
     "sqrt": lambda x: x._then("sqrt"),
     "square": lambda x: x**2,
@@ -43,13 +46,52 @@ UNARY: dict[str, Callable[[Elementwise], Plan]] = {
 class Elementwise(Builder, Operators):
     """Operands broadcast by dimension name, and their coordinates must agree."""
 
-    def where(self, cond: Operand | Callable[[Any], Operand], other: Operand | None = None) -> Plan:
+    def where(
+        self,
+        cond: Operand | Callable[[Any], Operand],
+        other: Operand | None = None,
+        drop: bool = False,
+    ) -> Plan:
         """Keeps the cells where `cond` is true. The rest become `other`, or else missing.
 
         A comparison with a missing cell is false, so `h.where(h >= 1, 0)` turns land into zeros.
+        `drop` leaves out the labels at which `cond` is nowhere true, and so computes it at once.
         """
         cond = cond(self) if callable(cond) else cond
-        return self._then("where", cond=self._operand(cond), other=self._operand(other))
+        masked = self._then("where", cond=self._operand(cond), other=self._operand(other))
+        if not drop:
+            return masked
+        from ._lists import dropped  # noqa: PLC0415 - xarray is slow to import.
+
+        return dropped(masked, cond)
+
+    def isin(self, test_elements: Any) -> Plan:
+        """Whether each cell equals any of some numbers."""
+        numbers = np.ravel(test_elements)
+        if numbers.dtype.kind not in "biuf":
+            raise Invalid(f"isin takes a list of numbers, not {test_elements!r:.40}")
+        # NumPy gives the list a type, so a float32 0.1 is not in [0.1].
+        cells = self.astype(float) if numbers.dtype.kind == "f" else self
+        return cells._then("isin", values=[self._operand(it) for it in numbers.tolist()])
+
+    def round(self, decimals: int = 0) -> Plan:
+        """Rounds to some decimal places, and halves to the even neighbour, as NumPy does."""
+        plan, scale = self._itself, 10.0 ** abs(decimals)
+        if decimals < 0:
+            return (apply("rint", plan / scale) * scale).astype(plan.dtype)
+        return apply("rint", plan * scale) / scale if plan.dtype.kind == "f" else plan
+
+    def __floordiv__(self, other: Operand) -> Plan:
+        return apply("floor_divide", self._itself, other)
+
+    def __rfloordiv__(self, other: Operand) -> Plan:
+        return apply("floor_divide", other, self._itself)
+
+    def __mod__(self, other: Operand) -> Plan:
+        return apply("remainder", self._itself, other)
+
+    def __rmod__(self, other: Operand) -> Plan:
+        return apply("remainder", other, self._itself)
 
     def fillna(self, value: Operand) -> Plan:
         """Replaces missing cells."""
@@ -99,9 +141,7 @@ class Elementwise(Builder, Operators):
             return binary(f"{name[1:]}imum", *inputs).fillna(inputs[0]).fillna(inputs[1])
         op = BINARY.get(name.replace("logical", "bitwise"))
         if op is None:
-            raise Invalid(
-                f"numpy.{name} does not run on the cluster; use it on compute() or to_xarray()"
-            )
+            return _by_name(ufunc, inputs)
         return binary(op, *(it != 0 if name.startswith("logical") else it for it in inputs))
 
     def _binary(self, op: str, other: Operand, reflected: bool = False) -> Plan:
@@ -112,6 +152,24 @@ def binary(op: str, left: Operand, right: Operand) -> Plan:
     if isinstance(left, Elementwise):
         return left._binary(op, right)
     return _first_plan(op, right)._binary(op, left, reflected=True)
+
+
+def apply(function: str, *operands: Operand) -> Plan:
+    """One of the cluster's table of functions."""
+    plan = _first_plan(function, *operands)
+    position = next(place for place, it in enumerate(operands) if it is plan)
+    others = [plan._operand(it) for place, it in enumerate(operands) if place != position]
+    return plan._then("apply", function=function, others=others, position=position or None)
+
+
+def _by_name(ufunc: np.ufunc, operands: tuple[Operand, ...]) -> Plan:
+    """Another package's function may have the same name, as SciPy's `beta` has."""
+    name, homes = ufunc.__name__, (np, sys.modules.get("gsw._gsw_ufuncs"))
+    if not any(getattr(home, name, None) is ufunc for home in homes):
+        raise Invalid(f"{name} does not run on the cluster; use it on compute() or to_xarray()")
+    result = apply(name, *operands)
+    result._ask()
+    return result
 
 
 def hypot(x: Operand, y: Operand) -> Plan:

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import copy
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from ._session import Json
 
@@ -15,7 +16,7 @@ LETTERS = 400
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Step:
-    """One step, with the step that it acts on. Any of its arguments may be a `Step` too."""
+    """One step, with the step that it acts on. Its arguments may hold other steps, at any depth."""
 
     op: str
     arguments: Json
@@ -45,12 +46,12 @@ class Step:
     def then(self, op: str, arguments: Json) -> Step:
         text = f"{self.text}.{op}({', '.join(_shown(arguments))})"
         text = text if len(text) <= LETTERS else f"…{text[-LETTERS:]}"
-        is_latest = any(isinstance(it, Step) and it.is_latest for it in (self, *arguments.values()))
+        is_latest = any(it.is_latest for it in _steps_in([self, arguments]))
         return Step(op, arguments, self, text, is_latest=is_latest)
 
     def inputs(self) -> list[Step]:
         """Its subject is last, so that it is usually the step before in a list."""
-        return [it for it in (*self.arguments.values(), self.subject) if isinstance(it, Step)]
+        return _steps_in([self.arguments, self.subject])
 
     def chain(self) -> list[Step]:
         """From its first subject, which has none, to itself."""
@@ -86,7 +87,7 @@ def request(last: Step) -> Json:
     checks: dict[Step, list[Json]] = {}
     for step in last.walk():
         form = {"op": step.op, **step.arguments}
-        forms[step] = {k: same[it] if isinstance(it, Step) else it for k, it in form.items()}
+        forms[step] = _replaced(form, same.get)
         key = json.dumps([same.get(step.subject), forms[step]], default=_identity)
         same[step] = first.setdefault(key, step)
         # Another thread may be adding to the facts.
@@ -109,14 +110,28 @@ def request(last: Step) -> Json:
 
     # An array or some values are listed only when a step needs them.
     for step in (it for it in first.values() if it.subject):
-        operands = {k: it for k, it in forms[step].items() if isinstance(it, Step)}
-        for operand in operands.values():
+        for operand in _steps_in(forms[step]):
             if operand not in places:
                 add(operand, forms[operand])
         turn_to(same[step.subject])
-        add(step, forms[step] | {k: {"step": places[it]} for k, it in operands.items()})
+        add(step, _replaced(forms[step], lambda it: {"step": places[it]}))
     turn_to(same[last])
     return {k: it for k, it in forms[source].items() if k != "op"} | {"steps": listed}
+
+
+def _replaced(value: object, replace: Callable[[Step], object]) -> Any:
+    """JSON, with something else for each step in it."""
+    if isinstance(value, dict):
+        return {name: _replaced(it, replace) for name, it in value.items()}
+    if isinstance(value, list):
+        return [_replaced(it, replace) for it in value]
+    return replace(value) if isinstance(value, Step) else value
+
+
+def _steps_in(value: object) -> list[Step]:
+    found: list[Step] = []
+    _replaced(value, found.append)
+    return found
 
 
 def _identity(value: object) -> object:

@@ -1,9 +1,11 @@
-"""Steps that take a box of an array, in each of the ways that xarray spells it."""
+"""Steps that select from an array, in each of the ways that xarray spells it."""
 
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, Literal
+
+import numpy as np
 
 from . import _select
 from ._builder import Builder, names
@@ -16,7 +18,7 @@ Indexers = Mapping[str, Any] | None
 
 
 class Indexing(Builder):
-    """A selection is one place or a plain range on each dimension."""
+    """A box can be read at once. A stride, a list or a mask moves cells, and so takes a job."""
 
     def isel(self, indexers: Indexers = None, /, drop: bool = False, **more: Any) -> Plan:
         """Selects by index: `time=slice(100, 900)` is half-open, and `depth=0` drops `depth`."""
@@ -41,9 +43,9 @@ class Indexing(Builder):
             method: What a single label takes if it has no exact match.
             tolerance: How far `method` may go: a number, a `timedelta`, or text such as "36h".
             drop: Leaves no scalar coordinate where a dimension goes.
-            **more: A label, or a slice of labels, for any of the dimensions.
+            **more: A label, a slice or a list of labels, or a mask, for any of the dimensions.
         """
-        near = {"method": method, "tolerance": _select.label(tolerance)}
+        near = {"method": method, "tolerance": tolerance}
         return self._select("sel", {**(indexers or {}), **more}, _select.label, drop, **near)
 
     @property
@@ -59,6 +61,12 @@ class Indexing(Builder):
         """The last cells of some dimensions, as in `time=3`, or else five of each."""
         counts = self._counts(indexers, more).items()
         return self.isel({dim: slice(-n, None if n else 0) for dim, n in counts})
+
+    def thin(self, indexers: Indexers = None, /, **more: int) -> Plan:
+        """Every nth cell of some dimensions, as in `time=7`."""
+        return self.isel(
+            {dim: slice(None, None, n) for dim, n in {**(indexers or {}), **more}.items()}
+        )
 
     def squeeze(self, dim: str | Iterable[str] | None = None, drop: bool = False) -> Plan:
         """Drops these dimensions, or else all that have one cell."""
@@ -87,8 +95,22 @@ class Indexing(Builder):
         drop: bool,
         **more: object,
     ) -> Plan:
-        ranges = {dim: _select.pick(dim, selection, end) for dim, selection in indexers.items()}
-        selected = self._then(op, ranges=ranges, **more)
+        lists = {dim: it for dim, it in indexers.items() if np.ndim(it)}
+        ranges = {
+            dim: _select.pick(dim, it, end) for dim, it in indexers.items() if dim not in lists
+        }
+        is_for_lists = lists and all(isinstance(it, dict) for it in ranges.values())
+        near = {} if is_for_lists else dict(more)
+        if near:
+            near["tolerance"] = _select.label(near["tolerance"])
+        selected = self._then(op, ranges=ranges, **near)
+        for dim, selection in indexers.items():
+            if (step := _select.stride(selection)) != 1:
+                selected = selected._then("stride", dim=dim, by=step)
+        if lists:
+            from ._lists import take  # noqa: PLC0415 - xarray is slow to import.
+
+            selected = take(selected, lists, more or None)
         if not drop:
             return selected
         before, after = self._itself._coord_dims, selected._coord_dims

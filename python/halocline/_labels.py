@@ -44,7 +44,7 @@ def source_of(array: xr.DataArray, valid_range: bool | None = None, remedy: str 
     variable = unpacked(array.variable, valid_range)
     marks = Marks(array.variable, valid_range, remedy)
     coords = [
-        _encode_coord(str(name), marks.coordinate(str(name), coord.variable))
+        encode_coord(str(name), marks.coordinate(str(name), coord.variable))
         for name, coord in array.coords.items()
     ]
     return Source(
@@ -105,7 +105,7 @@ def _packing(variable: Variable) -> str | None:
     return None
 
 
-def _encode_coord(name: str, variable: Variable) -> Json:
+def encode_coord(name: str, variable: Variable) -> Json:
     variable = as_numbers(variable, name)
     coord = {"name": name, "dims": list(map(str, variable.dims)), "attrs": plain(variable.attrs)}
     values = variable.values

@@ -16,19 +16,14 @@ ELSEWHERE = "for the rest of xarray, use compute(), or to_xarray() on a stored a
 INSTEAD = {
     name: advice
     for names, advice in {
-        "transpose T": "steps find dimensions by name, so transpose the result's to_xarray()",
-        "argmax argmin idxmax idxmin": (
-            'for the depth of the greatest, use halocline.where(x == x.max("depth"), x.depth, '
-            'numpy.nan).min("depth")'
-        ),
         "dot": "use (x * y).sum(dim), or weighted(y).sum(dim)",
         "combine_first": "use fillna",
-        "isin": "use (x == a) | (x == b)",
-        "roll pad": "rolling and smooth take periodic=, and stencil takes edges=",
-        "construct reduce": "for any weighted sum of neighbours, use stencil",
+        "construct reduce": (
+            "for any weighted sum of neighbours, use stencil, and to pool days, give window= to a "
+            "group's quantile"
+        ),
         "map apply": "groups take operators, as in groups - groups.mean()",
         "persist": "submit(NAME).result() stores a result on the cluster",
-        "chunk": "chunks are chosen by put or import, and any will do for every step",
         "copy": "a plan never changes, so it needs no copy",
     }.items()
     for name in names.split()
@@ -46,7 +41,7 @@ KEYWORDS: dict[str, tuple[tuple[object, ...], str]] = {
 }
 #: The methods with no `skipna` of their own that always leave missing cells out.
 SKIPPING = {"sum", "mean", "min", "max", "count", "var", "std", "sum_of_weights"}
-SKIPPING |= {"cummax", "cummin", "smooth"}
+SKIPPING |= {"cummax", "cummin", "smooth", "argmax", "argmin", "idxmax", "idxmin", "polyfit"}
 
 
 class Familiar(Strict):

@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 
 from ._builder import Operand, names
 from ._lacking import Familiar
+from ._lines import Fit
 from ._operators import Operators
 from ._scans import Missing
 from ._variance import narrowed, variance
@@ -76,6 +77,30 @@ class Reductions(Familiar, ABC):
         """How many cells have a value."""
         return self._reduce("count", dim)
 
+    def quantile(
+        self,
+        q: Any,
+        dim: Dims = None,
+        *,
+        method: str = "linear",
+        skipna: bool | None = None,
+        window: int = 1,
+    ) -> Plan:
+        """Exact quantiles, in float64. `q` is one number from 0 to 1, or a list of them.
+
+        For groups, a `window` of 11 pools each cell with the five before it and the five after.
+        """
+        pool = {"method": method, "window": window, "center": True}
+        result = self._reduce("quantile", dim, q=np.ravel(q).tolist(), **pool)
+        if skipna is False:
+            is_full = self._mapped(lambda x: x.notnull()).quantile(0, dim, window=window)
+            result = result.where(is_full.drop_vars("quantile"))
+        return result if np.ndim(q) else result.isel(quantile=0)
+
+    def median(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
+        """The middle value, or the mean of the middle two."""
+        return narrowed(self.quantile(0.5, dim, skipna=skipna).drop_vars("quantile"), self._dtype)
+
     def any(self, dim: Dims = None) -> Plan:
         """Whether some cell is not 0. As in NumPy, a missing cell counts as true."""
         return self._mapped(lambda x: x != 0).max(dim)
@@ -132,6 +157,10 @@ class GroupBy(Reductions, Operators):
         """A running total that starts again with each group. See `Plan.cumsum`."""
         dim = dim or self._subject._dims_of(self._by.rpartition(".")[0] or self._by)[0]
         return self._subject._cumsum(dim, missing, dtype, reverse, skipna, by=self._by)
+
+    def polyfit(self, dim: str, deg: int) -> Fit:
+        """A fit for each group. See `Plan.polyfit`."""
+        return Fit(self._subject._then("polyfit", dim=dim, deg=deg, by=self._by))
 
     def fillna(self, value: Operand) -> Plan:
         """Replaces each missing cell with its group's cell of `value`, such as a climatology."""

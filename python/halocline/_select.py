@@ -43,18 +43,28 @@ def by_index(source: Json, steps: Sequence[Json]) -> Key | None:
     return key
 
 
+def stride(selection: object) -> int:
+    """A slice's step. It is 1 for anything else."""
+    step = selection.step if isinstance(selection, slice) else None
+    return 1 if step is None else index(step)
+
+
+def forwards(selection: slice, has_labels: bool) -> slice:
+    """The range that a slice with a negative step runs back through."""
+    if has_labels:
+        return slice(selection.stop, selection.start)
+    ends = (selection.stop, selection.start)
+    return slice(*(None if it is None else index(it) + 1 or EXACT_INTEGERS for it in ends))
+
+
 def pick(dim: str, selection: Any, end: Callable[[Any], object]) -> object:
-    """One place, or a slice with no stride, with each passed through `end`."""
+    """One place, or a slice's ends, with each passed through `end`."""
+    if selection is None:
+        raise Invalid(f"select {dim!r} with a slice, a list or one value, not None")
     if not isinstance(selection, slice):
-        if selection is None or np.ndim(selection) != 0:
-            given = "None" if selection is None else "a list or a mask"
-            raise Invalid(
-                f"select {dim!r} with a slice or one value, not {given}; where(mask) makes the "
-                "other cells missing, and to_xarray() takes any selection"
-            )
         return end(selection)
-    if selection.step not in (None, 1):
-        raise Invalid(f"the selection on {dim!r} has a stride, {selection.step}; use a plain range")
+    if stride(selection) < 0:
+        selection = forwards(selection, end is label)
     ends = {"start": selection.start, "stop": selection.stop}
     return {name: end(value) for name, value in ends.items() if value is not None}
 

@@ -39,9 +39,12 @@ FACTS: dict[str, Callable[[Json], object]] = {
 ADVICE = {
     "lengths": (
         "count from the end, as in tail(time=7) or isel(time=-1), divide by count(dim) or by "
-        "x.lat.size, and name the dimensions to squeeze"
+        "length(dim), and name the dimensions to squeeze"
     ),
-    "times": 'use isel(time=-1), tail(time=7), sel(time="2020") or groupby("time.month")',
+    "times": (
+        'use isel(time=-1), tail(time=7), sel(time="2020"), groupby("time.month") or '
+        'coordinate("time.year")'
+    ),
     "values": "leave them in the plan, as in x / x.max(), or store them with submit(NAME)",
 }
 
@@ -198,6 +201,10 @@ class Latest(Plan):
     def _has_labels(self, dim: str, labels: Variable) -> bool:
         today = self._today()
         return dim in today.coords and today[dim].variable.equals(labels)
+
+    def _date_part(self, group: Any) -> None:
+        if any(hasattr(group[dim], "dt") for dim in getattr(group, "indexes", ())):
+            raise Invalid('on client.latest, name a part of the dates, such as "time.month"')
 
     def _with_one_cell(self, dims: list[str]) -> Plan:
         return self._then("expect", sizes=dict.fromkeys(dims, 1))

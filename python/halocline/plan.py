@@ -8,12 +8,12 @@ import re
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, overload
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import _graph, _html, _read, _select
+from . import _blocks, _graph, _html, _read, _select
 from ._builder import Operand
 from ._conversion import check_not_for_xarray, check_small
 from ._elementwise import Elementwise
@@ -23,6 +23,8 @@ from ._frozen import frozen
 from ._graph import Step
 from ._indexing import Indexing, by_name
 from ._integrals import Integrals
+from ._lines import Lines
+from ._moving import Moving
 from ._naming import Naming
 from ._patience import briefly
 from ._reductions import Dims, GroupBy, Reductions, listed
@@ -45,7 +47,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions):
+class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integrals, Reductions):
     """A calculation on stored arrays. Nothing runs until `submit` or `compute`.
 
     Each method and operator returns a new plan. A plan that only selects can also be read at once.
@@ -108,9 +110,73 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
 
         return Coordinates(self._outline.copy(deep=False))
 
-    def groupby(self, group: str | xr.DataArray) -> GroupBy:
-        """Groups cells by a part of their date: "time.month", or `plan.time.dt.dayofyear`."""
-        return GroupBy(self, group if isinstance(group, str) else self._date_part(group))
+    def coordinate(self, name: str) -> Plan:
+        """A coordinate of one dimension, or a part of its dates such as "time.month", as a plan.
+
+        It is read when the plan runs, so it follows an array that grows. Dates are nanoseconds
+        from 1970, and a dimension with no coordinate gives its indices.
+        """
+        return self._then("coordinate", name=name)
+
+    def length(self, dim: str) -> Plan:
+        """The length that a dimension has when the plan runs."""
+        return self._then("size", dim=dim)
+
+    @overload
+    def groupby(self, group: str | xr.DataArray) -> GroupBy: ...
+
+    @overload
+    def groupby(self, group: Plan | list[Any]) -> _blocks.Parts: ...
+
+    def groupby(self, group: str | xr.DataArray | Plan | list[Any]) -> GroupBy | _blocks.Parts:
+        """Groups cells by a part of their date, such as "time.month", or by any labels.
+
+        Labels are a coordinate's name, a DataArray or a small plan, or a list of these. Unless they
+        are whole numbers along one dimension, they give only the reductions of `Parts`.
+        """
+        if isinstance(group, str):
+            if "." in group:
+                return GroupBy(self, group)
+            group = self[group]
+        if not isinstance(group, Plan | list):
+            if by := self._date_part(group):
+                return GroupBy(self, by)
+            name = str(getattr(group, "name", None) or "group")
+            is_line = hasattr(group, "coords") and np.ndim(group) == 1
+            if (
+                is_line
+                and np.asarray(group).dtype.kind == "i"
+                and name not in (*self.dims, "season")
+            ):
+                return GroupBy(self.assign_coords({name: group}), name)
+        groups = group if isinstance(group, list) else [group]
+        return _blocks.binned(self, [_blocks.by_labels(self, it) for it in groups])
+
+    def groupby_bins(
+        self,
+        group: str | xr.DataArray | Plan,
+        bins: Any,
+        right: bool = True,
+        labels: Any = None,
+        *,
+        include_lowest: bool = False,
+    ) -> _blocks.Parts:
+        """Groups cells by the edges that another array's values lie between.
+
+        A bin's label is its middle, unless `labels` are given.
+        """
+        closed = "left" if not right else "right_and_lowest" if include_lowest else "right"
+        return _blocks.binned(self, [_blocks.by_edges(self, group, bins, closed, "_bins", labels)])
+
+    def coarsen(
+        self,
+        dim: Mapping[str, int] | None = None,
+        /,
+        boundary: Literal["exact", "trim", "pad"] = "exact",
+        **more: int,
+    ) -> _blocks.Parts:
+        """Groups cells in blocks, as in `coarsen(lat=4, lon=4).mean()`."""
+        return _blocks.coarsened(self, {**(dim or {}), **more}, boundary)
 
     def resample(self, indexer: Mapping[str, str] | None = None, /, **more: str) -> GroupBy:
         """Groups cells by period, as in `resample(time="MS").mean()`.
@@ -366,13 +432,13 @@ class Plan(Indexing, Naming, Elementwise, Scans, Windows, Integrals, Reductions)
         axes = zip(self._source["dims"], self._schema["source_box"], strict=True)
         return {dim: range(*ends) if dim in self.dims else ends[0] for dim, ends in axes}
 
-    def _date_part(self, group: Any) -> str:
+    def _date_part(self, group: Any) -> str | None:
         """The text, such as "time.month", that gives the same labels as a DataArray."""
         with suppress(AttributeError, NotFound, TypeError, ValueError):
             (dim,) = group.dims
             if self._coord(by := f"{dim}.{group.name}").variable.equals(group.variable):
                 return by
-        raise Invalid('groupby takes a part of the array\'s own dates, such as "time.month"')
+        return None
 
     @property
     def _dtype(self) -> np.dtype[Any]:

@@ -34,8 +34,8 @@ def output(client: halocline.Client) -> Iterator[str]:
     [
         (lambda a: a.cumsum("tim"), 'no dimension "tim"; the array has time, lat, lon'),
         (lambda a: a.isel(depth=slice(1)), 'no dimension "depth"'),
-        (lambda a: a.isel(time=slice(0, 9, 2)), "stride"),
-        (lambda a: a.isel(time=[3, 4]), "with a slice"),
+        (lambda a: a.isel(time=slice(0, 9, 0)), "stride"),
+        (lambda a: a.isel(time=[[3, 4]]), "one dimension"),
         (lambda a: a.isel(time=90), "outside"),
         (lambda a: a.isel(time=3).cumsum("time"), "dropped"),
         (lambda a: a.sel(lon=7), "nearest"),

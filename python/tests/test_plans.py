@@ -72,10 +72,10 @@ def test_coordinates(sst: halocline.Array) -> None:
     assert "month" in sst.groupby("time.month").mean()._repr_html_()
     with pytest.raises(halocline.NotFound, match="time, lat, lon"):
         sst["depth"]
-    with pytest.raises(AttributeError, match="median"):
-        sst.mean("time").median  # noqa: B018
-    with pytest.raises(AttributeError, match="by name"):
-        sst.transpose()
+    with pytest.raises(AttributeError, match="rank"):
+        sst.mean("time").rank  # noqa: B018
+    with pytest.raises(AttributeError, match="fillna"):
+        sst.combine_first(sst)
     with pytest.raises(AttributeError, match="to_xarray"):
         sst.rolling(time=3).median()
     assert (type(sst), sst.__class__) == (halocline.Array, halocline.Array)
@@ -96,12 +96,9 @@ def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:
         (lambda a: np.ones(10) * a, "dimension name"),
         (lambda a: a * list(range(10)), "dimension name"),
         (lambda a: a[0, 0, 0, 0], "too many"),
-        (lambda a: a.sel(time=a.time.dt.month == 1), r"where\(mask\)"),
         (lambda a: a.squeeze("lat"), "8 cells"),
-        (lambda a: a // 2, "does not run"),
         (lambda a: xr.where(a > 1, 1, 0), "halocline.where"),
         (lambda a: a.mean(axis=0), "dimension's name"),
-        (lambda a: a.where(a > 1, drop=True), "sel or isel"),
         (lambda a: a.ffill("time", limt=3), "it takes dim, limit"),
         (lambda a: a.cumsum(), "one dimension"),
         (lambda a: a.cumsum("time", "zero", skipna=False), "disagree"),
@@ -113,7 +110,7 @@ def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:
         (lambda a: a.resample(time="month").mean(), "MS"),
         (lambda a: a.resample(time="MS", label="right").mean(), "one time coordinate"),
         (lambda a: a.resample(lat="MS").mean(), "lat"),
-        (np.exp, "numpy.exp does not run"),
+        (np.spacing, "spacing. does not run"),
         (np.add.reduce, "numpy.add"),
         (lambda a: a - a.time, "not supported"),
         (lambda a: halocline.hypot(3, 4), "needs a plan"),
@@ -121,13 +118,12 @@ def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:
         (lambda a: a * DATA.lat[::-1], "lat"),
         (lambda a: a * DATA.lon.assign_coords(lon=DATA.lon + 1e-9), "lon"),
         (lambda a: a.isel(time=slice(1, None)) - a.isel(time=slice(-1)), "time"),
-        (lambda a: a * xr.DataArray([1, 2], dims="depth"), "depth"),
         (lambda a: a & 1, "float"),
         (lambda a: a.astype("complex64"), "complex64"),
         (lambda a: a.astype("real"), "not a type"),
         (lambda a: a.mean("depth"), "depth"),
         (lambda a: a.mean([]), "empty"),
-        (lambda a: a.groupby(a.time.dt.month + 1).mean(), "time.month"),
+        (lambda a: a.groupby(a.time.dt.month[1:]).mean(), "length"),
         (lambda a: a.groupby("time.week").mean(), "week"),
         (lambda a: a.groupby("lat.month").mean(), "lat"),
         (lambda a: a.groupby("time.month") - a.mean("time"), "month"),

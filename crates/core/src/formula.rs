@@ -4,14 +4,17 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Gather, Map, Reduce, Region, Scan, Stencil, Table};
+use crate::{DType, Gather, Layout, Lines, Map, Reduce, Region, Scan, Stencil, Table};
 
 /// Operations on one grid. Every operator's cells are in that grid's coordinates, so each brick of
 /// an operator is computed on the nodes that store that brick of the grid.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Formula {
-    /// The index of the job's source from which the stage takes its layout and its replicas.
+    /// The index of the job's source from which the stage takes its replicas, and usually its layout.
     pub grid: usize,
+    /// A layout of its own. It then takes all of its sources' cells through gathers.
+    #[serde(default)]
+    pub layout: Option<Box<Layout>>,
     /// Each comes after its inputs, and feeds the last, which is stored.
     #[serde(rename = "nodes")]
     pub operators: Vec<Operator>,
@@ -47,6 +50,8 @@ pub enum Action {
     Stencil(Stencil),
     /// Totals along an axis.
     Reduce(Reduce),
+    /// A function of the same whole line of each input.
+    Lines(Lines),
 }
 
 /// An array on the replicas' disks.
@@ -129,6 +134,7 @@ impl Operator {
                 along(axis, if reverse { wanted.start..whole.end } else { whole.start..wanted.end })
             }
             Action::Stencil(stencil) => stencil.reads(&self.domain, &self.wanted),
+            Action::Lines(lines) => lines.reads(&self.domain, &self.wanted),
             Action::Reduce(reduce) => along(reduce.axis, self.domain.0[reduce.axis].clone()),
         }
     }

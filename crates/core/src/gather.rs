@@ -1,18 +1,19 @@
 //! Spreading one array over another's grid: broadcasting, transposing, and looking up by group.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Region, Stored};
+use crate::{Region, Stored, Tiling};
 
 /// Says, for each cell of a grid, which cell of a table it takes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gather {
     /// Where the cells are.
     pub table: Table,
-    /// One for each of the table's axes. No two follow the same axis of the grid.
+    /// One for each of the table's axes. Only lookups may follow the same axis of the grid, as those of
+    /// a list of points do.
     pub indices: Vec<Index>,
 }
 
@@ -84,8 +85,45 @@ impl Gather {
         lookups.map(|(axis, index)| (axis, index.places(cells))).collect()
     }
 
+    /// Which of the table's cells some cells of the grid take.
+    pub fn taken(&self, cells: &Region) -> Taken {
+        let (axes, mut lists) = (Vec::from_iter(self.axes()), BTreeMap::<_, Vec<_>>::new());
+        for (own, places) in self.lookups(cells) {
+            lists.entry(axes[own]).or_default().push((own, places));
+        }
+        Taken { bounds: self.project(cells), lists: lists.into_values().collect() }
+    }
+
     /// The smallest box of the table that holds what some cells of the grid take.
     pub fn project(&self, cells: &Region) -> Region {
         self.indices.iter().map(|index| index.span(cells)).collect()
+    }
+}
+
+/// Some of a table's cells, which need not fill a box.
+pub struct Taken {
+    /// The smallest box that holds them.
+    pub bounds: Region,
+    /// The [lookups](Gather::lookups) that follow each axis of the grid.
+    lists: Vec<Vec<(usize, Vec<u64>)>>,
+}
+
+impl Taken {
+    /// Whether a box has any of them.
+    pub fn meets(&self, cells: &Region) -> bool {
+        let has_point = |lists: &Vec<(usize, Vec<u64>)>| {
+            let has = |x: usize| lists.iter().all(|(axis, at)| cells.0[*axis].contains(&at[x]));
+            (0..lists[0].1.len()).any(has)
+        };
+        self.bounds.meets(cells) && self.lists.iter().all(has_point)
+    }
+
+    /// The numbers of the tiles that have any, in a tiling of some part of the bounds.
+    pub fn tiles(&self, tiling: &Tiling) -> Vec<u64> {
+        let positions = tiling.positions();
+        let is_taken = |&number: &u64| {
+            self.lists.is_empty() || self.meets(&tiling.tile(&positions.point(number)))
+        };
+        (0..positions.cells()).filter(is_taken).collect()
     }
 }

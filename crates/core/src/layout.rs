@@ -59,7 +59,8 @@ impl Cut {
         cell - cell % self.leaf() % self.brick
     }
 
-    fn halved(self) -> Self {
+    /// The same, with bricks half as long.
+    pub fn halved(self) -> Self {
         Self { brick: self.brick.div_ceil(2), ..self }
     }
 }
@@ -122,8 +123,12 @@ impl Layout {
         }
         cuts.iter_mut().zip(tile).for_each(|(cut, tile)| cut.tile = tile);
 
-        let counts =
-            cuts.iter().zip(&schema.region.0).map(|(cut, cells)| cut.bricks(cells).end).collect();
+        Self::of_cuts(cuts, &schema.region, time_axis, shards)
+    }
+
+    /// The layout that cuts a new array in this way.
+    pub fn of_cuts(cuts: Vec<Cut>, region: &Region, time_axis: usize, shards: u32) -> Self {
+        let counts = cuts.iter().zip(&region.0).map(|(cut, cells)| cut.bricks(cells).end).collect();
         Self { cuts, counts, time_axis, shards }
     }
 

@@ -20,6 +20,7 @@ mod key;
 mod labels;
 mod layout;
 pub mod limits;
+mod lines;
 mod map;
 mod outline;
 mod packing;
@@ -45,12 +46,13 @@ pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result, clip};
 pub use formula::{Action, Formula, Operator, Stored};
-pub use gather::{Gather, Index, Table};
+pub use gather::{Gather, Index, Table, Taken};
 pub use halo::Window;
 pub use ids::{BrickId, Digest, JobId, NodeId, Peer, ShardId, StageId};
 pub use key::{Key, Keys};
 pub use labels::{Attrs, Coord, CoordValues, Labels, drop_ranges};
 pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
+pub use lines::{Binning, Closed, LineKind, Lines, Pools, QuantileMethod};
 pub use map::{Function, Map, Scalar};
 pub use packing::Packing;
 pub use placement::Placement;
@@ -62,6 +64,10 @@ pub use rim::{Rim, RimSide};
 pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
+pub use step::{
+    Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Take,
+    Transform,
+};
 pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,
     MissingTaps, Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals,

@@ -41,6 +41,14 @@ pub const WINDOW: u64 = 1 << 14;
 pub const WEIGHTS: u64 = 1024;
 /// Bytes that a stencil takes from around one brick.
 pub const HALO_BYTES: u64 = 256 << 20;
+/// Bytes of another array's tiles that one brick takes by a list of places.
+pub const TAKEN_BYTES: u64 = 1 << 30;
+/// Cells of a line that is needed whole, as for a quantile, or of all its pools.
+pub const LINE_CELLS: u64 = 1 << 24;
+/// Results of one such line.
+pub const LINE_RESULTS: u64 = 1 << 16;
+/// The degree of a fitted polynomial.
+pub const DEGREE: usize = 6;
 /// Bytes of a result that has no name.
 pub const UNNAMED_BYTES: u64 = 1 << 30;
 /// Passes of one smoothing step.

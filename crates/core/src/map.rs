@@ -1,5 +1,6 @@
 //! Functions of single cells.
 
+use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
 use crate::DType;
@@ -56,6 +57,11 @@ pub enum Function {
     /// further apart than the float64 with these bits. Of floats only.
     Interpolate {
         widest: u64,
+    },
+    /// One of the kernels' table of functions, of float64, int64 or uint64.
+    Named {
+        name: ArrayString<24>,
+        revision: u32,
     },
 }
 

@@ -39,7 +39,7 @@ impl Action {
         match self {
             Self::Map(map) => map.revision(),
             Self::Stencil(stencil) => stencil.revision(),
-            Self::Read(_) | Self::Gather(_) | Self::Scan(_) | Self::Reduce(_) => 1,
+            Self::Read(_) | Self::Gather(_) | Self::Scan(_) | Self::Reduce(_) | Self::Lines(_) => 1,
         }
     }
 }

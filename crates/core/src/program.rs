@@ -86,7 +86,8 @@ impl Program {
         let boxes = self.stages.iter().filter_map(Stage::formula).flat_map(|formula| {
             let taken = formula.tables().filter(|(table, _)| *table == Stored::Source(source));
             let taken = taken.map(|(_, cells)| cells);
-            taken.chain((formula.grid == source).then(|| formula.extent()))
+            let is_on_grid = formula.grid == source && formula.layout.is_none();
+            taken.chain(is_on_grid.then(|| formula.extent()))
         });
         boxes.reduce(|all, cells| all.hull(&cells))
     }

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, Compensation, DType, Edge, Fold, Function, LayerAction, Missing, Operator, Region,
-    ScanKind, StencilKind,
+    Action, Compensation, DType, Edge, Fold, Function, LayerAction, LineKind, Missing, Operator,
+    Region, ScanKind, StencilKind,
 };
 use serde::de::DeserializeOwned;
 
@@ -45,6 +45,7 @@ fn every_operator_has_a_frozen_key() {
     assert_frozen::<ScanKind>();
     assert_frozen::<StencilKind>();
     assert_frozen::<LayerAction>();
+    assert_frozen::<LineKind>();
     assert_frozen::<Fold>();
     assert_frozen::<Missing>();
     assert_frozen::<Edge>();

@@ -7,6 +7,7 @@
 //! - A [`Scanner`] runs a scan through a brick, one [`Lane`] of tiles at a time.
 //! - A [`Reducer`] totals groups of cells along an axis, one [`Tally`] of tiles at a time.
 //! - [`map`] applies a function to single cells, and [`gather`] spreads a table over a grid.
+//! - A [`LineKernel`] gives quantiles, fits and the like of whole lines.
 //! - [`stencil`] computes a tile from the window around it.
 //! - A [`Generator`] makes synthetic ocean temperatures.
 //! - [`tile`] hashes, encodes and decodes the cells that are stored or sent.
@@ -15,6 +16,7 @@ mod buffer;
 mod float;
 mod gather;
 mod generate;
+mod lines;
 mod map;
 mod reduce;
 mod scan;
@@ -27,7 +29,8 @@ pub use buffer::Aligned;
 pub use float::canonicalise;
 pub use gather::gather;
 pub use generate::Generator;
-pub use map::map;
+pub use lines::LineKernel;
+pub use map::{Named, Types, map};
 pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;

@@ -83,7 +83,8 @@ fn time(layout: &Arc<Layout>, brick: &Brick, action: &Action) -> Result<f64> {
         wanted: cells.clone(),
     };
     let read = operator(Action::Read(Stored::Source(0)), Vec::new());
-    let formula = Formula { grid: 0, operators: vec![read, operator(action.clone(), vec![0])] };
+    let formula =
+        Formula { grid: 0, layout: None, operators: vec![read, operator(action.clone(), vec![0])] };
     let input = match action {
         Action::Scan(_) => Input::Scan(ScanStart::default()),
         _ => Input::Halos(Vec::new()),

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Action, Formula, Layout, Region, Tiling};
+use halocline_kernels::LineKernel;
 
 use crate::{
     Halo, Pass, ScanStart, Table, TileSource,
@@ -42,7 +43,7 @@ pub enum Input {
     Stored(Box<dyn TileSource>),
     /// A gather takes its table.
     Table(Table),
-    /// A map takes nothing.
+    /// A map or a function of lines takes nothing.
     Nothing,
     /// A scan takes what came before the brick.
     Scan(ScanStart),
@@ -123,7 +124,15 @@ impl Builder {
             Extent { tiling: self.layout.tiling(cells), skipped: 0, is_totalled: false };
         let maker = match (&this.action, input) {
             (Action::Read(_), Input::Stored(source)) => TileMaker::Read(source),
+            (Action::Gather(_), Input::Table(table)) if self.formula.layout.is_some() => {
+                TileMaker::Gather(table.recut_into(&extent.tiling))
+            }
             (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
+            (Action::Lines(lines), Input::Nothing) => {
+                let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
+                let types = this.inputs.iter().map(|&input| self.formula.operators[input].dtype);
+                TileMaker::Lines(LineKernel::new(lines, len as usize), types.collect())
+            }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
             (Action::Scan(scan), Input::Scan(start)) => {
                 let is_goal = operator == self.last && matches!(self.goal, Goal::Total);

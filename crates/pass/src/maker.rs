@@ -3,7 +3,8 @@
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use halocline_core::{Function, Map, Operator, Region, Result, copy_cells, error};
+use halocline_core::{DType, Function, Map, Operator, Region, Result, copy_cells, error};
+use halocline_kernels::LineKernel;
 
 use crate::{FinishedScan, Table, Tile, TileSource, scan::Lanes, stencil::Windows};
 
@@ -14,6 +15,8 @@ pub enum TileMaker {
     Map(Map),
     Scan(Lanes),
     Stencil(Box<Windows>),
+    /// With the type of each input.
+    Lines(LineKernel, Vec<DType>),
     /// A reduction's results, in boxes.
     Results(Vec<(Region, Bytes)>),
 }
@@ -40,6 +43,10 @@ impl TileMaker {
             Self::Gather(table) => ready!(table.fill(&output.region, &mut output.cells))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Stencil(windows) => windows.make(operator, inputs, output)?,
+            Self::Lines(kernel, types) => {
+                let inputs = types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.cells[..]));
+                kernel.run(&Vec::from_iter(inputs), &mut output.cells);
+            }
             Self::Results(boxes) => {
                 let size = operator.dtype.size();
                 for (region, cells) in boxes {

@@ -84,6 +84,7 @@ impl Pass {
             match maker {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
                 TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
+                TileMaker::Lines(kernel, types) => memory.tiles += kernel.memory_bytes(types.len()),
                 _ => {}
             }
         }
@@ -157,7 +158,7 @@ impl Pass {
         let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
         let bounds = match operator.action {
-            Action::Stencil(_) => &operator.domain,
+            Action::Stencil(_) | Action::Lines(_) => &operator.domain,
             _ => &region,
         };
         let dtype_of =

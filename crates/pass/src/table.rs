@@ -11,6 +11,8 @@ use crate::{Buffer, TileSource};
 
 /// The decoded tiles that a pass keeps of each table. Many of its own tiles take the same cells.
 const CACHE_BYTES: u64 = 16 << 20;
+/// It keeps up to this much where its own tiles cut across the table's.
+const RECUT_BYTES: u64 = 288 << 20;
 /// A smaller tile counts as this much in the cache, which bounds the number of tiles to search.
 const LEAST_TILE_BYTES: usize = 16 << 10;
 
@@ -36,9 +38,11 @@ pub struct TablePart {
     pub tiles: Box<dyn TileSource>,
 }
 
-/// Decoded tiles, with the most recently used first.
-#[derive(Default)]
-struct Cache(VecDeque<(Region, Buffer)>);
+struct Cache {
+    /// Decoded tiles, with the most recently used first.
+    tiles: VecDeque<(Region, Buffer)>,
+    most_bytes: u64,
+}
 
 impl Table {
     /// A table whose `cells`, which fill `region`, are all in memory.
@@ -53,14 +57,37 @@ impl Table {
         layout: Layout,
         parts: BTreeMap<BrickId, TablePart>,
     ) -> Self {
-        let cells = Cells::Stored { layout, parts, cache: Cache::default() };
+        let cache = Cache { tiles: VecDeque::new(), most_bytes: CACHE_BYTES };
+        let cells = Cells::Stored { layout, parts, cache };
         Self { gather, dtype, cells, stopped_at: None }
     }
 
+    /// Makes room for the stored tiles that one of these tiles takes, if the next will take them too.
+    pub(crate) fn recut_into(mut self, tiling: &Tiling) -> Self {
+        let positions = tiling.positions();
+        if let Cells::Stored { parts, cache, .. } = &mut self.cells
+            && positions.cells() > 1
+        {
+            let middle = Vec::from_iter(positions.0.iter().map(|it| (it.start + it.end - 1) / 2));
+            let taken = self.gather.taken(&tiling.tile(&middle));
+            let bytes = |TablePart { tiling, .. }: &TablePart| {
+                let mut touched = tiling.clone();
+                touched.region = tiling.region.intersect(&taken.bounds)?;
+                let each = tiling.largest_tile() * self.dtype.size() as u64;
+                Some(taken.tiles(&touched).len() as u64 * each.max(LEAST_TILE_BYTES as u64))
+            };
+            let bytes: u64 = parts.values().filter_map(bytes).sum();
+            if bytes <= RECUT_BYTES {
+                cache.most_bytes = CACHE_BYTES.max(bytes);
+            }
+        }
+        self
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let Cells::Stored { parts, .. } = &self.cells else { return 0 };
+        let Cells::Stored { parts, cache, .. } = &self.cells else { return 0 };
         let cells: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
-        CACHE_BYTES.min(cells * self.dtype.size() as u64)
+        cache.most_bytes.min(cells * self.dtype.size() as u64)
     }
 
     pub(crate) fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
@@ -85,17 +112,16 @@ impl Table {
             }
             Cells::Stored { layout, parts, cache } => (layout, parts, cache),
         };
-        let (taken, lookups) = (gather.project(tile), gather.lookups(tile));
-        for brick in layout.bricks(&taken) {
+        let taken = gather.taken(tile);
+        for brick in layout.bricks(&taken.bounds) {
+            let Some(cells) = layout.clip(brick, &taken.bounds).filter(|it| taken.meets(it)) else {
+                continue;
+            };
             let part = parts.get_mut(&brick).expect("the table has each brick that is taken from");
-            let cells = part.tiling.region.intersect(&taken).expect("the brick touches the cells");
             for position in part.tiling.touching(&cells).points() {
                 let region = part.tiling.tile(&position);
-                let is_hit = |(axis, places): &(usize, Vec<u64>)| {
-                    places.iter().any(|place| region.0[*axis].contains(place))
-                };
                 stopped_at.take_if(|it| (it.0, &it.1) == (brick, &position));
-                if stopped_at.is_none() && lookups.iter().all(is_hit) {
+                if stopped_at.is_none() && taken.meets(&region) {
                     let Poll::Ready(cells) = cache.get(&mut *part.tiles, &position, &region)?
                     else {
                         *stopped_at = Some((brick, position));
@@ -117,13 +143,15 @@ impl Cache {
         position: &[u64],
         region: &Region,
     ) -> Poll<Result<&[u8]>> {
-        let tiles = &mut self.0;
-        let known = tiles.iter().position(|(cached, _)| cached == region);
+        let tiles = &mut self.tiles;
+        // Tiles that are taken round and round come back as the oldest.
+        let oldest = tiles.back().filter(|(cached, _)| cached == region).map(|_| tiles.len() - 1);
+        let known = oldest.or_else(|| tiles.iter().position(|(cached, _)| cached == region));
         if let Some(tile) = known.and_then(|at| tiles.remove(at)) {
             tiles.push_front(tile);
         } else {
             let held: usize = tiles.iter().map(|(_, it)| it.len().max(LEAST_TILE_BYTES)).sum();
-            let oldest = if held as u64 >= CACHE_BYTES { tiles.pop_back() } else { None };
+            let oldest = if held as u64 >= self.most_bytes { tiles.pop_back() } else { None };
             let mut cells = oldest.map(|(_, cells)| cells).unwrap_or_default();
             ready!(source.read(position, region, &mut cells))?;
             tiles.push_front((region.clone(), cells));

@@ -1,6 +1,9 @@
 //! All of a plan's operations, before they are cut into stages.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use halocline_core::{
@@ -8,7 +11,7 @@ use halocline_core::{
     Table, ensure, error, limits,
 };
 
-use crate::types::Weak;
+use crate::{grids::Site, types::Weak};
 
 /// Times that a plan may ask for as much as a program can hold, in operators that are equal or
 /// unused.
@@ -17,7 +20,7 @@ const REPEATS: u64 = 4;
 /// An operator's place in the graph. It comes after its inputs.
 pub type Id = usize;
 
-/// The source whose grid some cells lie on. Those that come with the plan lie on none.
+/// The place among the graph's sites of the grid that some cells lie on. Those that come with the plan lie on none.
 pub type Grid = Option<usize>;
 
 /// Operators, no two of them equal. Until stages are numbered, [`Stored::Stage`] holds an [`Id`],
@@ -26,6 +29,8 @@ pub type Grid = Option<usize>;
 pub struct Graph {
     pub operators: Vec<Operator>,
     pub grids: Vec<Grid>,
+    /// One for each source, and then one for each grid that a step has added.
+    pub sites: Vec<Site>,
     /// The step that first asked for each operator.
     pub steps: Vec<usize>,
     /// Functions of cells that end a step which is not elementwise, such as `diff`.
@@ -42,6 +47,17 @@ impl Graph {
     /// Whether an operator is a function of cells that is made anew wherever it is needed.
     pub fn is_elementwise(&self, id: Id) -> bool {
         matches!(self.operators[id].action, Action::Map(_)) && !self.endings.contains(&id)
+    }
+
+    /// An operator, and all that it is made from through such functions.
+    pub fn elementwise_below(&self, top: Id) -> BTreeSet<Id> {
+        let (mut below, mut next) = (BTreeSet::new(), vec![top]);
+        while let Some(id) = next.pop() {
+            if below.insert(id) && self.is_elementwise(id) {
+                next.extend(&self.operators[id].inputs);
+            }
+        }
+        below
     }
 }
 
@@ -82,6 +98,9 @@ impl Frame<'_> {
             let last = reduce.groups.iter().flat_map(|groups| groups.iter()).max().unwrap_or(&0);
             wanted.0[reduce.axis].end = wanted.0[reduce.axis].start + u64::from(*last) + 1;
         }
+        if let Action::Lines(lines) = &action {
+            wanted = lines.makes(&wanted);
+        }
         let operator = Operator {
             action,
             inputs: inputs.to_vec(),
@@ -118,6 +137,19 @@ impl Frame<'_> {
         let table = Table::Constant(Region::from_iter([self.region.0[axis].clone()]), cells);
         let indices = vec![Index::Along { axis, offset: 0 }];
         self.add(Action::Gather(Gather { table, indices }), &[], dtype)
+    }
+
+    /// The cells of `inside` on some places of an axis, and elsewhere those of `outside`.
+    pub fn within(
+        &mut self,
+        axis: usize,
+        places: Range<u64>,
+        inside: Id,
+        outside: Id,
+    ) -> Result<Id> {
+        let flags = self.region.0[axis].clone().map(|x| u8::from(places.contains(&x))).collect();
+        let is_inside = self.line(axis, flags, DType::Bool)?;
+        self.map(Function::Where, &[is_inside, inside, outside])
     }
 
     /// An operator's value, if it is known to be the same in every cell.
@@ -160,14 +192,8 @@ impl Frame<'_> {
         if self.graph.grids[operator] == self.grid && self.is_in_place(indices) {
             return Ok(operator);
         }
-        let (mut below, mut next) = (BTreeSet::new(), vec![operator]);
-        while let Some(id) = next.pop() {
-            if below.insert(id) && self.graph.is_elementwise(id) {
-                next.extend(&self.graph.operators[id].inputs);
-            }
-        }
         let (step, mut spread) = (self.graph.step, BTreeMap::new());
-        for id in below {
+        for id in self.graph.elementwise_below(operator) {
             let Operator { action, inputs, dtype, .. } = self.graph.operators[id].clone();
             self.graph.step = self.graph.steps[id];
             let moved = match action {

@@ -1,9 +1,10 @@
-//! Cells grouped by a part of their dates, as in `time.month`, or by period, as in `time.MS`.
+//! Cells grouped by a part of their dates, as in `time.month`, by period, as in `time.MS`, or
+//! by a coordinate's numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Index, Result, ensure, error};
-use halocline_formats::{DateParts, Frequency, dates, label, positions};
+use halocline_formats::{DateParts, Frequency, dates, is_time, label, positions};
 
 use crate::{labels::numbers, value::Value};
 
@@ -37,6 +38,9 @@ enum Rule {
 impl Groups {
     pub fn new(value: &Value, by: &str) -> Result<Self> {
         let refuse = |why: &str| error!(Invalid, "cannot group by {by:?}: {why}");
+        if let Some(coord) = value.labels.coord(by).filter(|it| !is_time(&it.attrs)) {
+            return Self::of_labels(value, &coord).map_err(|cause| refuse(&cause.message));
+        }
         let (coord, part) = by.rsplit_once('.').unwrap_or((by, ""));
         let rule = match part {
             "year" => Rule::Part(|date| date.year),
@@ -79,6 +83,18 @@ impl Groups {
         Ok(Self { name: name.into(), dim: dim.clone(), axis, keys, units, labels })
     }
 
+    /// A group for each of a coordinate's whole numbers.
+    fn of_labels(value: &Value, coord: &Coord) -> Result<Self> {
+        let keys = numbers(coord)?.map(|key| key.whole()?.try_into().ok());
+        let ([dim], Some(keys)) = (&coord.dims[..], keys.collect::<Option<Vec<_>>>()) else {
+            return Err(error!(Invalid, "it must be whole numbers along one dimension; use bins"));
+        };
+        let (name, axis, labels) = (coord.name.clone(), value.schema.axis(dim)?, distinct(&keys));
+        let is_free = name != "season" && (name == *dim || value.schema.axis(&name).is_err());
+        ensure!(is_free, Invalid, "that name is taken; rename the coordinate");
+        Ok(Self { name, dim: dim.clone(), axis, keys, units: None, labels })
+    }
+
     /// Each cell's group. Only the groups that have cells are numbered, in ascending order.
     pub fn numbered(&self) -> Vec<u32> {
         let occupied = distinct(&self.keys);
@@ -89,6 +105,11 @@ impl Groups {
     pub fn results(&self) -> Vec<Option<u64>> {
         let occupied = distinct(&self.keys);
         self.labels.iter().map(|label| Some(occupied.binary_search(label).ok()? as u64)).collect()
+    }
+
+    /// Each cell's place among the results.
+    pub fn places(&self) -> Vec<u32> {
+        self.keys.iter().map(|key| self.labels.partition_point(|own| own < key) as u32).collect()
     }
 
     /// The coordinate of the results.

@@ -4,10 +4,12 @@
 //!
 //! 1. `lower` checks each step, and adds its operations to one `graph`, which holds equal ones once.
 //!    A step's result is a `value`: an operator, with its dimensions and `labels`.
+//!    A step that moves cells adds to the `grids`.
 //! 2. `stages` finds the cells that are wanted of each operator, chooses the operators to store,
 //!    and writes a [`Formula`] for each of those.
 
 mod graph;
+mod grids;
 mod groups;
 mod inline;
 mod labels;
@@ -56,7 +58,7 @@ pub struct Calculation {
 }
 
 impl Calculation {
-    /// The source whose layout the output has.
+    /// The source whose replicas the output has, and whose layout unless its cells have moved.
     pub fn grid(&self) -> usize {
         self.formulas.last().expect("a calculation has a stage").grid
     }
@@ -71,10 +73,12 @@ pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculati
     let (graph, result) = lower::lower(sources, steps)?;
     let grid = result.stored("be the result of a job")?;
     let (formulas, steps) = stages::write(&graph, &result, sources, copies)?;
-    let source = &sources[grid];
-    let is_shared = !has_labels
-        || (result.schema.dims == source.schema.dims
-            && result.labels.is(&labels::Described::stored(source, &result.schema)?));
+    let is_shared = match sources.get(grid) {
+        Some(source) if has_labels && result.schema.dims == source.schema.dims => {
+            result.labels.is(&labels::Described::stored(source, &result.schema)?)
+        }
+        _ => !has_labels,
+    };
     let labels = (!is_shared).then(|| result.labels.written());
     Ok(Calculation { formulas, output: result.schema, labels, steps })
 }

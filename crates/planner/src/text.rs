@@ -56,11 +56,7 @@ fn json(step: &Step) -> Value {
 fn call(step: &Step, named: &dyn Fn(usize) -> String) -> String {
     let step = json(step);
     let fields = |value: &Value| value.as_object().cloned().into_iter().flatten();
-    let shown = |value: &Value| match value["step"].as_u64() {
-        Some(step) => named(step as usize),
-        None if value.is_null() => String::new(),
-        None => shorten(&value.to_string(), OPERAND_BYTES),
-    };
+    let shown = |value: &Value| shorten(&argument(value, named), OPERAND_BYTES);
     let picks = fields(&step["ranges"]).map(|(dim, pick)| match pick {
         Value::Object(_) => format!("{dim}={}:{}", shown(&pick["start"]), shown(&pick["stop"])),
         one => format!("{dim}={one}"),
@@ -76,6 +72,17 @@ fn call(step: &Step, named: &dyn Fn(usize) -> String) -> String {
     });
     let arguments: Vec<_> = picks.chain(others).collect();
     format!("{}({})", step["op"].as_str().unwrap_or_default(), arguments.join(", "))
+}
+
+fn argument(value: &Value, named: &dyn Fn(usize) -> String) -> String {
+    match (value, value["step"].as_u64()) {
+        (_, Some(step)) => named(step as usize),
+        (Value::Null, _) => String::new(),
+        (Value::Array(items), _) => {
+            format!("[{}]", Vec::from_iter(items.iter().map(|it| argument(it, named))).join(","))
+        }
+        _ => value.to_string(),
+    }
 }
 
 /// `values(depth=40)`, or for a single number `float32(0.5)`.

@@ -38,7 +38,22 @@ impl Value {
         self.schema.squeeze(&self.schema.dims)
     }
 
-    /// The source whose replicas can work on it.
+    /// The length of a dimension.
+    pub fn len(&self, dim: &str) -> Result<u64> {
+        Ok(self.schema.region.len(self.schema.axis(dim)?))
+    }
+
+    /// The axes of some dimensions, or with none of all, in the array's order.
+    pub fn axes(&self, dims: &[String]) -> Result<Vec<usize>> {
+        let dims = if dims.is_empty() { &self.dims() } else { dims };
+        ensure!(!dims.is_empty(), Invalid, "the array has no dimension left to reduce");
+        let mut axes = dims.iter().map(|dim| self.schema.axis(dim)).collect::<Result<Vec<_>>>()?;
+        axes.sort_unstable();
+        ensure!(axes.is_sorted_by(|a, b| a < b), Invalid, "a dimension is given twice");
+        Ok(axes)
+    }
+
+    /// The grid on which replicas can work on it.
     pub fn stored(&self, purpose: &str) -> Result<usize> {
         self.grid.ok_or_else(|| {
             let dims = self.dims().join(", ");

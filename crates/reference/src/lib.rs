@@ -14,12 +14,17 @@
 //! # Ok::<(), halocline_reference::Error>(())
 //! ```
 
+mod analysis;
 mod array;
+mod bins;
 mod coordinate;
 pub mod draw;
 mod dtype;
 mod elementwise;
 mod error;
+mod lines;
+mod moves;
+mod named;
 mod number;
 mod operands;
 mod periods;

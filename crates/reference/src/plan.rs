@@ -1,16 +1,20 @@
 //! A whole request, run one step at a time with every result kept.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     mem::take,
 };
 
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::{
     Array, DType, Error, Result,
+    analysis::Analysis,
     coordinate::nanoseconds,
     error::require,
+    moves::Dim,
     operands::Operand,
     step::{Cumsum, Interpolate, Pick, Smooth, Step, written},
     windows::Rule,
@@ -111,11 +115,18 @@ pub(crate) struct Plan<'a> {
     source: Result<Branch>,
     sources: &'a Sources,
     pub results: Vec<Result<Branch>>,
+    /// Whether some step has met operands of which none has all the dimensions.
+    pub has_spread: Cell<bool>,
 }
 
 impl<'a> Plan<'a> {
     pub fn new(source: &Array, sources: &'a Sources) -> Self {
-        Self { source: Ok(Branch::of(source, true)), sources, results: Vec::new() }
+        Self {
+            source: Ok(Branch::of(source, true)),
+            sources,
+            results: Vec::new(),
+            has_spread: false.into(),
+        }
     }
 
     pub fn last(&self) -> Result<&Branch> {
@@ -129,6 +140,9 @@ impl<'a> Plan<'a> {
 
     /// What a step would give if it came next.
     pub fn evaluate(&self, step: &Value) -> Result<Branch> {
+        if let Ok(analysis) = Analysis::deserialize(step) {
+            return self.analyse(&analysis, step["op"].as_str().unwrap_or_default());
+        }
         let (step, op) = Step::parse(step)?;
         let binary = |other, reflected, by: &Option<String>| {
             let (frame, operands) = self.line_up(&[other], by.as_deref())?;
@@ -220,7 +234,11 @@ impl<'a> Plan<'a> {
     }
 
     /// A step's operands, and the branch whose dimensions and chunk grid the result has.
-    fn line_up(&self, arguments: &[&Value], by: Option<&str>) -> Result<(Branch, Vec<Operand>)> {
+    pub fn line_up(
+        &self,
+        arguments: &[&Value],
+        by: Option<&str>,
+    ) -> Result<(Branch, Vec<Operand>)> {
         let (input, mut operands) = (self.last()?, Vec::new());
         let mut branches = vec![input.clone()];
         for argument in arguments {
@@ -242,8 +260,8 @@ impl<'a> Plan<'a> {
         let has_all = |it: &&Branch| dims.clone().all(|dim| it.array.dims.contains(dim));
         let is_any_stored = branches.iter().any(|it| it.is_stored);
         let frame = branches.iter().filter(|it| it.is_stored == is_any_stored).find(has_all);
-        let mut frame =
-            frame.ok_or_else(|| Error::Invalid("no operand has all dims".into()))?.clone();
+        self.has_spread.set(self.has_spread.get() || frame.is_none());
+        let mut frame = frame.cloned().map_or_else(|| spread(&branches, is_any_stored), Ok)?;
         branches.iter().try_for_each(|branch| frame.array.adopt_coords(&branch.array))?;
         Ok((frame, operands))
     }
@@ -271,6 +289,21 @@ impl<'a> Plan<'a> {
         }
         frame.cumsum_from(dim, *missing, *dtype, *reverse, |place| resets[place])
     }
+}
+
+/// The first branch that is `stored` or not, repeated along the dimensions of all the others.
+fn spread(branches: &[Branch], stored: bool) -> Result<Branch> {
+    let hosts = Vec::from_iter(branches.iter().filter(|it| it.is_stored == stored));
+    let mut dims: Vec<Dim> = Vec::new();
+    for dim in branches.iter().flat_map(|branch| branch.array.all_dims()) {
+        if dims.iter().all(|own| own.name != dim.name) {
+            let mut of_hosts = hosts.iter().flat_map(|host| host.array.all_dims());
+            dims.push(of_hosts.find(|own| own.name == dim.name).unwrap_or(dim));
+        }
+    }
+    let mut frame = hosts[0].with(hosts[0].array.spread(&dims)?);
+    frame.cut.retain(|dim| hosts[0].array.dims.contains(dim));
+    Ok(frame)
 }
 
 fn interpolate(array: &Array, arguments: &Interpolate) -> Result<Array> {

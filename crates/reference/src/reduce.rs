@@ -1,6 +1,6 @@
 //! Totals along dimensions, whole or by group.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use serde::Deserialize;
 
@@ -24,16 +24,27 @@ pub(crate) struct Totals {
     min_count: Option<u64>,
 }
 
+/// The arguments of `coarsen`.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Coarsen {
+    pub windows: BTreeMap<String, u64>,
+    fold: String,
+    pad: bool,
+    trim: bool,
+    min_count: Option<u64>,
+}
+
 /// The first of the least (or greatest) values, or a missing one if there are none.
 pub(crate) fn best<T: Cell>(fold: &str, values: impl Iterator<Item = T>) -> Option<T> {
     let wins = Some(if fold == "min" { Ordering::Less } else { Ordering::Greater });
     values.reduce(|a, b| if a.is_missing() || b.partial_cmp(&a) == wins { b } else { a })
 }
 
-/// The axes that go, from the last to the first, and the groups along one of them.
+/// The axes that go, from the last to the first, and the groups along some of them.
 struct Axes {
     axes: Vec<usize>,
-    groups: Option<Groups>,
+    groups: Vec<Groups>,
 }
 
 impl Array {
@@ -42,10 +53,42 @@ impl Array {
         require(fold == "sum" || totals.min_count.is_none(), "only a sum has a min_count")?;
         let over = Axes::of(self, totals)?;
         let reduced = self.fold(fold, &over, totals.min_count.unwrap_or(1))?;
-        match &over.groups {
+        match over.groups.first() {
             Some(groups) => reduced.with_empty_periods(groups),
             None => Ok(reduced),
         }
+    }
+
+    /// Loses some axes of floats, which are in ascending order. A sum leaves nothing out.
+    pub(crate) fn over_axes(&self, fold: &str, axes: &[usize]) -> Result<Self> {
+        let over = Axes { axes: axes.iter().rev().copied().collect(), groups: Vec::new() };
+        if fold == "sum" { over.add(self.clone(), self.dtype) } else { self.fold(fold, &over, 1) }
+    }
+
+    pub(crate) fn coarsen(
+        &self,
+        Coarsen { windows, fold, pad, trim, min_count }: &Coarsen,
+    ) -> Result<Self> {
+        let (mut array, mut over) = (self.clone(), Axes { axes: Vec::new(), groups: Vec::new() });
+        for (dim, &window) in windows {
+            let (axis, len) = (self.axis(dim)?, self.shape[self.axis(dim)?]);
+            require(window > 0 && (*pad || *trim || len % window == 0), "the blocks must fit")?;
+            array = array.isel(dim, 0..if *trim { len / window * window } else { len })?;
+            let of_cell = Vec::from_iter((0..array.shape[axis]).map(|x| (x / window) as f64));
+            let mut labels = of_cell.clone();
+            labels.dedup();
+            over.axes.push(axis);
+            over.groups.push(Groups { axis, name: dim.clone(), calendar: None, of_cell, labels });
+            if let Some(Coordinate { values, .. }) = array.coords.get_mut(dim) {
+                let blocks = values.chunks(window as usize);
+                *values = blocks.map(|it| it.iter().sum::<f64>() / it.len() as f64).collect();
+            }
+        }
+        over.axes.sort_by(|a, b| b.cmp(a));
+        Ok(Self {
+            coords: array.coords.clone(),
+            ..array.fold(fold, &over, min_count.unwrap_or(1))?
+        })
     }
 
     /// Puts a missing cell in each line for each period that had no cells.
@@ -108,7 +151,7 @@ impl Axes {
         require(axes.is_sorted_by(|a, b| a > b), "a dimension is given twice")?;
         let has_groups = groups.as_ref().is_none_or(|groups| axes.contains(&groups.axis));
         require(has_groups, "the grouped dimension must be reduced")?;
-        Ok(Self { axes, groups })
+        Ok(Self { axes, groups: Vec::from_iter(groups) })
     }
 
     /// Adds every cell, even a NaN: in float64 up the tree, or else exactly.
@@ -133,7 +176,7 @@ impl Axes {
         total: impl Fn(u64, u64, &[Option<Number>]) -> Result<Number>,
     ) -> Result<Array> {
         for &axis in &self.axes {
-            let groups = self.groups.as_ref().filter(|groups| groups.axis == axis);
+            let groups = self.groups.iter().find(|groups| groups.axis == axis);
             let mut labels = groups.map_or(vec![0.0], |groups| groups.labels.clone());
             labels.retain(|label| groups.is_none_or(|groups| groups.of_cell.contains(label)));
             let totals = array.remake_lines(axis, |line: Vec<Number>, _| {

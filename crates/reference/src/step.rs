@@ -178,11 +178,20 @@ pub(crate) struct Values {
 }
 
 #[derive(Deserialize)]
-struct Labels {
-    name: String,
+pub(crate) struct Labels {
+    pub name: String,
+    pub dims: Vec<String>,
     data: Vec<f64>,
     #[serde(default)]
     attrs: serde_json::Map<String, Value>,
+}
+
+impl Labels {
+    pub fn coordinate(&self) -> Coordinate {
+        let coordinate = |calendar| Coordinate { values: self.data.clone(), calendar };
+        let mut known = Calendar::ALL.into_iter().map(|calendar| coordinate(Some(calendar)));
+        known.find(|it| it.attrs() == self.attrs).unwrap_or(coordinate(None))
+    }
 }
 
 impl Values {
@@ -191,12 +200,7 @@ impl Values {
         let zeros = vec![0; data.len() * dtype.size()];
         let one = Array::from_bytes(&[""; 0], "bool", &[], &[], vec![0])?;
         let mut array = Array::from_bytes(dims, &dtype.name(), shape, shape, zeros)?;
-        for Labels { name, data, attrs } in coords {
-            let coordinate = |calendar| Coordinate { values: data.clone(), calendar };
-            let mut known = Calendar::ALL.into_iter().map(|calendar| coordinate(Some(calendar)));
-            let found = known.find(|it| it.attrs() == *attrs).unwrap_or(coordinate(None));
-            array.coords.insert(name.clone(), found);
-        }
+        array.coords.extend(coords.iter().map(|it| (it.name.clone(), it.coordinate())));
         let cells = data.iter().map(|cell| Ok(written(cell)?.converted(&one, *dtype)?[0]));
         Ok(array.with_cells(*dtype, &cells.collect::<Result<Vec<_>>>()?))
     }

@@ -14,7 +14,7 @@ use halocline_catalog::{Job, JobState, Overwrite, User, Version};
 use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Program, Region, Result, Step, ensure};
 use halocline_engine::{Edit, Engine, Part, Request, Work};
 use halocline_planner::{Source, needs_labels, plan};
-use halocline_reference::Array;
+use halocline_reference::{Array, draw};
 use serde_json::Value;
 use tracing::info;
 
@@ -35,6 +35,8 @@ pub struct Client<'a> {
     pub(crate) ledger: RefCell<Ledger>,
     rng: RefCell<Rng>,
     always_reuses: Cell<bool>,
+    /// What its random plans come from.
+    pub(crate) draw: draw::Drawer,
 }
 
 impl<'a> Client<'a> {
@@ -44,6 +46,7 @@ impl<'a> Client<'a> {
             cluster,
             ledger: RefCell::default(),
             rng: RefCell::new(rng),
+            draw: draw::plan,
             always_reuses: Cell::new(false),
         }
     }

@@ -66,9 +66,19 @@ impl Summary {
 
 /// Runs one seed's workload under its faults, and panics if a check fails.
 pub fn run(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::plan)
+}
+
+/// The same, with plans that also call functions by name, move cells and need whole lines.
+pub fn run_analyses(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::analysis)
+}
+
+fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let cluster = Cluster::new(Setup::draw(&mut rng));
-    let client = Client::new(&cluster, rng.fork());
+    let mut client = Client::new(&cluster, rng.fork());
+    client.draw = draw;
     let story = async {
         let done = Cell::new(false);
         let work = workload::run(&client, rng.fork()).map(|()| done.set(true));

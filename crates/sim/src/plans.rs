@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use halocline_catalog::Version;
 use halocline_core::{Coord, CoordValues, DType};
-use halocline_reference::{Array, Calendar, Coordinate, Sources, draw};
+use halocline_reference::{Array, Calendar, Coordinate, Sources};
 use serde_json::Value;
 
 use crate::{Client, arrays, workload::NAMES};
@@ -65,7 +65,7 @@ impl Client<'_> {
             others.extend(self.open(name).await);
         }
         let operations = rng.usize(1..=5);
-        let steps = draw::plan(rng, &cells, &self.sources(&others), operations).steps;
+        let steps = (self.draw)(rng, &cells, &self.sources(&others), operations).steps;
         let opened = steps.as_array().expect("steps are a list");
         others.retain(|other| opened.iter().any(|step| step["source"] == other.name));
         Plan { steps, others }

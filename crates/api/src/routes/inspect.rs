@@ -47,17 +47,16 @@ pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<B
 
 /// The dimensions of a stage's grid. An earlier stage may be on another source's than the output.
 async fn dims_of(api: &Api, job: &Submission, stage: usize) -> Vec<String> {
-    let grid = |stage: &Stage| stage.formula().map(|formula| formula.grid);
-    let stages = &job.program.stages;
-    let Some(own) = grid(&stages[stage]).filter(|&own| Some(own) != stages.last().and_then(grid))
-    else {
+    let grid = |stage: &Stage| stage.formula().map(|it| (it.grid, it.layout.clone()));
+    let (stages, last) = (&job.program.stages, job.program.stages.last().and_then(grid));
+    let Some((own, layout)) = grid(&stages[stage]).filter(|own| Some(own) != last.as_ref()) else {
         return job.program.output.dims.clone();
     };
     let source = &job.input.sources()[own];
     match api.catalog().open(&source.name, Some(source.number)).await {
-        Ok(version) => version.schema.dims,
+        Ok(version) if layout.is_none() => version.schema.dims,
         // A job goes on reading a source that has been purged.
-        Err(_) => (0..source.region.rank()).map(|axis| format!("dim_{axis}")).collect(),
+        _ => (0..stages[stage].output.rank()).map(|axis| format!("dim_{axis}")).collect(),
     }
 }
 

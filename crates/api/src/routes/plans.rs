@@ -222,7 +222,9 @@ impl Prepared {
         let shown = if detail.dates { super::arrays::with_dates } else { Into::into };
         let calculation = &self.calculation;
         let source = &self.versions[calculation.grid()].schema;
-        let cells = calculation.output.region.minus(&source.region.start());
+        let is_moved = calculation.formulas.last().is_some_and(|it| it.layout.is_some());
+        let cells = if is_moved { &source.region } else { &calculation.output.region };
+        let cells = cells.minus(&source.region.start());
         let source_box = (&Region::from_iter(source.squeeze(&cells.0))).into();
         let stages = calculation.explain(&self.sources, &self.steps);
         let labels = detail.labels.then(|| self.labels()).transpose()?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use halocline_core::{
-    Digest, Error, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage, StageId,
+    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage, StageId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,7 +163,11 @@ impl Submission {
     /// The layout of a stage's output.
     pub fn layout_of(&self, stage: usize) -> &Layout {
         let formula = self.program.stages[stage].formula();
-        formula.map_or(&self.layout, |formula| &self.input.sources()[formula.grid].layout)
+        formula.map_or(&self.layout, |formula| self.layout_for(formula))
+    }
+
+    fn layout_for<'a>(&'a self, formula: &'a Formula) -> &'a Layout {
+        formula.layout.as_deref().unwrap_or(&self.input.sources()[formula.grid].layout)
     }
 
     /// The version whose replicas the output goes on, unless the output has another layout.
@@ -180,7 +184,7 @@ impl Submission {
         };
         let formulas = self.program.stages[..=stage as usize].iter().filter_map(Stage::formula);
         let operators = formulas.flat_map(|formula| {
-            let across = |it: &Region| it.with(sources[formula.grid].layout.time_axis, 0..0);
+            let across = |it: &Region| it.with(self.layout_for(formula).time_axis, 0..0);
             formula
                 .operators
                 .iter()

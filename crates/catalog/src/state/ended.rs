@@ -18,6 +18,8 @@ const LARGE_BYTES: usize = 64 << 20;
 const ABSENT_BODY_BYTES: usize = 6;
 /// The same for an empty list of [cleared nodes](crate::Scrutiny::cleared).
 const NONE_CLEARED_BYTES: usize = 9;
+/// And for each formula that has no layout of its own.
+const NO_LAYOUT_BYTES: usize = 8;
 
 /// Both lists are oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ impl State {
         }
         let job = &self.jobs[&id];
         let absent = if job.submission.body.is_none() { ABSENT_BODY_BYTES } else { 0 };
+        let formulas = job.submission.program.stages.iter().filter_map(|stage| stage.formula());
+        let absent = absent + NO_LAYOUT_BYTES * formulas.filter(|it| it.layout.is_none()).count();
         let (bytes, ended) =
             (encoded_len(job) as usize - absent - NONE_CLEARED_BYTES, &mut self.ended);
         ended.all.push_back(id);

@@ -49,7 +49,8 @@ pub fn derivation(request_id: &str, source: &Version, output: &str) -> Submissio
     let Stage { dtype, output, .. } = submission.program.stages[0].clone();
     let (action, domain) = (Action::Read(Stored::Source(0)), output.clone());
     let read = Operator { action, inputs: Vec::new(), dtype, domain, wanted: output };
-    submission.program.stages = vec![Formula { grid: 0, operators: vec![read] }.into(); 2];
+    submission.program.stages =
+        vec![Formula { grid: 0, layout: None, operators: vec![read] }.into(); 2];
     submission.input = Input::Versions(vec![source.clone().into()]);
     submission.labels = source.labels.clone();
     submission

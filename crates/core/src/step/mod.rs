@@ -1,5 +1,6 @@
 //! What a user asks for: the JSON form of a plan.
 
+mod analysis;
 mod operand;
 mod select;
 mod windows;
@@ -9,6 +10,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    analysis::{
+        Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Take,
+        Transform,
+    },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
     windows::{MissingTaps, Rolling, RollingVariance, RollingWindow, Weights},
@@ -181,6 +186,61 @@ pub enum Step {
     KeepAttrs {
         of: Operand,
     },
+    Apply(Apply),
+    Isin {
+        values: Vec<Literal>,
+    },
+    Coordinate {
+        name: String,
+    },
+    Size {
+        dim: String,
+    },
+    Transpose {
+        dims: Vec<String>,
+    },
+    Chunk {
+        chunks: BTreeMap<String, i64>,
+    },
+    ExpandDims {
+        dim: String,
+        #[serde(default = "one")]
+        size: u64,
+    },
+    Concat {
+        others: Vec<Operand>,
+        dim: String,
+    },
+    Take(Take),
+    Stride {
+        dim: String,
+        by: i64,
+    },
+    Roll {
+        dim: String,
+        by: i64,
+        #[serde(default)]
+        roll_coords: bool,
+    },
+    Pad(Pad),
+    Interp(Interp),
+    Coarsen(Coarsen),
+    Quantile(Quantile),
+    Argmax {
+        dim: String,
+    },
+    Argmin {
+        dim: String,
+    },
+    Idxmax {
+        dim: String,
+    },
+    Idxmin {
+        dim: String,
+    },
+    Polyfit(Polyfit),
+    Transform(Transform),
+    Bins(Bins),
 }
 
 /// The trapezoidal rule along a coordinate.

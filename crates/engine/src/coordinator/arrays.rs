@@ -190,6 +190,11 @@ impl Arrays {
 /// Work that lies wholly beyond its source still needs one of them, to borrow its replicas.
 pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
     let Source { layout, region, .. } = &job.input.sources()[source];
+    let mut formulas = job.program.stages.iter().filter_map(|stage| stage.formula());
+    if formulas.any(|formula| formula.grid == source && formula.layout.is_some()) {
+        // A stage with a layout of its own is spread over all of this source's replicas.
+        return layout.shards(region).into_iter().collect();
+    }
     let Some(cells) = job.program.reads(source) else { return Vec::new() };
     let mut shards = layout.shards(&cells);
     if !cells.meets(region) {

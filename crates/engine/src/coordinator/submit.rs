@@ -105,14 +105,15 @@ impl Coordinator {
         let (input, program, layout, labels) = match work {
             Work::Derive { sources, program, labels } => {
                 let last = program.stages.last().and_then(Stage::formula);
-                let home = &sources[last.expect("a derived array has a formula").grid];
+                let last = last.expect("a derived array has a formula");
+                let home = &sources[last.grid];
                 let labels = match labels {
                     Some(it) => {
                         self.store_labels(&user, &it, &program.output, &home.labels.pieces).await?
                     }
                     None => home.labels.clone(),
                 };
-                let layout = home.layout.clone();
+                let layout = last.layout.as_deref().unwrap_or(&home.layout).clone();
                 let sources = sources.into_iter().map(Source::from).collect();
                 (Input::Versions(sources), program, layout, labels)
             }

@@ -29,7 +29,7 @@ pub fn plan(schema: &Schema, brick_bytes: u64, chain: Vec<Action>) -> Arc<Formul
         domain: schema.region.clone(),
         wanted: schema.region.clone(),
     });
-    let stage = Formula { grid: 0, operators: operators.collect() }.into();
+    let stage = Formula { grid: 0, layout: None, operators: operators.collect() }.into();
     let stage = StagePlan::new(stage, Layout::choose(schema, brick_bytes, 1), 0, 0);
     Arc::new(FormulaPlan::new(Arc::new(stage), BTreeMap::new()).unwrap())
 }

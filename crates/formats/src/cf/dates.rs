@@ -13,6 +13,7 @@ pub struct DateParts {
     pub day: i64,
     pub dayofyear: i64,
     pub hour: i64,
+    pub days_in_month: i64,
 }
 
 /// Each of a coordinate's dates, in its own calendar.
@@ -35,7 +36,11 @@ impl Timeline {
             }
             let (year, month, day) = self.calendar.date(number).expect("a timeline has dates");
             let dayofyear = number - self.calendar.new_year(year) + 1;
-            Ok(last.insert((number, DateParts { year, month, day, dayofyear, hour })).1)
+            let later = (number..).map_while(|number| self.calendar.date(number));
+            let days_in_month = later.take_while(|it| it.1 == month).last().map_or(day, |it| it.2);
+            Ok(last
+                .insert((number, DateParts { year, month, day, dayofyear, hour, days_in_month }))
+                .1)
         };
         self.instants.iter().enumerate().map(parts).collect()
     }

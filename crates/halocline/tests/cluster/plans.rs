@@ -138,13 +138,17 @@ pub async fn each_seed(default: Range<u64>, case: impl AsyncFn(u64) -> Result<()
 }
 
 async fn random_plans(lab: &Lab, seeds: Range<u64>, cells: u64) {
+    drawn_plans(lab, draw::plan, seeds, cells).await;
+}
+
+async fn drawn_plans(lab: &Lab, draw: draw::Drawer, seeds: Range<u64>, cells: u64) {
     each_seed(seeds, async |seed| {
         let (rng, name) = (&mut Rng::with_seed(seed), format!("in{seed}"));
         let source = random_source(seed, rng, cells);
         let others = draw::companions(rng, &source, &name);
         let mut scene = Scene::new(lab, &name, source, others).await;
         for operations in [if seed.is_multiple_of(4) { 20 } else { 7 }, 2, 1, 4, 3] {
-            let plan = draw::plan(rng, &scene.source.cells, &scene.others, operations);
+            let plan = draw(rng, &scene.source.cells, &scene.others, operations);
             let output = scene.check(&plan.steps).await?;
             for (steps, cause) in &plan.wrong {
                 scene.check_wrong(steps, cause).await?;
@@ -164,6 +168,19 @@ async fn random_plans(lab: &Lab, seeds: Range<u64>, cells: u64) {
 #[tokio::test]
 async fn on_five_nodes_with_tiny_bricks() {
     random_plans(&Lab::start("--nodes 5 --brick-bytes 256").await, 0..16, 2000).await;
+}
+
+#[tokio::test]
+async fn analyses_on_five_nodes_with_tiny_bricks() {
+    drawn_plans(&Lab::start("--nodes 5 --brick-bytes 256").await, draw::analysis, 0..12, 2000)
+        .await;
+}
+
+#[tokio::test]
+async fn analyses_on_seven_nodes_of_which_two_are_dead() {
+    let lab = Lab::start("--nodes 7 --brick-bytes 1500").await;
+    lab.kill(&[1, 6]).await;
+    drawn_plans(&lab, draw::analysis, 100..106, 3000).await;
 }
 
 #[tokio::test]

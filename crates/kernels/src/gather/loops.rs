@@ -45,14 +45,14 @@ pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Pla
         return None;
     }
     let mut first = Place::default();
-    let mut followers = vec![None; to.rank()];
+    let mut followers = vec![Vec::new(); to.rank()];
     for (nth, index) in indices.iter().enumerate() {
         let (held, step) = (&from.0[nth], from.cells_over(nth + 1..from.rank()) as usize);
         match index {
             Index::Fixed(place) if !held.contains(place) => return None,
             Index::Fixed(place) => first.from += (place - held.start) as usize * step,
             Index::Along { axis, .. } | Index::Lookup { axis, .. } => {
-                followers[*axis] = Some((index, held, step));
+                followers[*axis].push((index, held, step));
             }
         }
     }
@@ -62,15 +62,13 @@ pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Pla
     for (cells, follower) in to.0.iter().zip(followers).rev() {
         let len = (cells.end - cells.start) as usize;
         let whole = Run { first: Place::default(), len, step: 0, pitch };
-        let runs = match follower {
-            Some((&Index::Along { offset, .. }, held, step)) => {
+        let runs = match follower[..] {
+            [(&Index::Along { offset, .. }, held, step)] => {
                 let start = i128::from(cells.start) + i128::from(offset);
                 along(start - i128::from(held.start), held, Run { step, ..whole })
             }
-            Some((Index::Lookup { start, places, .. }, held, step)) => {
-                lookup(&places[(cells.start - start) as usize..][..len], held, step, pitch)
-            }
-            _ => vec![whole],
+            [.., (_, _, step)] => lookup(cells.clone().map(|x| place(&follower, x)), step, pitch),
+            [] => vec![whole],
         };
         let axis = Axis { runs, is_dense: written == pitch };
         (pitch, written) = (pitch * len, written * axis.cells());
@@ -95,11 +93,23 @@ fn along(start: i128, held: &Range<u64>, run: Run) -> Vec<Run> {
     vec![Run { first, len: end - skip, ..run }]
 }
 
+/// How far into the table's box some lookups put the cell `x` of the axis that they follow, if the
+/// box holds it. Each comes with the places that are held, and the distance between them.
+fn place(lookups: &[(&Index, &Range<u64>, usize)], x: u64) -> Option<usize> {
+    lookups.iter().try_fold(0, |from, &(index, held, step)| {
+        let Index::Lookup { start, places, .. } = index else {
+            unreachable!("only lookups share an axis")
+        };
+        let place = places[(x - start) as usize];
+        held.contains(&place).then(|| from + (place - held.start) as usize * step)
+    })
+}
+
 /// The places that are held, in runs that stay on one place or rise by one.
-fn lookup(places: &[u64], held: &Range<u64>, step: usize, pitch: usize) -> Vec<Run> {
+fn lookup(places: impl Iterator<Item = Option<usize>>, step: usize, pitch: usize) -> Vec<Run> {
     let mut runs: Vec<Run> = Vec::new();
-    for (x, place) in places.iter().enumerate().filter(|(_, place)| held.contains(place)) {
-        let at = Place { from: (place - held.start) as usize * step, to: x * pitch };
+    for (x, from) in places.enumerate().filter_map(|(x, from)| Some((x, from?))) {
+        let at = Place { from, to: x * pitch };
         if let Some(run) = runs.last_mut().filter(|run| run.first.to + run.len * pitch == at.to) {
             if run.len == 1 && run.first.from == at.from {
                 run.step = 0;

@@ -41,7 +41,9 @@ macro_rules! floats {
                 Interpolate { widest } => {
                     block.of_five(move |cells| interpolate::<$F>(cells, f64::from_bits(widest)))
                 }
-                And | Or | Xor | Invert | Cast(_) => unreachable!("{function:?} of floats"),
+                And | Or | Xor | Invert | Cast(_) | Named { .. } => {
+                    unreachable!("{function:?} of floats")
+                }
             }
         }
     };

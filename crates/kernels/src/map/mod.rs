@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod cast;
+mod named;
 mod power;
 
 use std::hint::select_unpredictable;
@@ -13,6 +14,7 @@ use bytemuck::{Pod, bytes_of_mut, cast_slice, cast_slice_mut};
 use halocline_core::{DType, Function, Map};
 
 pub(crate) use self::arithmetic::on_line;
+pub use self::named::{Named, Types};
 use crate::simd::vectorised;
 
 /// The bytes of each argument that a loop takes at a time.
@@ -68,6 +70,7 @@ pub fn map(map: &Map, inputs: &[&[u8]], output: &mut [u8]) -> Result<(), usize> 
 fn apply(function: Function, input: DType, block: Block) -> Result<(), usize> {
     match (function, input) {
         (Function::Cast(to), _) => return cast::cast(input, to, block),
+        (Function::Named { name, .. }, _) => named::apply(&name, input, block),
         (_, DType::Float32) => arithmetic::float32(function, block),
         (_, DType::Float64) => arithmetic::float64(function, block),
         (Function::Invert, DType::Bool) => block.unary(|a: u8| a ^ 1),

@@ -93,7 +93,7 @@ impl Source {
             domain: self.region.clone(),
             wanted: self.region.clone(),
         });
-        let formula = Arc::new(Formula { grid: 0, operators: operators.collect() });
+        let formula = Arc::new(Formula { grid: 0, layout: None, operators: operators.collect() });
         let mut builder = Builder::new(formula, self.layout.clone(), inputs.len() - 1, brick, goal);
         for (operator, input) in inputs.into_iter().enumerate().rev() {
             builder.add(operator, brick, input);

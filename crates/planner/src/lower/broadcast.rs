@@ -2,7 +2,7 @@
 
 use halocline_core::{DType, Index, Result, ensure, error};
 
-use super::Lowering;
+use super::{Lowering, regrid::Axis};
 use crate::{
     graph::{Frame, Id},
     groups::Groups,
@@ -50,6 +50,14 @@ impl Frame<'_> {
         }
     }
 
+    /// A term in its own type, or for a number in float64.
+    pub fn cells(&mut self, term: Term) -> Result<Id> {
+        match term {
+            Term::Number(number) => self.number(number, DType::Float64),
+            Term::Cells(operator) => Ok(operator),
+        }
+    }
+
     /// Whether a term is not 0.
     pub fn truth(&mut self, term: Term) -> Result<Id> {
         match term {
@@ -61,41 +69,64 @@ impl Frame<'_> {
 
 impl Lowering<'_> {
     /// The input and the arguments on the grid of the first stored array that has all their
-    /// dimensions. The input keeps its attributes, and takes the coordinates of all.
+    /// dimensions, or else on a new one. The input keeps its attributes, and takes the coordinates of all.
+    pub(super) fn broadcast_all(
+        &mut self,
+        input: &Value,
+        arguments: &[&Argument],
+    ) -> Result<(Value, Vec<Term>)> {
+        let arrays: Vec<_> =
+            [input].into_iter().chain(arguments.iter().filter_map(|one| one.array())).collect();
+        let mut result = self.host(&arrays)?;
+        let mut frame = result.frame(&mut self.graph);
+        let mut spread =
+            |array: &Value| frame.spread(array.operator, &indices(array, &result, None)?);
+        let operator = spread(input)?;
+        let terms = arguments.iter().map(|argument| match argument {
+            Argument::Number(number) => Ok(Term::Number(*number)),
+            Argument::Array(array) => spread(array).map(Term::Cells),
+        });
+        let (terms, dims) = (terms.collect::<Result<_>>()?, result.dims());
+        result.labels.merge_coords(arrays.iter().map(|array| &array.labels), &dims)?;
+        result.labels.attrs = input.labels.attrs.clone();
+        Ok((result.with(&self.graph, operator), terms))
+    }
+
+    /// The same for a known number of arguments.
     pub(super) fn broadcast<const N: usize>(
         &mut self,
         input: &Value,
         arguments: [&Argument; N],
     ) -> Result<(Value, [Term; N])> {
-        let arrays: Vec<_> =
-            [input].into_iter().chain(arguments.iter().filter_map(|one| one.array())).collect();
-        let dims: Vec<_> = arrays.iter().map(|array| array.dims()).collect();
-        let has_all = |&i: &usize| dims.iter().flatten().all(|dim| dims[i].contains(dim));
-        let host = (0..arrays.len()).filter(has_all).min_by_key(|&i| arrays[i].grid.is_none());
-        let host = host.ok_or_else(|| {
-            let lists: Vec<_> = dims.iter().map(|dims| format!("({})", dims.join(", "))).collect();
-            error!(
-                Invalid,
-                "arrays with dimensions {} cannot be combined: one of them must have them all",
-                lists.join(" and ")
-            )
-        })?;
-        let mut result = arrays[host].clone();
-        let mut frame = result.frame(&mut self.graph);
-        let operator = frame.spread(input.operator, &indices(input, &result, None)?)?;
-        let mut terms = [Term::Cells(operator); N];
-        for (term, argument) in terms.iter_mut().zip(arguments) {
-            *term = match argument {
-                Argument::Number(number) => Term::Number(*number),
-                Argument::Array(array) => {
-                    Term::Cells(frame.spread(array.operator, &indices(array, &result, None)?)?)
-                }
-            };
+        let (value, terms) = self.broadcast_all(input, &arguments)?;
+        Ok((value, std::array::from_fn(|nth| terms[nth])))
+    }
+
+    /// An array that has the dimensions of all of these.
+    fn host(&mut self, arrays: &[&Value]) -> Result<Value> {
+        let is_any_stored = arrays.iter().any(|array| array.grid.is_some());
+        let hosts = || arrays.iter().copied().filter(|it| it.grid.is_some() == is_any_stored);
+        let mut axes: Vec<Axis> = Vec::new();
+        for axis in arrays.iter().flat_map(|array| Axis::all(array)) {
+            if axes.iter().all(|own| own.dim != axis.dim) {
+                axes.push(
+                    hosts().flat_map(Axis::all).find(|it| it.dim == axis.dim).unwrap_or(axis),
+                );
+            }
         }
-        let others = arrays.iter().enumerate().filter(|&(i, _)| i != host);
-        result.labels.merge_coords(others.map(|(_, array)| &array.labels), &dims[host])?;
-        result.labels.attrs = input.labels.attrs.clone();
-        Ok((result.with(&self.graph, operator), terms))
+        if let Some(host) = hosts().find(|array| array.dims().len() == axes.len()) {
+            return Ok(host.clone());
+        }
+        let first = hosts().next().expect("there is an input");
+        let mut host = self.reshaped(first, axes)?;
+        // The largest source has the most replicas to spread the work over.
+        let homes = hosts().filter_map(|array| Some(self.graph.sites[array.grid?].home));
+        if let Some(home) = homes.max_by_key(|&home| self.sources[home].schema.bytes()) {
+            host.grid = Some(self.graph.add_grid(home, &host.schema));
+        }
+        let lacked = host.dims().into_iter().filter(|dim| first.schema.axis(dim).is_err());
+        host.labels.drop_coords(&Vec::from_iter(lacked));
+        Ok(host)
     }
 
     /// As [`Self::broadcast`] for one argument, which with `by` is looked up by each cell's group.

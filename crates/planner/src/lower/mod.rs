@@ -1,30 +1,38 @@
 //! From steps to operators.
 
+mod bins;
 mod broadcast;
 mod cells;
+mod coarsen;
+mod coordinates;
 mod expect;
 mod functions;
 mod integrals;
 mod interpolate;
+mod lines;
+mod named;
 mod reductions;
+mod regrid;
 mod relabel;
 mod scans;
 mod select;
+mod take;
 mod variance;
 mod windows;
 
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, Attrs, Fold, Function, Labels, Operand, Result, ScanKind, Step, Stored, ensure, error,
-    limits,
+    Action, Apply, Attrs, Fold, Function, Labels, Operand, Result, ScanKind, Step, Stored, ensure,
+    error, limits,
 };
 
 use self::broadcast::Argument;
-pub use self::{expect::coord_hash, functions::BinaryOp};
+pub use self::{expect::coord_hash, functions::BinaryOp, regrid::List};
 use crate::{
     Source,
     graph::{Frame, Graph},
+    grids::Site,
     inline,
     labels::Described,
     value::Value,
@@ -35,6 +43,7 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
     let mut graph = Graph::default();
     let read = |(place, source): (usize, &Source)| {
         let (schema, grid) = (source.schema.clone(), Some(place));
+        graph.sites.push(Site { home: place, layout: source.layout.clone() });
         let mut frame = Frame { graph: &mut graph, grid, region: schema.region.clone() };
         let operator = frame.add(Action::Read(Stored::Source(place)), &[], schema.dtype)?;
         let labels = Described::stored(source, &schema)?;
@@ -75,11 +84,17 @@ fn used_by(step: &Step) -> Vec<usize> {
         Step::Clip { min, max } => [min.as_ref(), max.as_ref()],
         _ => [BinaryOp::of(step).map(|(_, with)| &with.other), None],
     };
+    let listed = match step {
+        Step::Apply(Apply { others, .. }) | Step::Concat { others, .. } => others.iter().collect(),
+        Step::Bins(bins) => bins.keys.iter().map(|key| &key.of).collect(),
+        Step::Transform(transform) => vec![&transform.target_data],
+        _ => Vec::new(),
+    };
     let place = |operand: &Operand| match operand {
         Operand::Step { step } => Some(*step),
         Operand::Literal(_) => None,
     };
-    operands.into_iter().flatten().filter_map(place).collect()
+    operands.into_iter().flatten().chain(listed).filter_map(place).collect()
 }
 
 struct Lowering<'a> {
@@ -166,6 +181,28 @@ impl Lowering<'_> {
                     Err(error!(Invalid, "keep_attrs takes an earlier step, as in {{\"step\": 0}}"))
                 }
             },
+            Step::Apply(apply) => self.apply(&input, apply),
+            Step::Isin { values } => self.isin(input, values),
+            Step::Coordinate { name } => self.coordinate(&input, name),
+            Step::Size { dim } => self.size(&input, dim),
+            Step::Transpose { dims } => self.transpose(input, dims),
+            Step::Chunk { chunks } => self.chunk(&input, chunks),
+            Step::ExpandDims { dim, size } => self.expand_dims(&input, dim, *size),
+            Step::Concat { others, dim } => self.concat(input, others, dim),
+            Step::Take(take) => self.take(input, take),
+            Step::Stride { dim, by } => self.stride(&input, dim, *by),
+            Step::Roll { dim, by, roll_coords } => self.roll(&input, dim, *by, *roll_coords),
+            Step::Pad(pad) => self.pad(&input, pad),
+            Step::Interp(interp) => self.interp(&input, interp),
+            Step::Coarsen(coarsen) => self.coarsen(input, coarsen),
+            Step::Quantile(quantile) => self.quantile(&input, quantile),
+            Step::Argmax { dim } => self.extreme(&input, dim, true, false),
+            Step::Argmin { dim } => self.extreme(&input, dim, false, false),
+            Step::Idxmax { dim } => self.extreme(&input, dim, true, true),
+            Step::Idxmin { dim } => self.extreme(&input, dim, false, true),
+            Step::Polyfit(polyfit) => self.polyfit(&input, polyfit),
+            Step::Transform(transform) => self.transform(&input, transform),
+            Step::Bins(bins) => self.bins(&input, bins),
             _ => unreachable!("any other step is binary"),
         }
     }

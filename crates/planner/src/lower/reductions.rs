@@ -15,9 +15,9 @@ use crate::{
 };
 
 /// An axis to reduce, and the group of each of its cells.
-struct Along {
-    axis: usize,
-    groups: Option<Arc<[u32]>>,
+pub struct Along {
+    pub axis: usize,
+    pub groups: Option<Arc<[u32]>>,
 }
 
 impl Lowering<'_> {
@@ -32,7 +32,7 @@ impl Lowering<'_> {
             Invalid,
             "only a sum takes min_count"
         );
-        let layout = &self.sources[value.stored("be reduced")?].layout;
+        let layout = &self.graph.layout(value.stored("be reduced")?).clone();
         let groups = totals.by.as_ref().map(|by| Groups::new(&value, by)).transpose()?;
         let dims = match &groups {
             _ if !totals.dims.is_empty() => totals.dims.clone(),
@@ -83,7 +83,7 @@ impl Lowering<'_> {
 }
 
 /// A sum of integers cannot be missing, so each total must have the values that `min_count` asks for.
-fn check_min_count(region: &Region, axes: &[Along], min_count: u64) -> Result<()> {
+pub fn check_min_count(region: &Region, axes: &[Along], min_count: u64) -> Result<()> {
     let fewest_along = |along: &Along| {
         let Some(groups) = &along.groups else { return region.len(along.axis) };
         let mut sizes = BTreeMap::new();
@@ -132,7 +132,7 @@ fn rename(value: &mut Value, axis: usize, name: &str) {
 
 impl Frame<'_> {
     /// Reduces one axis after another, and shrinks the box to the result's.
-    fn totals(&mut self, cells: Id, fold: Fold, axes: &[Along], min_count: u64) -> Result<Id> {
+    pub fn totals(&mut self, cells: Id, fold: Fold, axes: &[Along], min_count: u64) -> Result<Id> {
         let input = self.dtype(cells);
         let output = match fold {
             Fold::Sum => types::total(input),

@@ -39,13 +39,17 @@ pub fn by_label(
 }
 
 fn indices(dim: &str, pick: &Pick<i64, IndexRange>, len: u64) -> Result<Pick<u64, Range<u64>>> {
-    let index = match *pick {
-        Pick::Range(range) => return Ok(Pick::Range(clip(range, len))),
-        Pick::One(index) => index,
-    };
+    match *pick {
+        Pick::Range(range) => Ok(Pick::Range(clip(range, len))),
+        Pick::One(one) => index(dim, one, len).map(Pick::One),
+    }
+}
+
+/// An index from the start, given one that may count from the end.
+pub fn index(dim: &str, index: i64, len: u64) -> Result<u64> {
     let is_inside = (-(len as i64)..len as i64).contains(&index);
     ensure!(is_inside, Invalid, "index {index} is outside {dim:?}, which has length {len}");
-    Ok(Pick::One(index.rem_euclid(len as i64) as u64))
+    Ok(index.rem_euclid(len as i64) as u64)
 }
 
 fn clip(range: IndexRange, len: u64) -> Range<u64> {

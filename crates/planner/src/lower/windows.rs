@@ -39,7 +39,7 @@ impl Lowering<'_> {
     /// Whether a stencil would cost less than the scans that can fill gaps of any length, given how
     /// many tiles it may reach across.
     pub(super) fn is_near(&self, value: &Value, reach: Reach, tiles: u64) -> bool {
-        value.grid.map(|grid| &self.sources[grid].layout).is_some_and(|layout| {
+        value.grid.map(|grid| self.graph.layout(grid)).is_some_and(|layout| {
             let tile = layout.cuts[reach.axis].tile.max(SHORT_TILE);
             reach.before.max(reach.after) <= tiles * tile
                 && has_thin_halo(reach, &value.schema.region, layout)

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Action, DType, Function, Layout, Operator, Reach, StencilKind, Table};
+use halocline_kernels::Named;
 
 use super::{can_overflow, traffic};
 use crate::graph::{Graph, Id};
@@ -94,9 +95,10 @@ fn each_cell(operator: &Operator) -> f64 {
             (Function::Hypot, _) => HYPOT,
             (Function::Power, DType::Float32) => POWER_32,
             (Function::Power, _) => POWER_64,
+            (Function::Named { name, .. }, _) => Named::find(&name).map_or(MAP, |it| it.cost),
             _ => MAP,
         },
-        Action::Scan(_) | Action::Reduce(_) => SCAN,
+        Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {
             StencilKind::Smooth { .. } => {
                 // Each tile computes its own margin, which soon outgrows it.

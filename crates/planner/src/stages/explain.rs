@@ -32,7 +32,8 @@ fn explain(formula: &Formula, asked: &[usize], sources: &[Source], steps: &[Step
     for (operator, &step) in formula.operators.iter().zip(asked) {
         let input =
             operator.inputs.first().map_or(0, |&input| formula.operators[input].dtype.size());
-        let sent = traffic::bytes_sent(operator, input, &sources[formula.grid].layout);
+        let layout = formula.layout.as_deref().unwrap_or(&sources[formula.grid].layout);
+        let sent = traffic::bytes_sent(operator, input, layout);
         stage.bytes_sent = stage.bytes_sent.saturating_add(sent as u64);
         let (verb, stored, cells) = match &operator.action {
             Action::Read(stored) => ("read", stored, operator.wanted.cells()),

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 pub use explain::Explained;
 use halocline_core::{
     Action, Fold, Formula, Gather, Operator, Reduce, Region, Result, Scan, ScanKind, Stored, Table,
+    ensure, limits,
 };
 pub use traffic::has_thin_halo;
 
@@ -28,10 +29,19 @@ pub fn write(
     copies: u32,
 ) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
     let (operators, region) = (needed(graph, result), &result.schema.region);
-    let layout = |id: Id| &sources[graph.grids[id].expect("it has met a stored array")].layout;
+    let grid = |id: Id| graph.grids[id].expect("it has met a stored array");
+    let layout = |id: Id| graph.layout(grid(id));
     for (&id, operator) in &operators {
         traffic::check_halo(operator, graph, layout(id))?;
         traffic::check_carry(operator, layout(id))?;
+        graph.check_take(operator, layout(id))?;
+        let most = limits::BRICKS;
+        let bricks = layout(id).positions(&operator.wanted).cells();
+        ensure!(
+            bricks <= most,
+            Invalid,
+            "a result would have {bricks} bricks, past the limit of {most}"
+        );
     }
     let stored = cut::choose(&cost::Model::new(graph, &operators, layout, copies), &operators);
     let (mut formulas, mut steps) = (Vec::new(), Vec::new());
@@ -55,14 +65,23 @@ pub fn write(
         narrow(&mut formula);
         let mut asked = members.iter().map(|&id| graph.steps[id]).collect();
         stack::stack(&mut formula, &mut asked, layout(root), copies);
-        formulas.push(Formula { grid: graph.grids[root].expect("as above"), operators: formula });
+        let own = (grid(root) >= sources.len()).then(|| layout(root).clone().into());
+        formulas.push(Formula {
+            grid: graph.sites[grid(root)].home,
+            layout: own,
+            operators: formula,
+        });
         steps.push(asked);
         graph::check_size(steps.iter().map(Vec::len).sum(), 0)?;
     }
     let last = formulas.last().expect("the result is stored");
     if last.root().wanted != *region {
         let operator = Operator { wanted: region.clone(), ..read(formulas.len() - 1, last.root()) };
-        formulas.push(Formula { grid: last.grid, operators: vec![operator] });
+        formulas.push(Formula {
+            grid: last.grid,
+            layout: last.layout.clone(),
+            operators: vec![operator],
+        });
         steps.push(vec![graph.step]);
     }
     graph::check_size(0, postcard::experimental::serialized_size(&formulas)? as u64)?;
@@ -81,7 +100,9 @@ fn needed(graph: &Graph, result: &Value) -> BTreeMap<Id, Operator> {
     let mut operators = BTreeMap::new();
     while let Some((id, wanted)) = wants.pop_last() {
         let mut operator = graph.operators[id].clone();
-        if !can_overflow(&operator, graph) {
+        if let Action::Lines(lines) = &operator.action {
+            operator.wanted = lines.makes(&wanted);
+        } else if !can_overflow(&operator, graph) {
             operator.wanted = wanted;
         }
         let reads = operator.inputs.iter().map(|&input| (input, operator.reads()));

@@ -45,12 +45,12 @@ fn scene(rng: &mut Rng) -> (Array, Sources, Vec<Source>) {
 
 /// Checks all that the engine takes for granted.
 fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[Source]) {
-    for (stage, Formula { grid, operators }) in formulas.iter().enumerate() {
+    for (stage, Formula { grid, layout, operators }) in formulas.iter().enumerate() {
         let holds = |stored: &Stored| match *stored {
-            Stored::Source(i) => (i, sources[i].schema.dtype, &sources[i].schema.region),
+            Stored::Source(i) => ((i, &None), sources[i].schema.dtype, &sources[i].schema.region),
             Stored::Stage(i) => {
                 let earlier = &formulas[..stage][i];
-                (earlier.grid, earlier.root().dtype, &earlier.root().wanted)
+                ((earlier.grid, &earlier.layout), earlier.root().dtype, &earlier.root().wanted)
             }
         };
         assert!(operators.iter().filter(|operator| operator.exchanges()).count() <= 8);
@@ -59,7 +59,10 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
             let is_used = operators[place..].iter().any(|user| user.inputs.contains(&place));
             assert!(is_used || place + 1 == operators.len());
             assert!(operator.wanted.cells() > 0 && operator.domain.contains(&operator.reads()));
-            assert!(sources[*grid].schema.region.contains(&operator.wanted));
+            match layout {
+                Some(layout) => assert!(layout.numbers(&operator.wanted)),
+                None => assert!(sources[*grid].schema.region.contains(&operator.wanted)),
+            }
             for &input in &operator.inputs {
                 assert!(operators[..place][input].wanted.contains(&operator.reads()));
                 is_exchanged[input] |= operator.exchanges() || is_exchanged[place];
@@ -68,7 +71,8 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 Action::Read(stored) => {
                     let (own, dtype, cells) = holds(stored);
                     assert!(
-                        (own, dtype) == (*grid, operator.dtype) && cells.contains(&operator.wanted)
+                        (own, dtype) == ((*grid, layout), operator.dtype)
+                            && cells.contains(&operator.wanted)
                     );
                 }
                 Action::Gather(gather @ Gather { table, .. }) => {
@@ -86,10 +90,24 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
                 Action::Scan(_) | Action::Stencil(_) => {}
+                Action::Lines(lines) => {
+                    let cells = operator.reads().hull(&operator.wanted);
+                    let cuts = layout.as_ref().unwrap().cuts.iter().zip(cells.shape());
+                    assert!(cuts.skip(lines.first_axis(&cells)).all(|(cut, len)| cut.tile == len));
+                    assert_eq!(place + 1, operators.len());
+                }
             }
         }
     }
-    let (last, earlier) = formulas.split_last().unwrap();
+    let last = formulas.last().unwrap();
+    assert_eq!((&last.root().wanted, last.root().dtype), (&output.region, output.dtype));
+    labels.iter().for_each(|labels| drop(labels.encode(output).unwrap()));
+}
+
+/// The same, for a plan whose steps have no cause to store a function of cells.
+fn check_plain(calculation: &Calculation, sources: &[Source]) {
+    check(calculation, sources);
+    let (_, earlier) = calculation.formulas.split_last().unwrap();
     for Formula { operators, .. } in earlier {
         let function = |place: usize| match &operators[place].action {
             Action::Map(map) => Some(map.function),
@@ -106,16 +124,23 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
         };
         assert!(root.exchanges() || is_ending, "an elementwise step is stored");
     }
-    assert_eq!((&last.root().wanted, last.root().dtype), (&output.region, output.dtype));
-    labels.iter().for_each(|labels| drop(labels.encode(output).unwrap()));
 }
 
 #[test]
 fn the_planner_accepts_and_refuses_what_the_reference_does() {
+    agrees_with_the_reference(draw::plan, check_plain);
+}
+
+#[test]
+fn so_it_does_in_an_analysis() {
+    agrees_with_the_reference(draw::analysis, check);
+}
+
+fn agrees_with_the_reference(draw: draw::Drawer, check: fn(&Calculation, &[Source])) {
     for seed in 0..400 {
         let rng = &mut Rng::with_seed(seed);
         let (array, others, mut sources) = scene(rng);
-        let drawn = draw::plan(rng, &array, &others, 1 + seed as usize % 12);
+        let drawn = draw(rng, &array, &others, 1 + seed as usize % 12);
         let context = format!("seed {seed}: {}", drawn.steps);
         let calculation = planned(&sources, &drawn.steps).expect(&context);
         let expected = array.apply_with(&drawn.steps, &others).unwrap();
@@ -155,11 +180,20 @@ fn spoil(rng: &mut Rng, json: &mut Value) {
 
 #[test]
 fn a_spoiled_plan_is_refused_or_is_sound() {
+    survives_spoiling(draw::plan, check_plain);
+}
+
+#[test]
+fn so_is_a_spoiled_analysis() {
+    survives_spoiling(draw::analysis, check);
+}
+
+fn survives_spoiling(draw: draw::Drawer, check: fn(&Calculation, &[Source])) {
     let (mut refused, mut sound) = (0, 0);
     for seed in 0..200 {
         let rng = &mut Rng::with_seed(seed);
         let (array, others, sources) = scene(rng);
-        let drawn = draw::plan(rng, &array, &others, 4).steps;
+        let drawn = draw(rng, &array, &others, 4).steps;
         for _ in 0..100 {
             let mut json = drawn.clone();
             spoil(rng, &mut json);

@@ -78,7 +78,6 @@ fn operands_that_do_not_match() {
         [
             (with(&[part("lat", 0, 9)], None), r#""lat" has length 720 in one array and 9"#),
             (shifted, r#"differ on "lat": index 0 is 1 in one and 2 in the other"#),
-            (with(std::slice::from_ref(&p90), None), "(time, lat, lon) and (dayofyear, lat, lon)"),
             (with(&[p90, part("dayofyear", 0, 365)], by), "no dayofyear 366"),
             (with(&[values("dayofyear", 1, json!([1]))], by), "with a coordinate"),
         ],

@@ -3,6 +3,7 @@
 //! Steps are proposed with little care, and the reference is tried on each. One is kept if it is
 //! valid, and seldom if it leaves nothing to compare, such as an array that is all missing.
 
+mod analysis;
 mod arrays;
 mod steps;
 
@@ -20,10 +21,37 @@ pub struct Drawn {
     pub wrong: Vec<(Value, Error)>,
 }
 
-/// A plan of about this many operations on `source`, which may open any of `sources`.
+/// A plan of about this many operations on `source`, which may open any of `sources`. Every result
+/// stays on the grid of one of them.
 pub fn plan(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
+    draw(rng, source, sources, operations, false)
+}
+
+/// The same, but half of its operations call functions by name, move cells, or need whole lines.
+pub fn analysis(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
+    draw(rng, source, sources, operations, true)
+}
+
+/// [`plan`] or [`analysis`].
+pub type Drawer = fn(&mut Rng, &Array, &Sources, usize) -> Drawn;
+
+fn draw(
+    rng: &mut Rng,
+    source: &Array,
+    sources: &Sources,
+    operations: usize,
+    has_analysis: bool,
+) -> Drawn {
     let plan = Plan::new(source, sources);
-    let mut draw = Draw { rng, sources, plan, steps: Vec::new(), wrong: Vec::new() };
+    let mut draw = Draw {
+        rng,
+        sources,
+        has_analysis,
+        most_cells: 3 * source.count().min(3000),
+        plan,
+        steps: Vec::new(),
+        wrong: Vec::new(),
+    };
     // Later steps can only refer to the source through a step.
     draw.push(json!({"op": "isel", "ranges": {}}));
     for _ in 0..operations {
@@ -35,6 +63,9 @@ pub fn plan(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize)
 struct Draw<'a> {
     rng: &'a mut Rng,
     sources: &'a Sources,
+    has_analysis: bool,
+    /// No result of an analysis grows past this.
+    most_cells: usize,
     plan: Plan<'a>,
     steps: Vec<Value>,
     wrong: Vec<(Value, Error)>,
@@ -53,9 +84,27 @@ impl Draw<'_> {
         self.plan.last().expect("only steps that work are kept").array.clone()
     }
 
+    /// Whether an array is small enough to go on with, and has dates that the reference can read.
+    fn is_manageable(&self, array: &Array) -> bool {
+        let most = self.plan.last().map_or(0, |last| last.array.count()).max(self.most_cells);
+        let mut dates =
+            array.coords.values().filter(|it| it.calendar.is_some()).flat_map(|it| &it.values);
+        array.count() <= most && array.dims.len() <= 5 && dates.all(|hours| hours.fract() == 0.0)
+    }
+
     /// Adds a step if it works, and gives the operand that stands for its result.
     fn push(&mut self, step: Value) -> Option<Value> {
         let result = self.plan.evaluate(&step);
+        let is_first = self.steps.is_empty();
+        let has_spread = self.plan.has_spread.take();
+        let is_unwanted = match &result {
+            _ if !self.has_analysis => has_spread,
+            Ok(branch) => !is_first && !self.is_manageable(&branch.array),
+            Err(_) => false,
+        };
+        if is_unwanted {
+            return None;
+        }
         self.steps.push(step);
         if let Err(cause) = result {
             self.wrong.push((self.steps.clone().into(), cause));

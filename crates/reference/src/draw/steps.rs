@@ -14,6 +14,9 @@ const EDGES: [&str; 6] =
 
 impl Draw<'_> {
     pub(super) fn operation(&mut self) -> Option<Value> {
+        if self.has_analysis && self.rng.bool() {
+            return self.analysis();
+        }
         match self.rng.u8(..20) {
             0..=2 => Some(self.selection()),
             3 | 4 => Some(self.reduction()),
@@ -40,7 +43,7 @@ impl Draw<'_> {
         }
     }
 
-    fn by(&mut self) -> Option<String> {
+    pub(super) fn by(&mut self) -> Option<String> {
         let part = self.pick(&["year", "month", "month", "dayofyear", "day", "hour"]);
         self.current().coords.contains_key("time").then(|| format!("time.{part}"))
     }
@@ -101,7 +104,7 @@ impl Draw<'_> {
     }
 
     /// Up to `most` of an array's dimensions, in any order.
-    fn dims(&mut self, array: &Array, most: usize) -> Vec<String> {
+    pub(super) fn dims(&mut self, array: &Array, most: usize) -> Vec<String> {
         let mut dims = array.dims.clone();
         self.rng.shuffle(&mut dims);
         dims.truncate(most);

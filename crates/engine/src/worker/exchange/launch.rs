@@ -83,7 +83,7 @@ impl Exchange {
                 (Action::Gather(gather), _) => {
                     Input::Table(self.tables.fetch(operator, gather, &demand.cells, account).await?)
                 }
-                (Action::Map(_), _) => Input::Nothing,
+                (Action::Map(_) | Action::Lines(_), _) => Input::Nothing,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
                     Input::Scan(launch.scan(operator, *scan, carry, &cells, &demand).await)
                 }

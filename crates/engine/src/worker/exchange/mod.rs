@@ -156,7 +156,7 @@ impl Exchange {
             Action::Gather(gather) => {
                 Supplied::Deferred(self.plan.table_hash(operator, gather, cells)?)
             }
-            Action::Map(_) => Supplied::Nothing,
+            Action::Map(_) | Action::Lines(_) => Supplied::Nothing,
             Action::Scan(_) => {
                 Supplied::Carry(ScanOperator::new(self, operator).carry(brick).await?)
             }

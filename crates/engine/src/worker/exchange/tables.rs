@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, task::Poll};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
-    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Tiling, error,
+    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Taken, Tiling, error,
 };
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
@@ -23,16 +23,19 @@ use crate::{
 /// Requests that one brick keeps in flight, for each of a table's bricks and over all of them.
 const AT_ONCE: usize = 4;
 
-/// Tiles that another node has sent, in C order of their `positions`.
+/// Tiles that another node has sent, in C order.
 struct FetchedTiles {
     dtype: DType,
     positions: Region,
+    /// The place of each among the `positions`.
+    numbers: Vec<u64>,
     tiles: Arc<[StoredTile]>,
 }
 
 impl TileSource for FetchedTiles {
     fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
-        let tile = &self.tiles[self.positions.place(position) as usize];
+        let place = self.numbers.binary_search(&self.positions.place(position));
+        let tile = &self.tiles[place.expect("each tile that is taken was fetched")];
         tile.cells.unpack(self.dtype, &tile.region, cells)?;
         if tile.region != *part {
             *cells = halocline_pass::cut(&tile.region, cells, part, self.dtype);
@@ -54,14 +57,18 @@ impl Tables {
 
     /// How many of a table's cells must be held in memory for some cells: those that are not on this disk.
     pub fn cells_in_memory(&self, gather: &Gather, cells: &Region) -> u64 {
-        let (taken, local) = (gather.project(cells), &self.context.local);
-        let Table::Stored(array) = &gather.table else { return taken.cells() };
-        let Ok(Kept { layout, located, .. }) = self.plan.table(*array) else { return 0 };
+        let (taken, local) = (gather.taken(cells), &self.context.local);
+        let Table::Stored(array) = &gather.table else { return taken.bounds.cells() };
+        let Ok(Kept { layout, located, region, .. }) = self.plan.table(*array) else { return 0 };
         let is_elsewhere = |&brick: &BrickId| {
             !local.replicas(&located.placement, layout.shard_of(brick)).all().contains(local.me())
         };
-        let bricks = layout.bricks(&taken).filter(is_elsewhere);
-        bricks.filter_map(|brick| layout.clip(brick, &taken)).map(|part| part.cells()).sum()
+        let fetched = |brick| {
+            let part = layout.clip(brick, &taken.bounds).filter(|part| taken.meets(part))?;
+            let stored = layout.tiling(&layout.clip(brick, region)?);
+            Some(taken.tiles(&layout.tiling(&part)).len() as u64 * stored.largest_tile())
+        };
+        layout.bricks(&taken.bounds).filter(is_elsewhere).filter_map(fetched).sum()
     }
 
     /// Gets all that some of a gather's cells take of its table.
@@ -72,9 +79,10 @@ impl Tables {
         cells: &Region,
         account: &Account,
     ) -> Result<halocline_pass::Table> {
-        let (taken, dtype) = (gather.project(cells), self.plan.operator(operator).dtype);
+        let (taken, dtype) = (gather.taken(cells), self.plan.operator(operator).dtype);
         let table = match &gather.table {
             Table::Constant(region, all) => {
+                let taken = taken.bounds;
                 let cells = halocline_pass::cut(region, all, &taken, dtype);
                 return Ok(halocline_pass::Table::constant(gather.clone(), dtype, taken, cells));
             }
@@ -87,7 +95,10 @@ impl Tables {
                 self.part(table, brick, (gather, taken), dtype, account).await?,
             ))
         };
-        let bricks: Vec<_> = table.layout.bricks(taken).collect();
+        let is_taken = |&brick: &BrickId| {
+            table.layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
+        };
+        let bricks: Vec<_> = table.layout.bricks(&taken.bounds).filter(is_taken).collect();
         let parts = stream::iter(bricks).map(get).buffer_unordered(AT_ONCE).try_collect().await?;
         Ok(halocline_pass::Table::stored(gather.clone(), dtype, table.layout.clone(), parts))
     }
@@ -97,7 +108,7 @@ impl Tables {
         &self,
         Kept { cells, layout, region, located }: &Kept,
         brick: BrickId,
-        (gather, taken): (&Gather, &Region),
+        (gather, taken): (&Gather, &Taken),
         dtype: DType,
         account: &Account,
     ) -> Result<TablePart> {
@@ -106,27 +117,30 @@ impl Tables {
         let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
         let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
         let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
-        let part = whole_groups(gather, &stored, layout.clip(brick, taken).ok_or_else(lacking)?);
+        let part =
+            whole_groups(gather, &stored, layout.clip(brick, &taken.bounds).ok_or_else(lacking)?);
 
         let (local, tiling) = (&self.context.local, layout.tiling(&part));
         let replicas = local.replicas(&located.placement, shard.index);
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
         let source = Source::new(local, shard, &replicas, account);
-        let name = Digest::of_value(&(shard, brick, &part));
+        let numbers = taken.tiles(&tiling);
+        let name = Digest::of_value(&(shard, brick, &part, &numbers));
         let brick = Named::InManifest { manifest, brick };
         if replicas.contains(local.me())
             && let Some(brick) = source.open_if_sound_here(brick).await
         {
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }
-        let runs = stream::iter(Run::all(brick, dtype, tiling.clone()).split(run_length(&stored)));
+        let all = Run { brick, dtype, part: tiling.clone(), tiles: numbers.clone() };
+        let runs = stream::iter(all.split(run_length(&stored)));
         let fetching = async move {
             let source = &source;
             let fetch = |run: Run| async move { source.read_checked(&run, |_, _| true).await };
             runs.map(fetch).buffered(AT_ONCE).try_concat().await
         };
         let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
-        let tiles = FetchedTiles { dtype, positions: tiling.positions(), tiles };
+        let tiles = FetchedTiles { dtype, positions: tiling.positions(), numbers, tiles };
         Ok(TablePart { tiling, tiles: Box::new(tiles) })
     }
 }

@@ -1,5 +1,7 @@
 //! Coordinates and attributes, as steps select, drop and merge them. Values are copied only when read.
 
+mod moved;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -12,6 +14,7 @@ use halocline_core::{
 };
 use halocline_formats::{Meaning, label, positions, same_but_for_nanoseconds};
 
+pub use self::moved::exact_floats;
 use crate::{Source, types::Weak};
 
 /// A value's labels.
@@ -79,15 +82,7 @@ impl View {
         let order = turned.points().map(|point| {
             axes.iter().enumerate().fold(0, |at, (i, &axis)| at * own.len(i) + point[axis]) as usize
         });
-        let values = match &coord.values {
-            CoordValues::Numbers(dtype, bytes) => {
-                let cells = order.flat_map(|at| &bytes[at * dtype.size()..][..dtype.size()]);
-                CoordValues::Numbers(*dtype, cells.copied().collect())
-            }
-            CoordValues::Text(names) => {
-                CoordValues::Text(order.map(|at| names[at].clone()).collect())
-            }
-        };
+        let values = reordered(&coord.values, order);
         Coord { dims: dims.into(), values, ..coord }
     }
 
@@ -319,4 +314,15 @@ pub fn numbers(coord: &Coord) -> Result<impl Iterator<Item = Weak>> {
         return Err(error!(Invalid, "coordinate {:?} is text, not numbers", coord.name));
     };
     Ok(bytes.chunks_exact(dtype.size()).map(|cell| Weak::of_cell(*dtype, cell)))
+}
+
+/// The values at these places.
+fn reordered(values: &CoordValues, order: impl Iterator<Item = usize>) -> CoordValues {
+    match values {
+        CoordValues::Numbers(dtype, bytes) => {
+            let cells = order.flat_map(|at| &bytes[at * dtype.size()..][..dtype.size()]);
+            CoordValues::Numbers(*dtype, cells.copied().collect())
+        }
+        CoordValues::Text(names) => CoordValues::Text(order.map(|at| names[at].clone()).collect()),
+    }
 }

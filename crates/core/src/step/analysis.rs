@@ -1,0 +1,137 @@
+//! The arguments of functions by name, of steps that move cells, and of those that need whole lines.
+
+#![allow(missing_docs, reason = "`docs/operations.md` defines each step and its arguments")]
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Operand, WrittenCoord, one};
+use crate::{Closed, Fold, QuantileMethod};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Apply {
+    pub function: String,
+    #[serde(default)]
+    pub others: Vec<Operand>,
+    /// How many of the others come before the step's input.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Take {
+    pub indices: BTreeMap<String, Vec<i64>>,
+    /// The one dimension that replaces theirs, if the lists are read side by side.
+    pub points: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pad {
+    pub dim: String,
+    pub before: u64,
+    pub after: u64,
+    #[serde(default)]
+    pub mode: PadMode,
+    pub fill_value: Option<super::Literal>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PadMode {
+    #[default]
+    Constant,
+    Edge,
+    Wrap,
+    Reflect,
+    Symmetric,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Interp {
+    /// Each is named for one of the array's dimensions. All lie along the same one of the result's.
+    pub coords: Vec<WrittenCoord>,
+    #[serde(default)]
+    pub method: InterpMethod,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InterpMethod {
+    #[default]
+    Linear,
+    Nearest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coarsen {
+    pub windows: BTreeMap<String, u64>,
+    pub fold: Fold,
+    /// Whether the last block may be short.
+    #[serde(default)]
+    pub pad: bool,
+    /// Whether a short last block is left out.
+    #[serde(default)]
+    pub trim: bool,
+    pub min_count: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quantile {
+    pub q: Vec<f64>,
+    #[serde(default)]
+    pub dims: Vec<String>,
+    pub by: Option<String>,
+    #[serde(default)]
+    pub method: QuantileMethod,
+    #[serde(default = "one")]
+    pub window: u64,
+    #[serde(default)]
+    pub center: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Polyfit {
+    pub dim: String,
+    pub deg: usize,
+    pub by: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transform {
+    pub dim: String,
+    pub target_data: Operand,
+    /// The levels, as the coordinate of the dimension that replaces `dim`.
+    pub target: WrittenCoord,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bins {
+    pub fold: Fold,
+    pub keys: Vec<BinKey>,
+    #[serde(default)]
+    pub dims: Vec<String>,
+    pub min_count: Option<u64>,
+}
+
+/// An array whose cells say which bin each cell is in. It has either labels or edges.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BinKey {
+    pub of: Operand,
+    /// The dimension of its bins.
+    pub dim: String,
+    pub labels: Option<Vec<f64>>,
+    pub edges: Option<Vec<super::Literal>>,
+    #[serde(default)]
+    pub closed: Closed,
+}

@@ -1,0 +1,236 @@
+//! Layouts for stages whose cells lie on no source's grid.
+//!
+//! Such a stage fetches all that it reads, and a brick holds its share of that in memory. So bricks
+//! are cut by what they take, as well as by what they hold. No layout changes a result.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{
+    Action, Cut, Gather, Index, Layout, Operator, Region, Result, Schema, Stored, TILE_CELLS,
+    Table, ensure, limits,
+};
+
+use crate::graph::{Graph, Id};
+
+/// A brick is cut smaller while that makes it take less of some table, until it takes this much.
+const USUAL_TAKE: u64 = 96 << 20;
+/// The most that a brick of whole lines takes of each input.
+const COLUMN_BYTES: u64 = 256 << 20;
+/// The cells of whole lines that a brick, and a tile, are meant to have.
+const BRICK_OF_LINES: u64 = 1 << 22;
+const TILE_OF_LINES: u64 = 1 << 20;
+
+/// How one of a plan's grids is stored.
+pub struct Site {
+    /// The source whose replicas it uses.
+    pub home: usize,
+    pub layout: Layout,
+}
+
+impl Graph {
+    pub fn layout(&self, grid: usize) -> &Layout {
+        &self.sites[grid].layout
+    }
+
+    /// Adds a grid for an array that is made from the cells of the grid `from`.
+    pub fn add_grid(&mut self, from: usize, schema: &Schema) -> usize {
+        let home = self.layout(self.sites[from].home);
+        let mut bytes = (schema.bytes() / u64::from(home.shard_count()).max(48)).max(4 << 20);
+        let source = &self.operators[self.sites[from].home].domain;
+        if home.positions(&Region::of_shape(&source.shape())).cells() > 1 {
+            // The cluster may have been told to make small bricks.
+            let size = schema.dtype.size() as u64;
+            let usual = home.cuts.iter().map(|cut| cut.brick).fold(size, u64::saturating_mul);
+            bytes = bytes.min(usual).max(schema.bytes() / 1024);
+        }
+        let layout = Layout::choose(schema, bytes.min(limits::BRICK_BYTES), 1);
+        self.add_cuts(from, layout.cuts, &schema.region, layout.time_axis)
+    }
+
+    /// The same, for a grid that is cut in a given way.
+    pub fn add_cuts(&mut self, from: usize, cuts: Vec<Cut>, cells: &Region, time: usize) -> usize {
+        let layout = Layout::of_cuts(cuts, cells, time, self.layout(from).shard_count());
+        self.sites.push(Site { home: self.sites[from].home, layout });
+        self.sites.len() - 1
+    }
+
+    /// Cuts a new grid's bricks down until none takes too much of the tables below an operator.
+    pub fn fit_grid(&mut self, top: Id) {
+        let Some(grid) = self.grids[top] else { return };
+        let (mut cuts, cells) = (self.layout(grid).cuts.clone(), &self.operators[top].domain);
+        for id in self.elementwise_below(top) {
+            let Some(take) = self.take(&self.operators[id]) else { continue };
+            let mut sides = Vec::from_iter((0..cuts.len()).map(|axis| take.side(axis, cuts[axis])));
+            while take.bytes(&sides) > USUAL_TAKE {
+                let halves = (0..cuts.len()).map(|axis| {
+                    let mut half = cuts[axis].halved();
+                    while half.brick >= cells.len(axis).max(2) {
+                        half = half.halved();
+                    }
+                    (axis, half, take.side(axis, half))
+                });
+                // Past the table's own tiles, halving only has more bricks fetch the same.
+                let gains = halves.filter(|&(axis, _, side)| 4 * side <= 3 * sides[axis]);
+                let Some((axis, half, side)) = gains.max_by_key(|it| sides[it.0]) else { break };
+                (cuts[axis], sides[axis]) = (Cut { tile: half.tile.min(half.brick), ..half }, side);
+            }
+        }
+        let old = self.layout(grid);
+        self.sites[grid].layout = Layout::of_cuts(cuts, cells, old.time_axis, old.shard_count());
+    }
+
+    /// Refuses a list of places for which one brick would hold too much.
+    pub fn check_take(&self, operator: &Operator, layout: &Layout) -> Result<()> {
+        let is_list = |index: &Index| matches!(index, Index::Lookup { .. });
+        let Some(take) = self.take(operator).filter(|it| it.indices.iter().any(is_list)) else {
+            return Ok(());
+        };
+        let sides = layout.cuts.iter().enumerate().map(|(axis, &cut)| take.side(axis, cut));
+        let bytes = take.bytes(&Vec::from_iter(sides));
+        ensure!(
+            bytes <= limits::TAKEN_BYTES,
+            Invalid,
+            "an operand's cells are too scattered: each brick would fetch {} MiB, past the limit \
+             of {} MiB; store that operand first",
+            bytes >> 20,
+            limits::TAKEN_BYTES >> 20
+        );
+        Ok(())
+    }
+
+    fn take<'a>(&'a self, operator: &'a Operator) -> Option<Take<'a>> {
+        let Action::Gather(Gather { table: Table::Stored(stored), indices }) = &operator.action
+        else {
+            return None;
+        };
+        // The graph begins with a read of each source.
+        let (Stored::Source(id) | Stored::Stage(id)) = *stored;
+        let (cuts, whole) = (&self.layout(self.grids[id]?).cuts, self.operators[id].wanted.shape());
+        let tile = cuts.iter().zip(whole).map(|(cut, len)| cut.tile.min(len)).collect();
+        Some(Take { indices, tile, cells: &operator.wanted, size: operator.dtype.size() as u64 })
+    }
+}
+
+/// What a gather takes of a stored table, in whole tiles.
+struct Take<'a> {
+    indices: &'a [Index],
+    /// The lengths of the table's tiles.
+    tile: Vec<u64>,
+    cells: &'a Region,
+    size: u64,
+}
+
+impl Take<'_> {
+    /// About the most cells that one brick takes, on those of the table's axes that follow `axis`.
+    fn side(&self, axis: usize, cut: Cut) -> u64 {
+        let (mut lists, mut cells) = (Vec::new(), 1);
+        for (index, &tile) in self.indices.iter().zip(&self.tile) {
+            match index {
+                Index::Along { axis: own, .. } if *own == axis => {
+                    return cut.brick.min(self.cells.len(axis)).next_multiple_of(tile);
+                }
+                Index::Lookup { axis: own, .. } if *own == axis => {
+                    lists.push((index.places(self.cells), tile));
+                    cells *= tile;
+                }
+                _ => {}
+            }
+        }
+        let mut by_brick = BTreeMap::<u64, BTreeSet<[u64; limits::DIMS]>>::new();
+        for nth in 0..lists.first().map_or(0, |(places, _)| places.len()) {
+            let x = self.cells.0[axis].start + nth as u64;
+            let tile = std::array::from_fn(|i| lists.get(i).map_or(0, |it| it.0[nth] / it.1));
+            by_brick.entry(cut.bricks(&(x..x + 1)).start).or_default().insert(tile);
+        }
+        cells * by_brick.values().map(BTreeSet::len).max().unwrap_or(1) as u64
+    }
+
+    fn bytes(&self, sides: &[u64]) -> u64 {
+        let fixed =
+            self.indices.iter().zip(&self.tile).filter(|it| matches!(it.0, Index::Fixed(_)));
+        fixed.map(|it| it.1).chain(sides).copied().fold(self.size, u64::saturating_mul)
+    }
+}
+
+/// An array's tiles, and the axes along which its lines are needed whole.
+pub struct Columns<'a> {
+    pub cuts: Vec<Cut>,
+    pub cells: &'a Region,
+    pub along: &'a [usize],
+}
+
+impl Columns<'_> {
+    fn line(&self) -> u64 {
+        self.along.iter().map(|&axis| self.cells.len(axis)).product()
+    }
+
+    /// Cuts on some axes, whose bricks and tiles are the array's tiles.
+    fn tiles(&self, axes: &[usize]) -> Sides {
+        let cut = |&axis: &usize| {
+            let (Cut { brick, tile, .. }, len) = (self.cuts[axis], self.cells.len(axis));
+            (Cut { chunk: brick, brick: tile, tile: tile.min(len.next_power_of_two()) }, len)
+        };
+        Sides(axes.iter().map(cut).collect())
+    }
+
+    /// Cuts with narrower tiles, if too much would come with each line. The array is then stored
+    /// with those first, since the only other way to bound memory is to fetch each tile many times.
+    pub fn narrowed(&self, across: &[usize], size: u64) -> Option<Vec<Cut>> {
+        let (mut face, mut length) = (self.tiles(across), self.tiles(self.along));
+        let wide = face.cells(|cut| cut.tile);
+        if self.line() * wide * size <= COLUMN_BYTES {
+            return None;
+        }
+        face.shrink(BRICK_OF_LINES / self.line(), |cut| &mut cut.tile);
+        length.0.iter_mut().for_each(|(cut, _)| cut.chunk = cut.brick << 32);
+        length.grow(limits::BRICK_BYTES / 2 / size / wide);
+        length.shrink(TILE_CELLS / face.cells(|cut| cut.tile), |cut| &mut cut.tile);
+        let mut cuts = self.cuts.clone();
+        for (&axis, (cut, _)) in across.iter().zip(face.0).chain(self.along.iter().zip(length.0)) {
+            cuts[axis] = cut;
+        }
+        Some(cuts)
+    }
+
+    /// The cuts across the lines, for a stage that gives each line this many results.
+    pub fn face(&self, across: &[usize], results: u64) -> Vec<Cut> {
+        let mut face = self.tiles(across);
+        let brick = self.cuts.iter().map(|cut| cut.brick).fold(1, u64::saturating_mul);
+        face.grow(brick.min(BRICK_OF_LINES) / self.line());
+        face.shrink(BRICK_OF_LINES / results, |cut| &mut cut.brick);
+        face.shrink((TILE_OF_LINES / self.line()).min(TILE_CELLS / results), |cut| &mut cut.tile);
+        face.0.into_iter().map(|(cut, _)| cut).collect()
+    }
+}
+
+/// The cut and the length of each of some axes.
+struct Sides(Vec<(Cut, u64)>);
+
+impl Sides {
+    fn cells(&self, side: impl Fn(Cut) -> u64) -> u64 {
+        self.0.iter().map(|&(cut, len)| side(cut).min(len)).product()
+    }
+
+    /// Doubles bricks, last axis first, while they have at most this many cells. Each is one tile.
+    fn grow(&mut self, most: u64) {
+        for axis in (0..self.0.len()).rev() {
+            let end = self.0[axis].0.chunk.min(self.0[axis].1);
+            while self.0[axis].0.brick < end && 2 * self.cells(|cut| cut.brick) <= most {
+                let cut = &mut self.0[axis].0;
+                cut.brick = cut.chunk.min(2 * cut.brick);
+                cut.tile = cut.brick;
+            }
+        }
+    }
+
+    /// Halves bricks or tiles, first axis first, until they have at most this many cells, or one.
+    fn shrink(&mut self, most: u64, side: fn(&mut Cut) -> &mut u64) {
+        for axis in 0..self.0.len() {
+            while *side(&mut self.0[axis].0) > 1 && self.cells(|mut cut| *side(&mut cut)) > most {
+                let cut = &mut self.0[axis].0;
+                *side(cut) = side(cut).div_ceil(2);
+                cut.tile = cut.tile.min(cut.brick);
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The coordinates of cells that have been taken by lists, padded, coarsened or joined.
+
+use std::ops::Range;
+
+use halocline_core::{
+    Coord, CoordValues, DType, Region, Result, drop_ranges, ensure, error, limits,
+};
+use halocline_formats::{Meaning, positions, time_step};
+
+use super::{Described, View, numbers};
+use crate::{
+    lower::List,
+    types::{self, Weak},
+    value::Value,
+};
+
+impl View {
+    /// Its values as they are now, which are about to change, and the box that they fill.
+    fn opened(&self) -> (Coord, Region) {
+        let axes = self.coord.dims.iter().zip(self.part.shape());
+        let shape = axes.filter(|(dim, _)| self.dims.contains(dim)).map(|(_, len)| 0..len);
+        let mut coord = self.read();
+        drop_ranges(&mut coord.attrs);
+        (coord, shape.collect())
+    }
+
+    fn axis(&self, dim: &str) -> Option<usize> {
+        self.dims.iter().position(|own| own == dim)
+    }
+}
+
+fn written(dtype: DType, cells: impl IntoIterator<Item = Weak>) -> CoordValues {
+    let bytes = |cell: Weak| cell.cell(dtype).expect("the type holds them").into_iter();
+    let bytes = cells.into_iter().flat_map(|cell| bytes(cell).take(dtype.size()));
+    CoordValues::Numbers(dtype, bytes.collect())
+}
+
+impl Described {
+    /// The labels of the cells that some lists take, all along one dimension.
+    pub fn taken(&self, lists: &[List]) -> Result<Self> {
+        let (mut labels, to, mut bytes) = (self.clone(), lists[0].to, 0u64);
+        let is_taken = |view: &View| lists.iter().any(|list| view.axis(list.from).is_some());
+        labels.coords.retain(|view| view.coord.name != to || is_taken(view));
+        for view in labels.coords.iter_mut().filter(|view| is_taken(view)) {
+            let (mut coord, old) = view.opened();
+            let list = |dim: &String| lists.iter().find(|list| list.from == dim);
+            let (mut dims, mut new, mut sources) = (Vec::new(), Region::default(), Vec::new());
+            for (dim, len) in coord.dims.iter().zip(old.shape()) {
+                let (name, len) =
+                    list(dim).map_or((&**dim, len), |it| (to, it.indices.len() as u64));
+                let axis = dims.iter().position(|own| own == name).unwrap_or(dims.len());
+                if axis == dims.len() {
+                    dims.push(name.to_owned());
+                    new.0.push(0..len);
+                }
+                sources.push((axis, list(dim)));
+            }
+            let widest = match &coord.values {
+                CoordValues::Numbers(dtype, _) => dtype.size(),
+                CoordValues::Text(names) => names.iter().map(|it| it.len() + 8).max().unwrap_or(0),
+            };
+            bytes = bytes.saturating_add(new.cells().saturating_mul(widest as u64));
+            check_bytes(bytes)?;
+            let order = new.points().map(|point| {
+                sources.iter().enumerate().fold(0, |place, (own, &(axis, list))| {
+                    place * old.len(own)
+                        + list.map_or(point[axis], |it| it.indices[point[axis] as usize])
+                }) as usize
+            });
+            (coord.dims, coord.values) = (dims, super::reordered(&coord.values, order));
+            *view = View::new(coord, new);
+        }
+        Ok(labels)
+    }
+
+    /// Puts each coordinate's dimensions in this order.
+    pub fn transpose(&mut self, order: &[String]) {
+        for view in self.coords.iter_mut().filter(|view| view.dims.len() > 1) {
+            let (axes, old) = (order.iter().filter_map(|dim| view.axis(dim)), view.opened().1);
+            let (dims, shape): (Vec<_>, Vec<_>) =
+                axes.map(|it| (view.dims[it].clone(), old.len(it))).unzip();
+            *view = View::new(view.read_as(&dims), Region::of_shape(&shape));
+        }
+    }
+
+    /// Makes the labels missing but for some indices of a dimension.
+    pub fn blank_outside(&mut self, dim: &str, kept: Range<u64>) -> Result<()> {
+        for view in &mut self.coords {
+            let Some(axis) = view.axis(dim) else { continue };
+            let (mut coord, cells) = view.opened();
+            let is_kept = |place: u64| kept.contains(&cells.point(place)[axis]);
+            coord.values = match &coord.values {
+                CoordValues::Text(names) => {
+                    let name = |(name, place): (&String, _)| is_kept(place).then(|| name.clone());
+                    CoordValues::Text(
+                        names.iter().zip(0..).map(|it| name(it).unwrap_or_default()).collect(),
+                    )
+                }
+                CoordValues::Numbers(dtype, _) => {
+                    let all = exact_floats(&coord)?.into_iter().zip(0..);
+                    let all = all.map(|(it, place)| if is_kept(place) { it } else { f64::NAN });
+                    written(types::with_missing(*dtype), all.map(Weak::Float))
+                }
+            };
+            *view = View::new(coord, cells);
+        }
+        Ok(())
+    }
+
+    /// Gives each block of cells the mean of its labels. Text has none, and is dropped.
+    pub fn coarsen(&mut self, dim: &str, window: u64) -> Result<()> {
+        let is_text = |view: &View| matches!(view.coord.values, CoordValues::Text(_));
+        self.coords.retain(|view| view.axis(dim).is_none() || !is_text(view));
+        for view in &mut self.coords {
+            let Some(axis) = view.axis(dim) else { continue };
+            let (mut coord, old) = view.opened();
+            let cells = Vec::from_iter(numbers(&coord)?.map(Weak::float));
+            let (len, stride) = (old.len(axis), old.cells_over(axis + 1..old.rank()));
+            let new = old.with(axis, 0..len.div_ceil(window));
+            let mean = |mut point: Vec<u64>| {
+                point[axis] *= window;
+                let (first, count) = (old.place(&point), window.min(len - point[axis]));
+                let sum: f64 = (0..count).map(|x| cells[(first + x * stride) as usize]).sum();
+                Weak::Float(sum / count as f64)
+            };
+            let is_narrow = matches!(coord.values, CoordValues::Numbers(DType::Float32, _));
+            let dtype = if is_narrow { DType::Float32 } else { DType::Float64 };
+            coord.values = written(dtype, new.points().map(mean));
+            *view = View::new(coord, new);
+        }
+        Ok(())
+    }
+
+    /// The labels of arrays that are laid end to end along a dimension that each has.
+    pub fn joined(parts: &[Value], dim: &str) -> Result<Self> {
+        let mut across = Vec::from_iter(parts.iter().map(|part| part.labels.clone()));
+        across.iter_mut().for_each(|labels| labels.drop_along(dim));
+        let mut labels = across[0].clone();
+        labels.merge_coords(across[1..].iter(), &parts[0].dims())?;
+        across.iter().for_each(|other| labels.drop_disputed(other));
+        let mut bytes = 0;
+        for name in parts[0].labels.names() {
+            let is_along = |it: &&View| it.coord.name == name && it.dims == [dim];
+            let views = parts.iter().map(|part| part.labels.coords.iter().find(is_along));
+            let Some(views) = views.collect::<Option<Vec<_>>>() else { continue };
+            let (mut pieces, mut len) = (Vec::new(), 0);
+            for (coord, cells) in views.into_iter().map(View::opened) {
+                (bytes, len) = (bytes + coord.memory_bytes(), len + cells.cells());
+                check_bytes(bytes)?;
+                pieces.push(coord);
+            }
+            let refuse = |cause| error!(Invalid, "cannot join the coordinate {name:?}: {cause}");
+            labels.insert(join(&pieces).map_err(refuse)?, len);
+        }
+        Ok(labels)
+    }
+}
+
+fn check_bytes(bytes: u64) -> Result<()> {
+    let most = limits::LABEL_BYTES as u64;
+    ensure!(bytes <= most, Invalid, "the coordinates would pass the limit of {} MiB", most >> 20);
+    Ok(())
+}
+
+/// A coordinate's numbers, if float64 holds them.
+pub fn exact_floats(coord: &Coord) -> Result<Vec<f64>> {
+    let is_exact = |label: Weak| label.whole().is_none_or(|it| label.float() as i128 == it);
+    let name = &coord.name;
+    ensure!(numbers(coord)?.all(is_exact), Invalid, "float64 cannot hold the labels of {name:?}");
+    Ok(numbers(coord)?.map(Weak::float).collect())
+}
+
+fn join(pieces: &[Coord]) -> Result<Coord> {
+    let (first, mut texts, mut dtype) = (&pieces[0], Vec::new(), None);
+    for piece in pieces {
+        Meaning::of_joined(piece)
+            .check_scale(&Meaning::of_joined(first))
+            .map_err(|cause| error!(Invalid, "a later array's {cause}"))?;
+        match &piece.values {
+            CoordValues::Text(names) => texts.extend_from_slice(names),
+            CoordValues::Numbers(own, _) => {
+                dtype = Some(types::common(dtype.unwrap_or(*own), *own))
+            }
+        }
+    }
+    let Some(dtype) = dtype else {
+        return Ok(Coord { values: CoordValues::Text(texts), ..first.clone() });
+    };
+    let scale = |coord: &Coord| ["units", "calendar"].map(|name| coord.attrs.get(name).cloned());
+    let steps = pieces.iter().map(|piece| Ok(time_step(piece)?.map(|step| (step, piece))));
+    let finest = steps.collect::<Result<Vec<_>>>()?.into_iter().flatten().min_by_key(|it| it.0);
+    let mut cells = Vec::new();
+    let Some((step, like)) = finest.filter(|_| pieces.iter().any(|it| scale(it) != scale(first)))
+    else {
+        pieces.iter().try_for_each(|piece| numbers(piece).map(|it| cells.extend(it)))?;
+        return Ok(Coord { values: written(dtype, cells), ..first.clone() });
+    };
+    // Times are counted in the finest of their units.
+    let origin = Coord { values: written(DType::Int64, [Weak::Integer(0)]), ..like.clone() };
+    let start = positions(&origin, like)?[0].0;
+    for piece in pieces {
+        cells.extend(positions(piece, like)?.into_iter().map(|(at, _)| match at - start {
+            since if since % step == 0 => Weak::Integer(since / step),
+            since => Weak::Float(since as f64 / step as f64),
+        }));
+    }
+    let is_whole = cells.iter().all(|cell| cell.cell(DType::Int64).is_some());
+    let dtype = if is_whole { DType::Int64 } else { DType::Float64 };
+    Ok(Coord { values: written(dtype, cells), ..origin })
+}

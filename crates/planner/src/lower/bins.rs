@@ -1,0 +1,111 @@
+//! `bins`: a reduction whose groups are given by other arrays.
+
+use halocline_core::{
+    BinKey, Binning, Bins, Coord, DType, Fold, Function, LineKind, Pick, Result, Totals, ensure,
+    error, limits,
+};
+
+use super::{
+    Lowering,
+    broadcast::Argument,
+    coordinates::{float_bytes, index},
+    lines::OverLines,
+    regrid::Axis,
+};
+use crate::{
+    types::{self, Weak},
+    value::Value,
+};
+
+/// A line is lengthened until it has this many cells for each bin, so that its totals are small.
+const CELLS_A_BIN: u64 = 64;
+/// The dimension of a bin's total and its count.
+const PARTS: &str = "halocline:total and count";
+
+impl Lowering<'_> {
+    pub(super) fn bins(&mut self, input: &Value, bins: &Bins) -> Result<Value> {
+        let Bins { fold, ref keys, ref dims, min_count } = *bins;
+        ensure!(fold == Fold::Sum || min_count.is_none(), Invalid, "only a sum takes min_count");
+        ensure!((1..limits::DIMS).contains(&keys.len()), Invalid, "bins takes 1 to 7 keys");
+        let arguments =
+            keys.iter().map(|key| self.argument(&key.of)).collect::<Result<Vec<_>>>()?;
+        let (value, terms) = self.broadcast_all(input, &Vec::from_iter(&arguments))?;
+        let binnings: Vec<_> = keys.iter().map(binning).collect::<Result<_>>()?;
+        let count = binnings.iter().map(|it| it.0.count() as u64).fold(1, u64::saturating_mul);
+        let axes = value.axes(dims)?;
+        let (rest, along) = axes.split_at(line_start(&value, &axes, count));
+
+        let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
+        let mut results = vec![Axis::new(PARTS, 2)];
+        for (term, (binning, coord)) in terms.into_iter().zip(&binnings) {
+            inputs.push(frame.cells(term)?);
+            let is_free = value.schema.axis(&coord.name).is_err();
+            ensure!(is_free, Invalid, "the array already has a dimension {:?}", coord.name);
+            results.push(Axis::new(&coord.name, binning.count() as u64));
+        }
+        let partial = match fold {
+            Fold::Sum | Fold::Mean => Fold::Sum,
+            Fold::Min | Fold::Count => Fold::Min,
+            Fold::Max => Fold::Max,
+        };
+        let kind = LineKind::Bins {
+            fold: partial,
+            keys: binnings.iter().map(|it| it.0.clone()).collect(),
+        };
+        let mut lines =
+            self.over_lines(&value, OverLines { kind, inputs, along: along.into(), results })?;
+        binnings.into_iter().for_each(|(it, coord)| lines.labels.insert(coord, it.count() as u64));
+
+        let rest = Vec::from_iter(rest.iter().map(|&axis| value.schema.dims[axis].clone()));
+        let mut part = |nth, fold| {
+            let mut part = lines.clone();
+            part.select(PARTS, Pick::One(nth))?;
+            let part = self.arranged(&part, &value, "", axes[0])?;
+            let totals = Totals { dims: rest.clone(), ..Totals::default() };
+            if rest.is_empty() { Ok(part) } else { self.reduce(part, fold, &totals) }
+        };
+        let (totals, mut counts) = (part(0, partial)?, part(1, Fold::Sum)?);
+        if fold == Fold::Count {
+            counts.labels.drop_units();
+            return self.unary(counts, Function::Cast(DType::Int64));
+        }
+        let (result, [counts]) = self.broadcast(&totals, [&Argument::Array(Box::new(counts))])?;
+        let mut frame = result.frame(&mut self.graph);
+        let (counts, mut total) = (frame.cells(counts)?, result.operator);
+        if fold == Fold::Mean {
+            total = frame.map(Function::Divide, &[total, counts])?;
+        }
+        let least = frame.number(Weak::Integer(min_count.unwrap_or(1).into()), DType::Float64)?;
+        let is_enough = frame.map(Function::LessEqual, &[least, counts])?;
+        let total = frame.mask(is_enough, total)?;
+        let operator = frame.cast(total, types::fractional(value.schema.dtype))?;
+        Ok(result.with(&self.graph, operator))
+    }
+}
+
+/// The first of `axes` that a line spans. It depends on lengths alone, since it orders the sums.
+fn line_start(value: &Value, axes: &[usize], bins: u64) -> usize {
+    let cells = |from: usize| axes[from..].iter().map(|&it| value.schema.region.len(it)).product();
+    let is_enough = |&from: &usize| {
+        let (own, longer): (u64, u64) = (cells(from), cells(from - 1));
+        own >= CELLS_A_BIN.saturating_mul(bins) || longer > limits::LINE_CELLS
+    };
+    (1..axes.len()).rfind(is_enough).unwrap_or(0)
+}
+
+/// A key's bins, and their coordinate.
+fn binning(BinKey { dim, labels, edges, closed, .. }: &BinKey) -> Result<(Binning, Coord)> {
+    let (binning, labels) = match (labels, edges) {
+        (Some(labels), None) => (Binning::Labels(labels[..].into()), labels.clone()),
+        (None, Some(edges)) => {
+            let edges = Vec::from_iter(edges.iter().map(|edge| Weak::from(edge).float()));
+            let middles = edges.windows(2).map(|pair| (pair[0] + pair[1]) / 2.0).collect();
+            (Binning::Edges(edges.into(), *closed), middles)
+        }
+        _ => return Err(error!(Invalid, "the key of {dim:?} needs either labels or edges")),
+    };
+    let (Binning::Labels(numbers) | Binning::Edges(numbers, _)) = &binning;
+    let is_sound = !labels.is_empty() && numbers.is_sorted_by(|a, b| a < b);
+    ensure!(is_sound, Invalid, "{dim:?} needs a bin, and its labels or edges must rise");
+    Ok((binning, index(dim, DType::Float64, float_bytes(labels))))
+}

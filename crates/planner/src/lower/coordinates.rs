@@ -1,0 +1,119 @@
+//! `coordinate` and `size`, which make cells of what an append changes, and coordinates as distances.
+
+use std::sync::Arc;
+
+use halocline_core::{Attrs, Coord, CoordValues, DType, Result, error};
+use halocline_formats::{dates, is_time, measurable, positions, time_step};
+
+use super::{Lowering, regrid::Axis};
+use crate::{
+    graph::check_size,
+    labels::{Described, numbers},
+    types::Weak,
+    value::Value,
+};
+
+impl Lowering<'_> {
+    pub(super) fn size(&mut self, value: &Value, dim: &str) -> Result<Value> {
+        let len = Weak::Integer(value.len(dim)?.into());
+        let result = self.regrid(value, Vec::new(), Described::default())?;
+        let operator = result.frame(&mut self.graph).number(len, DType::Int64)?;
+        Ok(result.with(&self.graph, operator))
+    }
+
+    pub(super) fn coordinate(&mut self, value: &Value, name: &str) -> Result<Value> {
+        let (whole, part) = match name.rsplit_once('.') {
+            Some((whole, part)) if value.labels.coord(name).is_none() => (whole, Some(part)),
+            _ => (name, None),
+        };
+        let coord = match value.labels.coord(whole) {
+            Some(coord) => coord,
+            None => counting(whole, value.len(whole)?)?,
+        };
+        let ([dim], CoordValues::Numbers(dtype, cells)) = (&coord.dims[..], &coord.values) else {
+            return Err(error!(Invalid, "{whole:?} must be numbers or times along one dimension"));
+        };
+        let (dtype, cells, attrs) = match part {
+            Some(part) => (DType::Int64, date_part(&coord, part)?.into(), Attrs::new()),
+            None if time_step(&coord)?.is_some() => {
+                (DType::Float64, float_bytes(since_epoch(&coord)?), Attrs::new())
+            }
+            None => (*dtype, cells.clone(), coord.attrs.clone()),
+        };
+        let mut labels = value.labels.clone();
+        labels.attrs = Arc::new(attrs);
+        value.dims().iter().filter(|other| *other != dim).for_each(|it| labels.drop_along(it));
+        let axis = Axis::of(&value.schema, value.schema.axis(dim)?);
+        let result = self.regrid(value, vec![axis], labels)?;
+        let operator = result.frame(&mut self.graph).line(0, cells, dtype)?;
+        Ok(result.with(&self.graph, operator))
+    }
+}
+
+fn date_part(coord: &Coord, part: &str) -> Result<Vec<u8>> {
+    let mut cells = Vec::new();
+    for date in dates(coord)? {
+        cells.extend(i64::to_le_bytes(match part {
+            "year" => date.year,
+            "quarter" => (date.month + 2) / 3,
+            "month" => date.month,
+            "day" => date.day,
+            "dayofyear" => date.dayofyear,
+            "hour" => date.hour,
+            "days_in_month" => date.days_in_month,
+            _ => {
+                return Err(error!(
+                    Invalid,
+                    "a date has no {part:?}; it has year, quarter, month, day, dayofyear, hour and \
+                     days_in_month"
+                ));
+            }
+        }));
+    }
+    Ok(cells)
+}
+
+pub fn float_bytes(cells: impl IntoIterator<Item = f64>) -> bytes::Bytes {
+    cells.into_iter().flat_map(f64::to_le_bytes).collect()
+}
+
+/// A dimension's coordinate, with these values and no attributes.
+pub fn index(dim: &str, dtype: DType, cells: bytes::Bytes) -> Coord {
+    let values = CoordValues::Numbers(dtype, cells);
+    Coord { name: dim.into(), dims: vec![dim.into()], values, attrs: Attrs::new() }
+}
+
+fn counting(dim: &str, len: u64) -> Result<Coord> {
+    check_size(0, len)?;
+    Ok(index(dim, DType::Int64, (0..len).flat_map(u64::to_le_bytes).collect()))
+}
+
+/// A dimension's coordinate, or else its indices.
+pub fn index_of(value: &Value, dim: &str) -> Result<Coord> {
+    let len = value.len(dim)?;
+    value.labels.index(dim).map_or_else(|| counting(dim, len), Ok)
+}
+
+/// A coordinate's numbers. Times are in nanoseconds from the first of `like`.
+pub fn measured(coord: &Coord, like: &Coord) -> Result<Vec<f64>> {
+    let measure = || {
+        if time_step(like)?.is_none() && time_step(coord)?.is_none() {
+            return Ok(numbers(&measurable(coord)?)?.map(Weak::float).collect());
+        }
+        time_step(like)?.and(time_step(coord)?).ok_or(error!(Invalid, "only one has times"))?;
+        let origin = positions(like, like)?[0].0;
+        Ok(positions(coord, like)?.into_iter().map(|(at, _)| (at - origin) as f64).collect())
+    };
+    measure().map_err(|cause: halocline_core::Error| {
+        error!(Invalid, "cannot measure along {:?}: {cause}", like.name)
+    })
+}
+
+/// A coordinate's numbers as xarray fits them. Times are in nanoseconds, and dates from 1970.
+pub fn since_epoch(coord: &Coord) -> Result<Vec<f64>> {
+    let mut epoch = Coord { attrs: coord.attrs.clone(), ..counting(&coord.name, 1)? };
+    if is_time(&coord.attrs) {
+        epoch.attrs.insert("units".into(), "days since 1970-01-01".into());
+    }
+    measured(coord, &epoch)
+}

@@ -1,0 +1,276 @@
+//! Steps that need whole lines: `quantile`, `argmax` and its like, `polyfit` and `transform`.
+
+use std::sync::Arc;
+
+use halocline_core::{
+    Action, Coord, CoordValues, Cut, DType, Function, Index, LineKind, Lines, Polyfit, Pools,
+    Quantile, Region, Result, Transform, ensure, limits,
+};
+use halocline_formats::time_step;
+
+use super::{
+    Lowering,
+    coordinates::{float_bytes, index, index_of, since_epoch},
+    regrid::{Axis, List},
+};
+use crate::{
+    graph::{Frame, Id},
+    grids::Columns,
+    groups::Groups,
+    inline,
+    labels::{exact_floats, numbers},
+    types::{self, Weak},
+    value::Value,
+};
+
+/// A function of lines, and the dimensions that it takes and gives.
+pub struct OverLines {
+    pub kind: LineKind,
+    /// Operators on the array's grid.
+    pub inputs: Vec<Id>,
+    /// The axes that a line spans, with the one that varies fastest last.
+    pub along: Vec<usize>,
+    /// Those of a line's results, in the kernel's order.
+    pub results: Vec<Axis>,
+}
+
+impl Lowering<'_> {
+    /// The results, whose axes come after the array's others. They lie on a grid whose tiles span
+    /// the lines, which suits nothing else, so the caller must move them.
+    pub(super) fn over_lines(&mut self, value: &Value, over: OverLines) -> Result<Value> {
+        let OverLines { kind, mut inputs, along, results } = over;
+        let (schema, mut grid) = (&value.schema, value.stored("be reduced")?);
+        let line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
+        let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
+        check_line(Region::of_shape(&line).cells())?;
+        let (count, most) = (Region::of_shape(&made).cells(), limits::LINE_RESULTS);
+        ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
+        let is_across = |&axis: &usize| schema.dropped >> axis & 1 == 0 && !along.contains(&axis);
+        let across = Vec::from_iter((0..schema.dims.len()).filter(is_across));
+
+        let mut frame = value.frame(&mut self.graph);
+        for input in &mut inputs {
+            *input = frame.cast(*input, types::inexact(frame.dtype(*input)))?;
+        }
+        let size = frame.dtype(inputs[0]).size() as u64;
+        let cuts = self.graph.layout(grid).cuts.clone();
+        let mut columns = Columns { cuts, cells: &schema.region, along: &along };
+        if let Some(cuts) = columns.narrowed(&across, size) {
+            grid = self.graph.add_cuts(grid, cuts.clone(), &schema.region, 0);
+            self.store_on(grid, &schema.region, &mut inputs)?;
+            columns.cuts = cuts;
+        }
+
+        // Lines and results end at the last axis, and the shorter list has axes of one cell first.
+        let rank = line.len().max(made.len());
+        let padded = |lengths: &[u64]| [&vec![1; rank - lengths.len()], lengths].concat();
+        let with = |lengths: &[u64]| -> Region {
+            let face = across.iter().map(|&axis| schema.region.0[axis].clone());
+            face.chain(padded(lengths).into_iter().map(|len| 0..len)).collect()
+        };
+        let (mut cuts, both) = (columns.face(&across, count), with(&line).hull(&with(&made)));
+        let whole = |&len: &u64| Cut { chunk: len, brick: len, tile: len };
+        cuts.extend(both.shape()[across.len()..].iter().map(whole));
+        let grid = Some(self.graph.add_cuts(grid, cuts, &both, 0));
+        let mut indices = Vec::from_iter(schema.region.start().into_iter().map(Index::Fixed));
+        for (axis, &own) in across.iter().enumerate() {
+            indices[own] = Index::Along { axis, offset: 0 };
+        }
+        for (axis, &own) in (both.rank() - line.len()..).zip(&along) {
+            indices[own] = Index::Along { axis, offset: schema.region.0[own].start as i64 };
+        }
+        let most = limits::DIMS;
+        ensure!(both.rank() <= most, Invalid, "the result would need over {most} dimensions");
+        let mut frame = Frame { graph: &mut self.graph, grid, region: with(&line) };
+        let inputs = inputs.into_iter().map(|input| frame.spread(input, &indices));
+        let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
+        let lines = Lines { kind, results: padded(&made) };
+        let operator = frame.add(Action::Lines(lines), &inputs, DType::Float64)?;
+
+        let mut result = Value { grid, uncut: with(&made), ..value.clone() };
+        along.iter().for_each(|&axis| result.labels.drop_along(&schema.dims[axis]));
+        let unused = rank - made.len();
+        let dims = across.iter().map(|&axis| schema.dims[axis].clone());
+        let dims =
+            dims.chain(vec![String::new(); unused]).chain(results.into_iter().map(|it| it.dim));
+        result.schema.dims = dims.collect();
+        result.schema.region = with(&made);
+        result.schema.chunks =
+            across.iter().map(|&it| schema.chunks[it]).chain(padded(&made)).collect();
+        result.schema.dropped = (((1u32 << unused) - 1) << across.len()) as u8;
+        for (axis, &own) in across.iter().enumerate() {
+            result.uncut.0[axis] = value.uncut.0[own].clone();
+        }
+        Ok(result.with(&self.graph, operator))
+    }
+
+    /// Moves operators to a grid with the same coordinates, where those that fill it are stored.
+    fn store_on(&mut self, grid: usize, cells: &Region, operators: &mut [Id]) -> Result<()> {
+        let same = Vec::from_iter((0..cells.rank()).map(|axis| Index::Along { axis, offset: 0 }));
+        let mut frame = Frame { graph: &mut self.graph, grid: Some(grid), region: cells.clone() };
+        for operator in operators {
+            *operator = frame.spread(*operator, &same)?;
+            let fills = |id: &Id| match &frame.graph.operators[*id].action {
+                Action::Gather(gather) => gather.project(cells).cells() > cells.cells() / 16,
+                _ => false,
+            };
+            if frame.graph.elementwise_below(*operator).iter().any(fills) {
+                *operator = frame.map(Function::Cast(frame.dtype(*operator)), &[*operator])?;
+                frame.graph.endings.insert(*operator);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the results of lines to an ordinary grid. The dimension `first` comes first, and any
+    /// other new ones take the place of the array's axis `at`.
+    pub(super) fn arranged(
+        &mut self,
+        results: &Value,
+        of: &Value,
+        first: &str,
+        at: usize,
+    ) -> Result<Value> {
+        let mut axes = Axis::all(results);
+        axes.sort_by_key(|axis| (axis.dim != first, of.schema.axis(&axis.dim).unwrap_or(at)));
+        self.reshaped(results, axes)
+    }
+
+    /// For a function that gives each group, or else each line, one result for each of `labels`.
+    fn by_pool(
+        &mut self,
+        value: &Value,
+        (along, groups): (Vec<usize>, Option<Groups>),
+        (labels, count): (Coord, usize),
+        kind: LineKind,
+    ) -> Result<Value> {
+        let mut coords = Vec::from_iter(groups.map(|it| (it.of_results(), it.results().len())));
+        let (first, at) = (labels.name.clone(), along[along.len() - 1]);
+        coords.push((labels, count));
+        let results = coords.iter().map(|(it, len)| Axis::new(&it.name, *len as u64)).collect();
+        let over = OverLines { kind, inputs: vec![value.operator], along, results };
+        let mut results = self.over_lines(value, over)?;
+        coords.into_iter().for_each(|(coord, len)| results.labels.insert(coord, len as u64));
+        self.arranged(&results, value, &first, at)
+    }
+
+    pub(super) fn quantile(&mut self, value: &Value, quantile: &Quantile) -> Result<Value> {
+        let Quantile { ref q, ref dims, ref by, method, window, center } = *quantile;
+        let is_sound = !q.is_empty() && q.iter().all(|q| (0.0..=1.0).contains(q));
+        ensure!(is_sound, Invalid, "q needs quantiles from 0 to 1");
+        ensure!(
+            window == 1 || (window > 1 && by.is_some()),
+            Invalid,
+            "a window needs cells, and groups"
+        );
+        let groups = by.as_ref().map(|by| Groups::new(value, by)).transpose()?;
+        let mut along = match &groups {
+            Some(groups) if dims.is_empty() => vec![groups.axis],
+            _ => value.axes(dims)?,
+        };
+        if let Some(Groups { axis, dim, .. }) = &groups {
+            ensure!(along.contains(axis), Invalid, "a reduction by groups must include {dim:?}");
+            along.sort_by_key(|own| own == axis);
+        }
+        let lengths = along.iter().map(|&axis| value.schema.region.len(axis));
+        check_line(lengths.fold(window, u64::saturating_mul))?;
+        let before = if center { window / 2 } else { window - 1 };
+        let after = window - 1 - before;
+        let pools = groups.as_ref().map(|it| Pools { groups: it.places().into(), before, after });
+        let labels = index("quantile", DType::Float64, float_bytes(q.iter().copied()));
+        let kind = LineKind::Quantiles { q: q.clone(), method, pools };
+        self.by_pool(value, (along, groups), (labels, q.len()), kind)
+    }
+
+    pub(super) fn polyfit(
+        &mut self,
+        value: &Value,
+        Polyfit { dim, deg, by }: &Polyfit,
+    ) -> Result<Value> {
+        let (axis, degree, most) = (value.along(dim)?, *deg, limits::DEGREE);
+        ensure!(degree <= most, Invalid, "a fit has a degree of at most {most}, not {degree}");
+        let groups = by.as_ref().map(|by| Groups::new(value, by)).transpose()?;
+        let is_along = groups.as_ref().is_none_or(|groups| groups.axis == axis);
+        ensure!(is_along, Invalid, "the groups of a fit must lie along {dim:?}");
+        let x = since_epoch(&index_of(value, dim)?)?;
+        let mut sorted = x.clone();
+        sorted.sort_by(f64::total_cmp);
+        let is_sound = sorted.is_sorted_by(|a, b| a < b) && x.iter().all(|x| x.is_finite());
+        ensure!(is_sound, Invalid, "a fit needs the labels of {dim:?} to be finite, and to differ");
+        let pools =
+            groups.as_ref().map(|it| Pools { groups: it.places().into(), before: 0, after: 0 });
+        let powers = (0..=degree as i64).rev().flat_map(i64::to_le_bytes).collect();
+        let labels = (index("degree", DType::Int64, powers), degree + 1);
+        let kind = LineKind::Fit { degree, x: x.into(), pools };
+        let mut fit = self.by_pool(value, (vec![axis], groups), labels, kind)?;
+        fit.labels.attrs = Arc::default();
+        Ok(fit)
+    }
+
+    /// The index of each line's greatest or least value, or else its label.
+    pub(super) fn extreme(
+        &mut self,
+        value: &Value,
+        dim: &str,
+        greatest: bool,
+        labelled: bool,
+    ) -> Result<Value> {
+        let along = vec![value.along(dim)?];
+        let (mut labels, mut dtype, mut attrs) = (None, DType::Int64, Arc::default());
+        if labelled {
+            let coord = index_of(value, dim)?;
+            labels = Some(exact_floats(&coord)?.into());
+            let is_narrow = matches!(coord.values, CoordValues::Numbers(DType::Float32, _));
+            dtype = if is_narrow && time_step(&coord)?.is_none() {
+                DType::Float32
+            } else {
+                DType::Float64
+            };
+            attrs = Arc::new(coord.attrs);
+        }
+        let (kind, inputs) = (LineKind::Extreme { greatest, labels }, vec![value.operator]);
+        let found =
+            self.over_lines(value, OverLines { kind, inputs, along, results: Vec::new() })?;
+        let mut found = self.reshaped(&found, Axis::all(&found))?;
+        found.labels.attrs = attrs;
+        self.unary(found, Function::Cast(dtype))
+    }
+
+    pub(super) fn transform(&mut self, input: &Value, transform: &Transform) -> Result<Value> {
+        let Transform { dim, target_data, target } = transform;
+        let (value, [along]) = self.broadcast(input, [&self.argument(target_data)?])?;
+        let (axis, target) = (value.along(dim)?, inline::coord(target)?);
+        let name = target.name.clone();
+        ensure!(target.dims == [&*name], Invalid, "the target must be a dimension's coordinate");
+        let given = Vec::from_iter(numbers(&target)?.map(Weak::float));
+        let is_sound = !given.is_empty() && given.iter().all(|level| level.is_finite());
+        ensure!(is_sound, Invalid, "the target needs levels, which must be finite");
+        let mut levels = given.clone();
+        levels.sort_by(f64::total_cmp);
+        let indices =
+            given.iter().map(|it| levels.partition_point(|own| own < it) as u64).collect();
+        let (len, mut frame) = (levels.len() as u64, value.frame(&mut self.graph));
+        let over = OverLines {
+            kind: LineKind::Crossings { levels: levels.into() },
+            inputs: vec![value.operator, frame.cells(along)?],
+            along: vec![axis],
+            results: vec![Axis::new(&name, len)],
+        };
+        let results = self.over_lines(&value, over)?;
+        let sorted = self.arranged(&results, &value, "", axis)?;
+        let mut result = self.by_lists(&sorted, &[List { from: &name, to: &name, indices }])?;
+        result.labels.insert(target, len);
+        self.unary(result, Function::Cast(types::fractional(value.schema.dtype)))
+    }
+}
+
+fn check_line(cells: u64) -> Result<()> {
+    ensure!(
+        cells <= limits::LINE_CELLS,
+        Invalid,
+        "each result would need {cells} cells at once, past the limit of {}; reduce over fewer \
+         dimensions, or select less",
+        limits::LINE_CELLS
+    );
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! Totals by bin.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::{
+    Array, DType, Result, error::require, moves::Dim, number::Number::Float, reduce::best,
+};
+
+pub(crate) const CLOSED: [&str; 4] = ["right", "left", "right_and_lowest", "left_and_highest"];
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Bins {
+    fold: String,
+    pub keys: Vec<Key>,
+    dims: Vec<String>,
+    min_count: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Key {
+    pub of: Value,
+    dim: String,
+    labels: Option<Vec<f64>>,
+    edges: Option<Vec<f64>>,
+    closed: Option<String>,
+}
+
+impl Key {
+    fn dim(&self) -> Result<Dim> {
+        require(self.labels.is_some() != self.edges.is_some(), "give labels or edges")?;
+        let numbers = self.labels.clone().or(self.edges.clone()).unwrap_or_default();
+        require(numbers.is_sorted_by(|a, b| a < b), "labels and edges must rise")?;
+        let middles = (1..numbers.len()).map(|i| (numbers[i - 1] + numbers[i]) / 2.0).collect();
+        Ok(Dim::labelled(&self.dim, if self.edges.is_some() { middles } else { numbers }))
+    }
+
+    fn holds(&self, bin: usize, x: f64) -> bool {
+        let Some(edges) = &self.edges else { return self.labels.iter().all(|it| it[bin] == x) };
+        let (low, high) = (edges[bin], edges[bin + 1]);
+        let (has_low, has_high) = match self.closed.as_deref() {
+            Some("left") => (true, false),
+            Some("left_and_highest") => (true, bin + 2 == edges.len()),
+            Some("right_and_lowest") => (bin == 0, true),
+            _ => (false, true),
+        };
+        (low < x && x < high) || (has_low && x == low) || (has_high && x == high)
+    }
+}
+
+impl Array {
+    /// `of_cells` has each key's value at each of this array's cells.
+    pub(crate) fn bins(
+        &self,
+        Bins { fold, keys, dims, min_count }: &Bins,
+        of_cells: &[Vec<f64>],
+    ) -> Result<Self> {
+        require(fold == "sum" || min_count.is_none(), "only a sum has a min_count")?;
+        require(keys.iter().all(|key| self.axis(&key.dim).is_err()), "a key's name is taken")?;
+        let (axes, new) =
+            (self.axes(dims)?, keys.iter().map(Key::dim).collect::<Result<Vec<_>>>()?);
+        let cells =
+            |from: usize| axes[from..].iter().map(|&axis| self.shape[axis]).product::<u64>();
+        let (mut from, bins) = (axes.len() - 1, new.iter().map(|dim| dim.len).product::<u64>());
+        while from > 0 && cells(from) < 64 * bins && cells(from - 1) <= 1 << 24 {
+            from -= 1;
+        }
+        let (mut dims, values) = (self.all_dims(), self.floats());
+        axes[from..].iter().rev().for_each(|&axis| drop(dims.remove(axis)));
+        dims.splice(axes[0]..axes[0], new);
+        let rest = Vec::from_iter(axes[..from].iter().map(|&axis| axis + keys.len()));
+        let of_lines = |total: &dyn Fn(Vec<f64>) -> f64| {
+            Self::build(&dims, DType::Float64, |mut index| {
+                let bin = Vec::from_iter(index.drain(axes[0]..axes[0] + keys.len()));
+                let line = self.line(&axes[from..], &index).into_iter().map(|it| self.place(&it));
+                let is_in = |&at: &usize| {
+                    (0..keys.len()).all(|k| keys[k].holds(bin[k] as usize, of_cells[k][at]))
+                };
+                Float(total(
+                    line.filter(is_in).map(|at| values[at]).filter(|it| !it.is_nan()).collect(),
+                ))
+            })
+        };
+        let counts = of_lines(&|values| values.len() as f64)?.over_axes("sum", &rest)?;
+        let totals = match &**fold {
+            "count" => return counts.astype(DType::Int64),
+            "min" | "max" => of_lines(&|it| best(fold, it.into_iter()).unwrap_or(f64::NAN))?
+                .over_axes(fold, &rest)?,
+            _ => of_lines(&|it| it.iter().fold(0.0, |sum, x| sum + x))?.over_axes("sum", &rest)?,
+        };
+        let conclude = |(total, count): (f64, f64)| match &**fold {
+            _ if count < min_count.unwrap_or(1) as f64 => f64::NAN,
+            "mean" => total / count,
+            _ => total,
+        };
+        let cells = Vec::from_iter(totals.floats().into_iter().zip(counts.floats()).map(conclude));
+        Ok(totals.with_cells(self.dtype.or_float64(), &cells))
+    }
+}

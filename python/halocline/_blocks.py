@@ -1,0 +1,144 @@
+"""Reductions by blocks of cells, and by the labels or bins that other arrays give each cell."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._builder import Builder, Operand, values
+from ._lacking import Familiar
+from ._reductions import Dims, listed
+from ._session import Json
+from .errors import Invalid
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from .plan import Plan
+
+
+class Parts(Familiar):
+    """A plan's cells by block, label or bin. Missing cells are left out.
+
+    Labels and bins lose the dimensions that their keys have, unless others are given.
+    """
+
+    def __init__(self, subject: Plan, reduce: Callable[..., Plan]) -> None:
+        self._subject = subject
+        self._reduce = reduce
+
+    def sum(self, dim: Dims = None, min_count: int | None = 1) -> Plan:
+        """The total. It is missing with fewer than `min_count` values."""
+        return self._reduce(dim, fold="sum", min_count=min_count or 0)
+
+    def mean(self, dim: Dims = None) -> Plan:
+        """The mean of the values."""
+        return self._reduce(dim, fold="mean")
+
+    def min(self, dim: Dims = None) -> Plan:
+        """The least value."""
+        return self._reduce(dim, fold="min")
+
+    def max(self, dim: Dims = None) -> Plan:
+        """The greatest value."""
+        return self._reduce(dim, fold="max")
+
+    def count(self, dim: Dims = None) -> Plan:
+        """How many cells have a value."""
+        return self._reduce(dim, fold="count")
+
+    def __repr__(self) -> str:
+        return f"<halocline.Parts of {self._subject._step}>"
+
+
+def coarsened(plan: Plan, windows: Json, boundary: str) -> Parts:
+    if boundary not in ("exact", "trim", "pad"):
+        raise Invalid(f'boundary is "exact", "trim" or "pad", not {boundary!r:.40}')
+
+    def reduce(dim: Dims, **fold: object) -> Plan:
+        if dim is not None:
+            raise Invalid("coarsen reduces its own blocks, and takes no other dimension")
+        ends = {"trim": boundary == "trim", "pad": boundary == "pad"}
+        return plan._then("coarsen", windows=windows, **ends, **fold)
+
+    return Parts(plan, reduce)
+
+
+@dataclass(frozen=True)
+class Key:
+    """An array that sorts cells into bins."""
+
+    of: Any
+    #: The rest of its JSON.
+    rule: Json
+    #: The coordinate of its bins, if the cluster's numbers only stand for that.
+    labels: NDArray[Any] | None = None
+
+
+def by_labels(plan: Plan, group: Any) -> Key:
+    """A bin for each value that a coordinate, a DataArray or a small plan has."""
+    group = plan[group] if isinstance(group, str) else group
+    if not hasattr(group, "compute"):
+        raise Invalid(f"groupby takes a name, a DataArray or a plan, not {group!r:.40}")
+    cells: xr.DataArray = group.compute()
+    is_known = cells.notnull().values
+    labels, codes = np.unique(cells.values[is_known], return_inverse=True)
+    numbers = np.arange(len(labels))
+    if not isinstance(group, Builder):
+        group = cells.copy(data=np.full(cells.shape, -1, np.min_scalar_type(-len(labels) - 1)))
+        group = group.drop_attrs(deep=False).drop_encoding()
+        group.values[is_known] = codes
+    elif len(np.unique(numbers := labels.astype(float))) < len(labels):
+        raise Invalid("the labels are too large for float64 to tell apart")
+    return Key(group, {"dim": str(cells.name or "group"), "labels": numbers.tolist()}, labels)
+
+
+def by_edges(
+    plan: Plan, group: Any, bins: Any, closed: str, suffix: str, labels: Any = None
+) -> Key:
+    """A bin between each edge and the next."""
+    group = plan[group] if isinstance(group, str) else group
+    if np.ndim(bins) != 1 or np.asarray(bins).dtype.kind not in "iuf":
+        raise Invalid("give the bins' edges as numbers, as in numpy.linspace(0, 30, 61)")
+    name = group._step.source().arguments["source"] if isinstance(group, Builder) else group.name
+    # Edges in a DataArray name their dimension.
+    dim = str(getattr(bins, "dims", [f"{name or 'group'}{suffix}"])[0])
+    edges = [plan._operand(edge) for edge in np.asarray(bins, float).tolist()]
+    return Key(group, {"dim": dim, "edges": edges, "closed": closed}, labels)
+
+
+def binned(plan: Plan, keys: Sequence[Key]) -> Parts:
+    def reduce(dim: Dims, **fold: object) -> Plan:
+        own = dict.fromkeys(str(it) for key in keys for it in key.of.dims)
+        written = [{"of": plan._operand(key.of), **key.rule} for key in keys]
+        result = plan._then(
+            "bins", keys=written, dims=listed(list(own) if dim is None else dim), **fold
+        )
+        labels = {it.rule["dim"]: it.labels for it in keys if it.labels is not None}
+        return result.assign_coords(labels)
+
+    return Parts(plan, reduce)
+
+
+def histogram(
+    *arrays: Operand, bins: Any, dim: Dims = None, weights: Operand | None = None
+) -> Plan:
+    """Counts cells, or adds their weights, by the bins that the arrays' values fall in.
+
+    As in xhistogram, `bins` has the edges for each array, and all dimensions go unless some are
+    given. A bin has its lower edge, and the last has both.
+    """
+    plan = next((it._itself for it in (*arrays, weights) if isinstance(it, Builder)), None)
+    edges = [bins] if len(arrays) == 1 and np.ndim(bins) < 2 else bins
+    if plan is None or not isinstance(edges, Sequence) or len(edges) != len(arrays):
+        raise Invalid("halocline.histogram needs a plan, and a list of edges for each array")
+    pairs = zip(arrays, edges, strict=True)
+    keys = [by_edges(plan, array, own, "left_and_highest", "_bin") for array, own in pairs]
+    if weights is None:
+        return binned(plan, keys).count(dim or ...).drop_attrs()
+    cells = weights._itself if isinstance(weights, Builder) else plan._plan(values(weights))
+    return binned(cells, keys).sum(dim or ..., min_count=0)

@@ -1,0 +1,79 @@
+"""Steps that need a whole dimension at once: where its extremes are, fits, and other levels."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from ._builder import Builder, Operand, one_name
+from .errors import Invalid
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from .plan import Plan
+
+
+@dataclass(frozen=True)
+class Fit:
+    """What `polyfit` gives, in place of xarray's Dataset."""
+
+    #: The highest power comes first, along the dimension `degree`.
+    polyfit_coefficients: Plan
+
+    def __getitem__(self, name: str) -> Plan:
+        return {"polyfit_coefficients": self.polyfit_coefficients}[name]
+
+
+class Lines(Builder):
+    """Missing cells are left out."""
+
+    def argmax(self, dim: str) -> Plan:
+        """The index of the first greatest value. A line with no values fails the job."""
+        return self._then("argmax", dim=one_name(dim, "argmax"))
+
+    def argmin(self, dim: str) -> Plan:
+        """The index of the first least value."""
+        return self._then("argmin", dim=one_name(dim, "argmin"))
+
+    def idxmax(self, dim: str) -> Plan:
+        """The label of the first greatest value, as a float. A time is a number with CF units."""
+        return self._then("idxmax", dim=one_name(dim, "idxmax"))
+
+    def idxmin(self, dim: str) -> Plan:
+        """The label of the first least value."""
+        return self._then("idxmin", dim=one_name(dim, "idxmin"))
+
+    def polyfit(self, dim: str, deg: int) -> Fit:
+        """Fits a polynomial by least squares. As in xarray, times are nanoseconds from 1970."""
+        return Fit(self._then("polyfit", dim=dim, deg=deg))
+
+    def transform(self, dim: str, target: Any, *, target_data: Operand) -> Plan:
+        """The values where `target_data` first reaches each level of `target`, along `dim`.
+
+        `temp.transform("depth", sigmas, target_data=sigma)` is the temperature on density surfaces.
+        The levels' dimension is that of `target` if it is a DataArray, and otherwise `level`.
+        """
+        from ._labels import encode_coord  # noqa: PLC0415 - xarray is slow to import.
+        from ._lists import by_dimension  # noqa: PLC0415
+
+        ((name, lists),) = by_dimension({"level": target}).items()
+        levels = encode_coord(name, lists["level"].variable)
+        along = self._operand(target_data)
+        return self._then("transform", dim=dim, target=levels, target_data=along)
+
+
+def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree") -> Plan:
+    """A fitted polynomial's values at some labels, as `xarray.polyval`."""
+    import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+    if not isinstance(coeffs, Lines):
+        raise Invalid("halocline.polyval takes the polyfit_coefficients of a plan's polyfit")
+    if isinstance(coord, xr.DataArray) and coord.dtype.kind in "mMO":
+        coord = xr.polyval(coord, xr.DataArray([1.0], {"degree": [1]}))
+    x, powers = coord, coeffs[degree_dim].values.tolist()
+    result = coeffs.sel({degree_dim: max(powers)}, drop=True)
+    for power in reversed(range(max(powers))):
+        result = result * x
+        result = result + coeffs.sel({degree_dim: power}, drop=True) if power in powers else result
+    return result.broadcast_like(x).transpose(*map(str, x.dims), ...)

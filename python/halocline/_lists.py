@@ -1,0 +1,95 @@
+"""Selections that are no box: strides, lists, masks and points. Their cells move, in a job."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from pandas.errors import InvalidIndexError
+
+from ._builder import Builder
+from .errors import Invalid
+
+if TYPE_CHECKING:
+    from .plan import Plan
+
+
+def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None) -> Plan:
+    """Takes lists of indices, or with `near` of labels. DataArrays on one dimension are points."""
+    for to, lists in by_dimension(indexers).items():
+        indices = {}
+        for dim, given in lists.items():
+            if given.dtype.kind == "b":
+                plan = fitted(plan, given.rename({to: dim}) if to != dim else given, dim)
+            indices[dim] = _indices(plan, dim, given, near).tolist()
+        plan = plan._then("take", indices=indices, points=to)
+        for given in lists.values():
+            if to not in lists and given.dtype.kind != "b":
+                plan = with_coords_of(plan, given)
+    return plan
+
+
+def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArray]]:
+    """Lists, by the dimension of the result along which they lie."""
+    found: dict[str, dict[str, xr.DataArray]] = {}
+    for dim, indexer in indexers.items():
+        if np.ndim(indexer) != 1:
+            raise Invalid(
+                f"a list for {dim!r} has one dimension, not {np.ndim(indexer)}; for another place "
+                f'in each column, use where(x.coordinate("{dim}") == places).max("{dim}")'
+            )
+        given = indexer.compute() if isinstance(indexer, Builder) else indexer
+        if not isinstance(given, xr.DataArray):
+            given = xr.DataArray(np.asarray(given), dims=getattr(given, "dims", dim))
+        found.setdefault(str(given.dims[0]), {})[dim] = given
+    return found
+
+
+def with_coords_of(plan: Plan, given: xr.DataArray) -> Plan:
+    """The plan with those of a list's coordinates that it lacks."""
+    own = plan._coord_dims
+    return plan.assign_coords(
+        {str(k): it.variable for k, it in given.coords.items() if k not in own}
+    )
+
+
+def fitted(plan: Plan, mask: xr.DataArray, dim: str) -> Plan:
+    """The same plan, which is refused unless it has a mask's length and labels on a dimension."""
+    have_labels = dim in mask.coords and dim in plan._coord_dims
+    if have_labels and not plan._coord(dim).variable.equals(mask[dim].variable):
+        raise Invalid(f"the mask's coordinate {dim!r} is not the array's")
+    return plan._then("expect", sizes={dim: mask.sizes[dim]})
+
+
+def dropped(plan: Plan, cond: object) -> Plan:
+    """Leaves out each index at which `cond` is nowhere true."""
+    if not isinstance(cond, Builder | xr.DataArray):
+        raise Invalid("with drop=True, the condition is a plan or a DataArray")
+    truth: Any = cond != 0
+    for dim in truth.dims:
+        others = [other for other in truth.dims if other != dim]
+        mask = (truth.any(others) if others else truth).compute()
+        kept = np.flatnonzero(mask.values)
+        is_run = len(kept) > 0 and kept[-1] - kept[0] < len(kept)
+        plan = fitted(plan, mask, dim).isel({dim: slice(kept[0], kept[-1] + 1) if is_run else kept})
+    return plan
+
+
+def _indices(
+    plan: Plan, dim: str, given: xr.DataArray, near: Mapping[str, Any] | None
+) -> NDArray[Any]:
+    if given.dtype.kind == "b":
+        return np.flatnonzero(given.values)
+    if near is None:
+        if given.size and given.dtype.kind not in "iu":
+            raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
+        return given.values
+    labels = plan._coord(dim)
+    places = xr.DataArray(np.arange(labels.size), {dim: labels.variable.copy()}, dim)
+    try:
+        return places.sel({dim: given.values}, **near).values
+    except (KeyError, TypeError, ValueError, InvalidIndexError) as cause:
+        raise Invalid(f"cannot select on {dim!r}: {cause}") from None
