@@ -77,6 +77,9 @@ impl Engine {
             Message::ClaimStretch(call) => {
                 reply(call, |call| sharing::serve::claim(&self.local, call)).await
             }
+            Message::FindStretch(call) => {
+                reply(call, |call| sharing::serve::find(&self.local, call)).await
+            }
             Message::AwaitStretch(call) => {
                 reply(call, |call| sharing::serve::wait(&self.local, call)).await
             }

@@ -2,6 +2,8 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+
 use crate::Priority;
 
 /// What buffers, offsets and lengths must be multiples of under [`Access::Direct`] and
@@ -83,6 +85,11 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync + 'static {
     /// Fills the buffer, or fails.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Reads these bytes into new memory, or fails.
+    fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read_at(&mut bytes, range.start).map(|()| bytes.into())
+    }
     /// Writes all the bytes, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents and size durable. After a failure, they can never be trusted.

@@ -5,6 +5,8 @@
 
 use std::{fmt, io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+
 use crate::{Access, Disk, DiskMeter, File, Space, Stat};
 
 /// The failure of one operation on one path.
@@ -102,6 +104,11 @@ impl File for NamedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let _call = self.meter.call(buffer.len());
         named("read", &self.path, self.file.read_at(buffer, offset))
+    }
+
+    fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let _call = self.meter.call((range.end - range.start) as usize);
+        named("read", &self.path, self.file.read_range(range))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -23,6 +23,10 @@ pub trait Workers: Send + Sync + 'static {
     fn spawn_io(&self, task: Task);
     /// Queues a task that may keep the disk busy for a few milliseconds, such as a large write.
     fn spawn_disk(&self, share: Share, task: Task);
+    /// The same for a read, which never waits for a thread behind writes.
+    fn spawn_read(&self, share: Share, task: Task);
+    /// The number of large work's reads that run at once, which is enough to keep a fast disk busy.
+    fn reads(&self) -> usize;
     /// Opens a priority window, during which large work on the same disk pauses.
     fn open_window(&self) -> PriorityWindow;
     /// Zero while a priority window is open, and otherwise the time since this node last opened one.
@@ -77,6 +81,17 @@ impl dyn Workers {
     {
         let (task, result) = with_result(work);
         self.spawn_disk(share, task);
+        result
+    }
+
+    /// The same for `work` that reads.
+    pub fn read<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (task, result) = with_result(work);
+        self.spawn_read(share, task);
         result
     }
 }

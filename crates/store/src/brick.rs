@@ -220,22 +220,13 @@ impl Brick {
         self.own_file().seems_cached()
     }
 
-    /// Cuts a list of tiles into stretches. Each has at most `bytes`, or else just one tile.
-    pub fn stretches(&self, positions: impl Iterator<Item = Vec<u64>>, bytes: u64) -> Vec<Stretch> {
-        let files: Arc<[_]> = self.parts.iter().map(|part| part.file.clone()).collect();
-        let mut stretches = Vec::<Stretch>::new();
-        for position in positions {
-            let tile = (self.contents().number(&position) as u64, self.extent(&position).clone());
-            let len = tile.1.bytes.end - tile.1.bytes.start;
-            if let Some(last) = stretches.last_mut().filter(|last| last.bytes + len <= bytes) {
-                last.tiles.push(tile);
-                last.bytes += len;
-            } else {
-                let (files, account) = (files.clone(), self.account.clone());
-                stretches.push(Stretch { files, account, tiles: vec![tile], bytes: len });
-            }
-        }
-        stretches
+    /// Where the tiles with these numbers are stored.
+    pub fn stretch(&self, numbers: &[u64]) -> Stretch {
+        let files = self.parts.iter().map(|part| part.file.clone()).collect();
+        let tiles =
+            Vec::from_iter(numbers.iter().map(|&it| self.index.extents[it as usize].clone()));
+        let bytes = tiles.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum();
+        Stretch { files, account: self.account.clone(), tiles, bytes }
     }
 
     /// Tops up the requests to the disk, joining those for tiles that lie side by side.

@@ -45,12 +45,13 @@ pub use draft::{Draft, Packer, Size};
 pub use faults::is_shortage;
 pub use layers::Inheritance;
 pub use manifest::{Entry, Key, Manifest};
+pub use queue::Load;
 pub use record::{
     FORMAT,
     v1::{decode_total, encode_total},
 };
 pub use rims::{RimCutter, RimTerms, Slice, SliceName, Slices, StoredRim};
 pub use shards::Store;
-pub use stretch::Stretch;
+pub use stretch::{Reach, Stretch};
 pub use survey::StoredFile;
 pub use totals::Totals;

@@ -1,65 +1,126 @@
-//! Whether the disk is the bottleneck: how fast it is, and how much work waits for it.
+//! How busy the disk and the cores are, and how much of each job's work waits for the disk.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use halocline_platform::{Access, DIRECT_ALIGN, Share};
-use tokio::{
-    sync::{Mutex, watch},
-    time::Instant,
-};
+use bytes::Bytes;
+use halocline_core::Result;
+use halocline_platform::Share;
+use tokio::{sync::watch, time::Instant};
 
-use crate::{Brick, Buffer, Store};
+use crate::{Reach, Store, Stretch};
 
-/// With less than this left to do, the disk is about to stand idle.
+/// With less than this left to do, any disk is about to stand idle.
 const BUSY_BYTES: u64 = 1 << 20;
-/// Any two tasks keep it busy, since each may cost a seek.
-const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 2;
-/// The sizes of a read that is timed. A shorter one would show little but the disk's latency.
-const TIMED_BYTES: Range<usize> = 256 << 10..1 << 20;
-/// A disk is slow only if this many reads are, since anything may hold up one of them.
-const TIMED_READS: usize = 3;
+/// A fast one needs work for this long.
+const BUSY_TIME: Duration = Duration::from_millis(3);
+/// A short task counts as this long, since it may cost a seek.
+const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 4;
+/// How far back the averages look.
+const MEMORY: Duration = Duration::from_millis(200);
+/// Cores that are this busy, as a share of how busy the disk is, have no time for sparing it.
+const BUSY_CORES: f64 = 0.9;
 
-#[derive(Default)]
-pub(crate) struct DiskQueue {
-    load: watch::Sender<Load>,
-    /// Held by whoever will have the next spare time.
-    next_spare: Mutex<()>,
+/// The work that the disk and the cores have now, and have lately had.
+pub struct Load {
+    /// By job, the bytes that are being read or written, or wait to be.
+    waiting: BTreeMap<u64, u64>,
+    /// The turns on a core that are under way, or wait to be.
+    steps: usize,
+    cores: usize,
+    averaged_at: Instant,
+    /// The averages: the shares of their time for which they had work, and the disk's bytes a second.
+    disk_busy: f64,
+    cores_busy: f64,
+    rate: f64,
 }
 
-#[derive(Default)]
-struct Load {
-    bytes: u64,
-    busy_since: Option<Instant>,
-    /// The length of all earlier busy spells.
-    busy_before: Duration,
-}
+impl Load {
+    pub(crate) fn new(cores: usize) -> Self {
+        let (waiting, steps, disk_busy, cores_busy, rate) = Default::default();
+        Self { waiting, steps, cores, averaged_at: Instant::now(), disk_busy, cores_busy, rate }
+    }
 
-/// So many bytes count as waiting until this is dropped.
-struct Queued(watch::Sender<Load>, u64);
+    /// A job's work for the disk, as a multiple of what keeps that busy.
+    pub fn backlog(&self, job: u64) -> f64 {
+        let busy_rate = self.rate / self.disk_busy.max(0.1);
+        let enough = (busy_rate * BUSY_TIME.as_secs_f64()).max(BUSY_BYTES as f64);
+        self.waiting.get(&job).map_or(0.0, |&bytes| bytes as f64 / enough)
+    }
 
-impl Queued {
-    fn new(load: &watch::Sender<Load>, bytes: u64) -> Self {
-        load.send_modify(|load| {
-            load.bytes += bytes;
-            load.busy_since.get_or_insert_with(Instant::now);
-        });
-        Self(load.clone(), bytes)
+    /// Whether it is the disk that holds work up, and not the cores.
+    pub fn is_disk_bound(&self) -> bool {
+        let [disk_busy, cores_busy, _] = self.averages();
+        cores_busy <= BUSY_CORES * disk_busy
+    }
+
+    fn averages(&self) -> [f64; 3] {
+        let kept = (-self.averaged_at.elapsed().div_duration_f64(MEMORY)).exp();
+        let disk = f64::from(!self.waiting.is_empty());
+        let cores = self.steps.min(self.cores) as f64 / self.cores as f64;
+        [(self.disk_busy, disk), (self.cores_busy, cores), (self.rate, 0.0)]
+            .map(|(before, since)| kept * before + (1.0 - kept) * since)
+    }
+
+    /// Brings the averages up to date, before a change.
+    fn settle(&mut self) -> &mut Self {
+        [self.disk_busy, self.cores_busy, self.rate] = self.averages();
+        self.averaged_at = Instant::now();
+        self
     }
 }
 
-impl Drop for Queued {
+/// A job's bytes count as waiting until this is dropped.
+struct AtDisk {
+    load: watch::Sender<Load>,
+    job: u64,
+    bytes: u64,
+}
+
+impl AtDisk {
+    fn new(load: &watch::Sender<Load>, job: u64, bytes: u64) -> Self {
+        let bytes = bytes.max(LEAST_TASK_BYTES);
+        load.send_if_modified(|load| {
+            *load.settle().waiting.entry(job).or_default() += bytes;
+            false
+        });
+        Self { load: load.clone(), job, bytes }
+    }
+}
+
+impl Drop for AtDisk {
     fn drop(&mut self) {
-        self.0.send_modify(|Load { bytes, busy_since, busy_before }| {
-            *bytes -= self.1;
-            if let Some(since) = busy_since.take_if(|_| *bytes == 0) {
-                *busy_before += since.elapsed();
-            }
+        self.load.send_modify(|load| {
+            load.settle().rate += self.bytes as f64 / MEMORY.as_secs_f64();
+            load.waiting.entry(self.job).and_modify(|bytes| *bytes -= self.bytes);
+            load.waiting.retain(|_, bytes| *bytes > 0);
+        });
+    }
+}
+
+/// A turn counts as on a core until this is dropped.
+pub(crate) struct OnCore(watch::Sender<Load>);
+
+impl OnCore {
+    pub fn new(load: &watch::Sender<Load>) -> Self {
+        load.send_if_modified(|load| {
+            load.settle().steps += 1;
+            false
+        });
+        Self(load.clone())
+    }
+}
+
+impl Drop for OnCore {
+    fn drop(&mut self) {
+        self.0.send_if_modified(|load| {
+            load.settle().steps -= 1;
+            false
         });
     }
 }
 
 impl Store {
-    /// Queues a read or write of so many bytes at once, and gives a future of its result.
+    /// Queues a write of so many bytes at once, and gives a future of its result.
     pub fn at_disk<T, F>(
         &self,
         share: Share,
@@ -70,40 +131,62 @@ impl Store {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let queued = Queued::new(&self.queue.load, bytes.max(LEAST_TASK_BYTES));
+        let waiting = AtDisk::new(&self.load, share.job, bytes);
         self.platform.workers.disk(share, move || {
-            let _queued = queued;
+            let _waiting = waiting;
             work()
         })
     }
 
-    /// Waits until the disk is running out of work. Queue some before dropping the result, or the
-    /// next caller will be offered the same time.
-    pub async fn spare_time(&self) -> impl Send {
-        let (next, mut load) = (self.queue.next_spare.lock().await, self.queue.load.subscribe());
-        load.wait_for(|load| load.bytes < BUSY_BYTES).await.expect("the store has the sender");
-        next
+    /// Queues a read at once, and gives a future of the tiles' stored forms, which are unchecked.
+    pub fn read_stretch(
+        &self,
+        stretch: Arc<Stretch>,
+        reach: Reach,
+    ) -> impl Future<Output = Result<Vec<Bytes>>> + Send + use<> {
+        let share = stretch.account.share;
+        let waiting = AtDisk::new(&self.load, share.job, stretch.memory_bytes());
+        self.platform.workers.read(share, move || {
+            let _waiting = waiting;
+            stretch.read(reach)
+        })
     }
 
-    /// Whether the disk now reads fewer than so many bytes a second from a brick's file. None if
-    /// that is too small to tell, or cannot be read. It blocks.
-    pub fn reads_slower_than(&self, rate: u64, brick: &Brick) -> Option<bool> {
-        let file = self.platform.disk.open(brick.path(0), Access::DirectRead).ok()?;
-        let len = TIMED_BYTES.end.min(file.size().ok()? as usize) / DIRECT_ALIGN * DIRECT_ALIGN;
-        let mut buffer = (len >= TIMED_BYTES.start).then(|| Buffer::new(len))?;
-        for _ in 0..TIMED_READS {
-            let start = Instant::now();
-            file.read_at(&mut buffer, 0).ok()?;
-            if start.elapsed().as_secs_f64() <= len as f64 / rate as f64 {
-                return Some(false);
-            }
+    /// The load, which counts as changed whenever the disk has finished something.
+    pub fn load(&self) -> watch::Receiver<Load> {
+        self.load.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_disk_is_the_limit_only_while_cores_have_time_to_spare() {
+        let load = watch::Sender::new(Load::new(2));
+        let (_read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
+        sleep(2 * MEMORY).await;
+        assert!(load.borrow().is_disk_bound());
+        let second_step = OnCore::new(&load);
+        sleep(2 * MEMORY).await;
+        assert!(!load.borrow().is_disk_bound());
+        drop(second_step);
+        sleep(2 * MEMORY).await;
+        assert!(load.borrow().is_disk_bound());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_job_has_its_own_backlog_and_a_fast_disk_needs_a_longer_one() {
+        let load = watch::Sender::new(Load::new(2));
+        let _write = AtDisk::new(&load, 1, 2 * BUSY_BYTES);
+        assert_eq!([1, 2].map(|job| load.borrow().backlog(job)), [2.0, 0.0]);
+        for _ in 0..1000 {
+            let _read = AtDisk::new(&load, 2, 4 * BUSY_BYTES);
+            sleep(BUSY_TIME).await;
         }
-        Some(true)
-    }
-
-    /// How long the disk has had such work to do, since the store was opened.
-    pub fn busy_time(&self) -> Duration {
-        let load = self.queue.load.borrow();
-        load.busy_before + load.busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+        assert!((0.49..0.51).contains(&load.borrow().backlog(1)));
     }
 }

@@ -6,10 +6,17 @@ use futures::future::join;
 use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
 use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{
-    Brick, Entry, Manifest, buffer::Pool, condition::Conditions, is_shortage, known::Known,
-    names::Unsynced, queue::DiskQueue, record::v1,
+    Brick, Entry, Manifest,
+    buffer::Pool,
+    condition::Conditions,
+    is_shortage,
+    known::Known,
+    names::Unsynced,
+    queue::{Load, OnCore},
+    record::v1,
 };
 
 pub(crate) const ROOT: &str = "shards";
@@ -31,7 +38,7 @@ pub struct Shared {
     pub(crate) conditions: Arc<Conditions>,
     pub(crate) bricks: Mutex<Known>,
     pub(crate) unsynced: Mutex<Unsynced>,
-    pub(crate) queue: DiskQueue,
+    pub(crate) load: watch::Sender<Load>,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -52,13 +59,13 @@ impl Store {
         on_damage: impl Fn(ShardId) + Send + Sync + 'static,
     ) -> Result<Self> {
         let store = Self(Arc::new(Shared {
+            load: watch::Sender::new(Load::new(platform.workers.cores())),
             platform,
             compress,
             buffers: Pool::default(),
             conditions: Arc::default(),
             bricks: Mutex::default(),
             unsynced: Mutex::default(),
-            queue: DiskQueue::default(),
             on_damage: Box::new(on_damage),
         }));
         store.create_root()?;
@@ -100,6 +107,7 @@ impl Store {
         let paused = account.lap(Activity::Queue);
         self.platform.workers.give_way(account.priority(), Before::Reading).await;
         drop(paused);
+        let _on_core = OnCore::new(&self.load);
         account.compute(&*self.platform.workers, work).await
     }
 

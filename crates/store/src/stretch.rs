@@ -8,43 +8,45 @@ use halocline_platform::{Account, Activity, File};
 
 use crate::index::Extent;
 
+/// Whether the operating system may read on, past the bytes that are asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// No, since another node may read those that follow.
+    Exact,
+    /// Yes. That fills the page cache with large pages, which are cheaper to copy out.
+    Onward,
+}
+
 /// Where some tiles of an open brick are stored.
 pub struct Stretch {
-    pub(crate) files: Arc<[Arc<dyn File>]>,
+    pub(crate) files: Vec<Arc<dyn File>>,
     pub(crate) account: Account,
-    /// Each tile's number, and its place in the files.
-    pub(crate) tiles: Vec<(u64, Extent)>,
+    pub(crate) tiles: Vec<Extent>,
     pub(crate) bytes: u64,
 }
 
 impl Stretch {
-    /// The tiles' numbers.
-    pub fn numbers(&self) -> Vec<u64> {
-        self.tiles.iter().map(|&(number, _)| number).collect()
-    }
-
-    /// The memory that they take once they have been read.
+    /// The memory that the tiles take once they have been read.
     pub fn memory_bytes(&self) -> u64 {
         self.bytes + (self.tiles.len() * size_of::<Bytes>()) as u64
     }
 
     /// Reads the tiles' stored forms without checking them. It blocks.
-    pub fn read(&self) -> Result<Vec<Bytes>> {
+    pub(crate) fn read(&self, reach: Reach) -> Result<Vec<Bytes>> {
         let (_reading, mut tiles) = (self.account.lap(Activity::Read), Vec::new());
         let length = |range: &Range<u64>| (range.end - range.start) as usize;
         self.account.add(Counter::BytesRead, self.bytes);
-        let side_by_side = self.tiles.chunk_by(|(_, left), (_, right)| {
+        let side_by_side = |left: &Extent, right: &Extent| {
             (left.file, left.bytes.end) == (right.file, right.bytes.start)
-        });
-        for joined in side_by_side {
-            let (first, last) = (&joined[0].1, &joined[joined.len() - 1].1);
-            let (file, range) = (&self.files[first.file], first.bytes.start..last.bytes.end);
-            let mut bytes = vec![0; length(&range)];
-            // Left to guess, the kernel would read on into the tiles that follow.
-            file.expect_only(range);
-            file.read_at(&mut bytes, first.bytes.start)?;
-            let mut bytes = Bytes::from(bytes);
-            tiles.extend(joined.iter().map(|(_, extent)| bytes.split_to(length(&extent.bytes))));
+        };
+        for joined in self.tiles.chunk_by(side_by_side) {
+            let range = joined[0].bytes.start..joined[joined.len() - 1].bytes.end;
+            let file = &self.files[joined[0].file];
+            if reach == Reach::Exact {
+                file.expect_only(range.clone());
+            }
+            let mut bytes = file.read_range(range)?;
+            tiles.extend(joined.iter().map(|extent| bytes.split_to(length(&extent.bytes))));
         }
         Ok(tiles)
     }

@@ -63,7 +63,7 @@ impl LocalNode {
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::divide(settings.memory_bytes),
-            shared_reading: SharedReading::new(settings.memory_bytes, platform.workers.cores()),
+            shared_reading: SharedReading::new(settings.memory_bytes),
             oversized: Notify::new(),
             lifetime: errand(0),
             platform,

@@ -39,7 +39,7 @@ pub enum Rims {
 pub enum Sharing {
     /// Each voter reads its own disk.
     Never,
-    /// In large jobs, for bricks that are not cached, while the disk is slow and busy.
+    /// In large jobs, for bricks that are not cached, while the disk is busier than the cores.
     WhenUseful,
     /// In every job, so that the simulator's tiny ones share too.
     Always,

@@ -5,12 +5,21 @@ use halocline_core::{NodeId, Result};
 
 use crate::{
     local::LocalNode,
-    wire::{AwaitStretch, ClaimStretch, TakeStretch},
+    wire::{AwaitStretch, ClaimStretch, FindStretch, TakeStretch},
 };
 
 pub async fn claim(local: &LocalNode, call: ClaimStretch) -> Result<NodeId> {
     local.platform.host.reached("stretch.claimed");
-    Ok(local.shared_reading.reader_of(call))
+    Ok(local.shared_reading.claims.settle(call))
+}
+
+pub async fn find(local: &LocalNode, call: FindStretch) -> Result<Option<NodeId>> {
+    let reader = local.shared_reading.claims.reader(call.name, call.failed).await;
+    if reader == Some(local.me().id) {
+        // If it is not there after all, the caller finds that out when it tries to take it.
+        wait(local, AwaitStretch { name: call.name }).await?;
+    }
+    Ok(reader)
 }
 
 pub async fn wait(local: &LocalNode, call: AwaitStretch) -> Result<bool> {

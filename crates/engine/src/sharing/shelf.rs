@@ -11,6 +11,8 @@ use crate::wire::StretchName;
 /// What an entry takes besides its tiles.
 const ENTRY_BYTES: u64 = 1024;
 
+pub type Promise = watch::Sender<Option<Vec<Bytes>>>;
+
 /// Nothing waits for room on it. When it is full, the oldest stretch goes.
 pub struct Shelf(Mutex<Recent<StretchName, Shelved>>);
 
@@ -26,15 +28,17 @@ impl Shelf {
     }
 
     /// Makes a place for tiles that will take this much memory. Send them once they have been read.
-    pub(super) fn promise(
-        &self,
-        name: StretchName,
-        bytes: u64,
-        takers: usize,
-    ) -> watch::Sender<Option<Vec<Bytes>>> {
+    pub(super) fn promise(&self, name: StretchName, bytes: u64, takers: usize) -> Promise {
         let (sender, tiles) = watch::channel(None);
         self.0.lock().insert(name, Shelved { tiles, takers_left: takers }, bytes + ENTRY_BYTES);
         sender
+    }
+
+    /// Whether a stretch is there, or may still come.
+    pub(super) fn has(&self, name: StretchName) -> bool {
+        let is_live =
+            |it: &mut Shelved| it.tiles.has_changed().is_ok() || it.tiles.borrow().is_some();
+        self.0.lock().get(&name).is_some_and(is_live)
     }
 
     pub(super) fn withdraw(&self, name: StretchName) {

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
 pub const BATCH_TILES: u64 = 16;
 pub const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
-/// The most stored bytes in a stretch of several tiles, which voters [share](crate::sharing).
-pub const STRETCH_BYTES: u64 = 640 << 10;
+/// The most bytes of cells in a stretch of tiles, which voters [share](crate::sharing).
+pub const STRETCH_BYTES: u64 = 1 << 20;
 
 /// What all the voters call a stretch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -148,6 +148,10 @@ calls! {
     /// unless the claimant has `failed` to get it from that one.
     Control ClaimStretch { name: StretchName, claimant: NodeId, failed: Option<NodeId> } -> NodeId;
 
+    /// Waits until a stretch has a reader that has not `failed`, and names that node. If it is the
+    /// referee itself, the reply also waits for the read.
+    Control FindStretch { name: StretchName, failed: Option<NodeId> } -> Option<NodeId>;
+
     /// Waits until a stretch is in its reader's memory. The reply is false if it never will be.
     Control AwaitStretch { name: StretchName } -> bool;
 

@@ -11,6 +11,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::workers::Threads;
@@ -84,6 +85,11 @@ impl File for Stream {
         let (memory, start) = read_aligned(&self.direct, &(offset..offset + buffer.len() as u64))?;
         buffer.copy_from_slice(&memory[start..][..buffer.len()]);
         Ok(())
+    }
+
+    fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let (memory, start) = read_aligned(&self.direct, &range)?;
+        Ok(Bytes::from(memory).slice(start..start + (range.end - range.start) as usize))
     }
 
     fn prefetch(&self, range: Range<u64>) {

@@ -107,6 +107,14 @@ impl Workers for Threads {
         self.spawn_at_disk(&self.bulk, share, task);
     }
 
+    fn spawn_read(&self, share: Share, task: Task) {
+        self.spawn_at_disk(&self.ahead, share, task);
+    }
+
+    fn reads(&self) -> usize {
+        self.ahead.most
+    }
+
     fn open_window(&self) -> PriorityWindow {
         Box::new(self.windows.open().ok())
     }

@@ -39,6 +39,14 @@ impl Workers for SimWorkers {
         self.spawn_after(done_at - now, task);
     }
 
+    fn spawn_read(&self, share: Share, task: Task) {
+        self.spawn_disk(share, task);
+    }
+
+    fn reads(&self) -> usize {
+        6
+    }
+
     fn open_window(&self) -> PriorityWindow {
         Box::new(())
     }

@@ -39,9 +39,13 @@ impl Lineup {
         self.places.lock().extend(bricks.iter().copied().zip((0..).map(|before| (before, shard))));
     }
 
+    pub fn place(&self, brick: BrickId) -> Option<Place> {
+        self.places.lock().get(&brick).copied()
+    }
+
     /// Waits for a `turn`, and stands back whenever an earlier brick wants one too.
     pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
-        let Some(place) = self.places.lock().remove(&brick) else { return turn().await };
+        let Some(place) = self.place(brick) else { return turn().await };
         self.at(place, turn).await
     }
 

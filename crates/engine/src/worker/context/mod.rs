@@ -27,7 +27,7 @@ use crate::{
     crosscheck::Author,
     local::LocalNode,
     replicator::Restorer,
-    sharing::Voters,
+    sharing::{Scheduler, Voters},
     wire::{RunId, Setup, Spec, Subject, Vote},
 };
 
@@ -37,6 +37,7 @@ pub struct Context {
     pub plan: Arc<StagePlan>,
     pub routes: Routes,
     pub sources: Sources,
+    pub scheduler: Scheduler,
     pub restorer: Restorer,
     pub resources: Resources,
     pub progress: RunProgress,
@@ -63,6 +64,7 @@ impl Context {
         Self {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             sources: Sources::new(&local, &plan, nodes, &spec.reads, account),
+            scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),
             sent_spec,
@@ -86,7 +88,8 @@ impl Context {
 
     /// Those with whom this node may share the reading of a brick.
     pub fn voters(&self, brick: BrickId, account: &Account) -> Option<Arc<Voters>> {
-        Voters::new(&self.local, self.id.stage, self.routes.replicas(brick), account)
+        let (nodes, place) = (self.routes.replicas(brick), self.resources.place(brick));
+        Voters::new(&self.scheduler, nodes, place, account)
     }
 
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.

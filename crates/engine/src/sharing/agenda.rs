@@ -1,0 +1,294 @@
+//! What one run's passes need, and the rules that keep both the disk and the link busy with it.
+//!
+//! A stretch is *due* once its pass has begun and is within a [window](WINDOW_BYTES) of it. The link
+//! takes due stretches that another voter has read. The disk reads, in this order:
+//!
+//! 1. At once, the due stretches that were dealt to this node, and any that a pass has waited too
+//!    long for. While the cores are the limit it reads all due ones, and nothing is shared.
+//! 2. When it is running out of work, due stretches that nobody has claimed.
+//! 3. Failing that, stretches that were dealt to this node and are not yet due, while memory lasts.
+//! 4. Failing that, due stretches that another voter has read as well, since the link is behind.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use halocline_core::{JobId, NodeId};
+use halocline_store::{Load, Reach};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
+
+use super::{
+    need::{
+        Elsewhere::{self, BeingRead, Claiming, Coming, Ready, Unclaimed},
+        Need, Outcome,
+    },
+    scheduler::{Reporter, Reports, Tiles},
+};
+use crate::{
+    local::{LocalNode, Sharing},
+    timeouts,
+};
+
+/// A pass's stretches are due until they reach so many bytes, or are so many.
+const WINDOW_BYTES: u64 = 6 << 20;
+const WINDOW_STRETCHES: usize = 24;
+/// It is handed stretches until they reach so many bytes, so that a turn on a core is seldom cut short.
+const HANDFUL_BYTES: u64 = 3 << 19;
+
+/// Passes are served in this order, which is much the same on all voters.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// Other bricks wait for any other pass.
+    pub is_output: bool,
+    pub place: Option<(usize, u32)>,
+    pub serial: u64,
+}
+
+pub struct Pass {
+    needs: VecDeque<Need>,
+    /// How many it has been handed, and how many of the rest are due.
+    handed: usize,
+    due: usize,
+    /// Where to send the next ones, and since when it has waited.
+    waiting: Option<(oneshot::Sender<Tiles>, Instant)>,
+}
+
+impl Pass {
+    pub fn new(needs: VecDeque<Need>) -> Self {
+        Self { needs, handed: 0, due: 0, waiting: None }
+    }
+
+    /// The most that its due stretches and those in its hands can take.
+    pub fn memory_bytes(&self) -> u64 {
+        let sizes = self.needs.iter().map(Need::bytes);
+        (WINDOW_BYTES + HANDFUL_BYTES + 2 * sizes.clone().max().unwrap_or(0)).min(sizes.sum())
+    }
+
+    /// Its next stretches, up to the one with which they reach so many bytes.
+    fn next(&self, bytes: u64) -> impl Iterator<Item = &Need> {
+        self.needs.iter().take(WINDOW_STRETCHES).scan(0, move |before, need| {
+            (std::mem::replace(before, *before + need.bytes()) < bytes).then_some(need)
+        })
+    }
+
+    fn hand_over(&mut self) {
+        let count = self.next(HANDFUL_BYTES).take_while(|need| need.has_arrived()).count();
+        if let Some((sender, _)) = self.waiting.take_if(|_| count > 0) {
+            drop(sender.send(self.needs.drain(..count).flat_map(Need::into_tiles).collect()));
+            self.handed += count;
+            self.widen();
+        }
+    }
+
+    fn widen(&mut self) {
+        self.due = self.next(WINDOW_BYTES).count();
+        self.needs.iter_mut().take(self.due).for_each(Need::fall_due);
+    }
+}
+
+pub struct Agenda {
+    local: LocalNode,
+    job: JobId,
+    load: watch::Receiver<Load>,
+    passes: BTreeMap<Rank, Pass>,
+    reports: Reports,
+}
+
+impl Agenda {
+    pub fn new(local: &LocalNode, job: JobId, reports: Reports) -> Self {
+        Self {
+            local: local.clone(),
+            job,
+            load: local.store.load(),
+            passes: BTreeMap::new(),
+            reports,
+        }
+    }
+
+    pub fn load(&self) -> watch::Receiver<Load> {
+        self.load.clone()
+    }
+
+    pub fn add(&mut self, rank: Rank, pass: Pass) {
+        self.passes.insert(rank, pass);
+    }
+
+    pub fn remove(&mut self, rank: Rank) {
+        self.passes.remove(&rank);
+    }
+
+    /// Sends a pass its next stretches once they have arrived. With none left, it drops the sender.
+    pub fn want(&mut self, rank: Rank, sender: oneshot::Sender<Tiles>) {
+        if let Some(pass) = self.passes.get_mut(&rank).filter(|pass| !pass.needs.is_empty()) {
+            pass.waiting = Some((sender, Instant::now()));
+            pass.widen();
+            pass.hand_over();
+        }
+    }
+
+    pub fn note(&mut self, rank: Rank, number: usize, outcome: Outcome) {
+        if let Some(pass) = self.passes.get_mut(&rank)
+            && let Some(need) =
+                number.checked_sub(pass.handed).and_then(|at| pass.needs.get_mut(at))
+        {
+            need.note(outcome, &self.reports.of(rank, number));
+            pass.hand_over();
+        }
+    }
+
+    /// Starts all that should start now, and says when to look again if nothing else happens.
+    pub fn act(&mut self) -> Option<Instant> {
+        let shares =
+            self.local.settings.sharing == Sharing::Always || self.load.borrow().is_disk_bound();
+        let next_overdue = self.read_overdue();
+        self.read_own(shares);
+        if shares {
+            self.use_link();
+            self.claim_others();
+            while self.has_spare_time(1.0) && self.read_early() {}
+            self.read_again();
+            self.due().for_each(|(need, reporter)| need.find(&reporter));
+            self.near().for_each(|(need, reporter)| need.find(&reporter));
+        }
+        next_overdue
+    }
+
+    /// The due stretches, the most urgent first.
+    fn due(&mut self) -> impl DoubleEndedIterator<Item = (&mut Need, Reporter<'_>)> {
+        let reports = &self.reports;
+        self.passes.iter_mut().flat_map(move |(&rank, Pass { needs, handed, due, .. })| {
+            let numbered = needs.range_mut(..*due).zip(*handed..*handed + *due);
+            numbered.map(move |(need, number)| (need, reports.of(rank, number)))
+        })
+    }
+
+    /// For the first few passes, the next few stretches after those that are due.
+    fn near(&mut self) -> impl Iterator<Item = (&mut Need, Reporter<'_>)> {
+        let (reports, passes) = (&self.reports, self.passes.iter_mut().take(16));
+        passes.flat_map(move |(&rank, Pass { needs, handed, due, .. })| {
+            let later = needs.range_mut(*due..).zip(*handed + *due..);
+            let open = later.filter(|(need, _)| need.open().is_some()).take(4);
+            open.map(move |(need, number)| (need, reports.of(rank, number)))
+        })
+    }
+
+    fn count(&mut self, state: Elsewhere) -> usize {
+        self.due().filter(|(need, _)| need.open() == Some(state)).count()
+    }
+
+    /// How many more reads may be under way.
+    fn free_reads(&self) -> usize {
+        self.local.workers().reads().saturating_sub(self.reports.reads())
+    }
+
+    /// Whether the job's [backlog](Load::backlog) is under this, and another read may start.
+    fn has_spare_time(&self, backlog: f64) -> bool {
+        self.free_reads() > 0 && self.load.borrow().backlog(self.job.0) < backlog
+    }
+
+    /// A slow reader or link holds a pass up for only a few times as long as this node's disk would.
+    fn read_overdue(&mut self) -> Option<Instant> {
+        let patience = 8 * self.local.workers().disk_task_time();
+        let patience = patience.clamp(timeouts::HEDGE_SILENCE, timeouts::SLOW_READ);
+        let deadlines = self.passes.iter_mut().filter_map(|(&rank, pass)| {
+            let deadline = pass.waiting.as_ref()?.1 + patience;
+            let need = pass.needs.front_mut().filter(|need| need.open().is_some())?;
+            if Instant::now() < deadline {
+                return Some(deadline);
+            }
+            let reporter = self.reports.of(rank, pass.handed);
+            if need.open() == Some(Unclaimed) {
+                need.claim(&reporter);
+            }
+            need.read(Reach::Exact, &reporter);
+            None
+        });
+        deadlines.min()
+    }
+
+    fn read_own(&mut self, shares: bool) {
+        let mut free = self.free_reads().saturating_sub(self.count(Claiming));
+        for (need, reporter) in self.due() {
+            let Some(state) = need.open().filter(|_| free > 0) else { continue };
+            if !shares || !need.has_company() {
+                need.read(Reach::Onward, &reporter);
+            } else if state == Unclaimed && (need.is_own() || !reporter.rank.is_output) {
+                need.claim(&reporter);
+            } else {
+                continue;
+            }
+            free -= 1;
+        }
+    }
+
+    /// A claim takes a round trip, so it is made a little before the disk has time for it.
+    fn claim_others(&mut self) {
+        if self.has_spare_time(3.0) {
+            let free = (self.local.workers().reads() / 3).saturating_sub(self.count(Claiming));
+            let unclaimed = self.due().filter(|(need, _)| need.open() == Some(Unclaimed));
+            unclaimed.take(free).for_each(|(need, reporter)| need.claim(&reporter));
+        }
+    }
+
+    /// Claims the next of this node's stretches that is not due. False if there is none, or no room.
+    fn read_early(&mut self) -> bool {
+        for (&rank, pass) in self.passes.iter_mut().filter(|(rank, _)| rank.is_output) {
+            let mut later = pass.needs.range_mut(pass.due..).zip(pass.handed + pass.due..);
+            let is_wanted = |need: &Need| need.open() == Some(Unclaimed) && need.is_own();
+            if let Some((need, number)) = later.find(|(need, _)| is_wanted(need)) {
+                let has_room =
+                    need.has_company() && need.reserve_early(&self.local.shared_reading.read_early);
+                if has_room {
+                    need.claim(&self.reports.of(rank, number));
+                }
+                return has_room;
+            }
+        }
+        false
+    }
+
+    /// Reads what is least likely to come soon in another way. Only an idle disk races the link.
+    fn read_again(&mut self) {
+        while self.has_spare_time(1.0) {
+            let is_idle = self.has_spare_time(f64::MIN_POSITIVE);
+            let ranked = self.due().filter_map(|(need, reporter)| match need.open()? {
+                Claiming => Some((0, need, reporter)),
+                Unclaimed => Some((1, need, reporter)),
+                BeingRead | Ready(_) => Some((2, need, reporter)),
+                Coming(_) => is_idle.then_some((3, need, reporter)),
+            });
+            let Some((_, need, reporter)) = ranked.min_by_key(|(order, ..)| *order) else {
+                return;
+            };
+            if need.open() == Some(Unclaimed) {
+                need.claim(&reporter);
+            }
+            need.read(Reach::Exact, &reporter);
+        }
+    }
+
+    /// No reader gets more than half of the turns, so a slow one leaves room for the other.
+    fn use_link(&mut self) {
+        let turns = self.local.workers().cores().clamp(2, 4) * 4;
+        let sender = |(need, _): (&mut Need, Reporter)| match need.open() {
+            Some(Coming(reader)) => Some(reader),
+            _ => None,
+        };
+        let mut senders: Vec<NodeId> = self.due().filter_map(sender).collect();
+        senders.extend(self.near().filter_map(sender));
+        let local = self.local.clone();
+        let mut take = |(need, reporter): (&mut Need, Reporter), is_due: bool| {
+            if let Some(Ready(reader)) = need.open()
+                && senders.len() < turns
+                && senders.iter().filter(|&&it| it == reader).count() < turns / 4
+                && (is_due || need.reserve_early(&local.shared_reading.taken_early))
+            {
+                senders.push(reader);
+                need.take(reader, &reporter);
+            }
+        };
+        self.due().for_each(|it| take(it, true));
+        self.near().for_each(|it| take(it, false));
+    }
+}
