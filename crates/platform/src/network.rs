@@ -10,6 +10,9 @@ use tokio::time::{Instant, sleep_until};
 /// The most bytes that a request or a reply may hold.
 pub const MESSAGE_BYTES: usize = 96 << 20;
 
+/// Longer requests, such as the parts of a snapshot, are never [urgent](Channel::is_urgent).
+const URGENT_BYTES: usize = 64 << 10;
+
 /// While a call is open, a live peer is [heard](Network::last_heard) more often than this.
 pub const CARRIER_QUIET: Duration = Duration::from_secs(3);
 
@@ -28,6 +31,14 @@ pub enum Channel {
     Control,
     /// The engine: carries, halos and cells.
     Bulk,
+}
+
+impl Channel {
+    /// Whether a call with a request of this size leaves a machine ahead of all others, and its reply
+    /// too. Those are Raft's messages, heartbeats and the catalog's reads.
+    pub fn is_urgent(self, request_bytes: usize) -> bool {
+        self == Self::Catalog && request_bytes <= URGENT_BYTES
+    }
 }
 
 /// The calling side.

@@ -1,6 +1,6 @@
 //! The answering end: a task for each request, dropped if its caller gives up or goes.
 
-use std::{io, panic::AssertUnwindSafe, sync::Arc};
+use std::{io, os::fd::OwnedFd, panic::AssertUnwindSafe, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,17 +12,28 @@ use crate::{
     caller::IDLE,
     frame::{CALLS, Kind, Message, broken},
     link::Link,
+    socket,
 };
 
-/// Answers one peer until it goes, or the node stops serving.
+/// Answers one peer until it goes, or the node stops serving. Its first request shows whether the
+/// connection is for urgent calls, and `socket` is a second handle by which to mark it then.
 pub(crate) async fn answer(
     stream: impl AsyncRead + AsyncWrite,
+    mut socket: Option<OwnedFd>,
     handler: Arc<dyn Handler>,
     serving: CancellationToken,
 ) {
     let answerer = Arc::new(Answerer { link: Link::new(), handler });
     // The caller closes an idle connection first, so that no request is lost to the race.
-    let run = answerer.link.run(stream, 2 * IDLE, |message| answerer.receive(message));
+    let run = answerer.link.run(stream, 2 * IDLE, |message| {
+        if let Kind::Request(channel) = message.kind
+            && let Some(socket) = socket.take()
+            && channel.is_urgent(message.body.len())
+        {
+            socket::expedite(&socket);
+        }
+        answerer.receive(message)
+    });
     let cause = serving.run_until_cancelled(run).await;
     tracing::debug!(?cause, "a peer's connection ended");
     answerer.link.close(String::new());

@@ -37,8 +37,10 @@ struct Route {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
+    /// Its packets are marked at both ends, to go ahead of all others.
+    Urgent,
     Short,
-    /// A heartbeat cannot overtake what the kernel has queued, so long requests keep out of its way.
+    /// A ping cannot overtake what the kernel has queued, so long requests keep out of its way.
     Long,
     Bulk,
 }
@@ -65,6 +67,7 @@ impl Pool {
         ensure!(size <= MESSAGE_BYTES, Unavailable, "a message of {size} bytes is too large");
         let lane = match channel {
             Channel::Bulk => Lane::Bulk,
+            _ if channel.is_urgent(size) => Lane::Urgent,
             _ if size > FRAME_BYTES => Lane::Long,
             _ => Lane::Short,
         };
@@ -86,7 +89,7 @@ impl Pool {
             let connection = connections.get(&Route { addr: addr.to_owned(), lane })?;
             connection.link.last_heard()
         };
-        heard(Lane::Short).max(heard(Lane::Long))
+        [Lane::Urgent, Lane::Short, Lane::Long].into_iter().filter_map(heard).max()
     }
 
     fn connection(self: &Arc<Self>, route: &Route) -> Arc<Connection> {
@@ -106,7 +109,7 @@ impl Pool {
     }
 
     async fn keep(self: Arc<Self>, route: Route, connection: Arc<Connection>) {
-        let (Ok(cause) | Err(cause)) = connection.run(&route.addr, &self.tls).await;
+        let (Ok(cause) | Err(cause)) = connection.run(&route, &self.tls).await;
         self.connections.lock().remove(&route);
         // Callers treat every failure as a node that is down. A refusal of this node's keys or
         // release needs the operator, so it is logged, once for each address.
@@ -132,11 +135,14 @@ struct Connection {
 
 impl Connection {
     /// Connects, and carries calls until the connection ends. Gives the reason that it ended.
-    async fn run(&self, addr: &str, tls: &Tls) -> io::Result<io::Error> {
-        let (socket, round_trip) = socket::dial(addr).await?;
+    async fn run(&self, route: &Route, tls: &Tls) -> io::Result<io::Error> {
+        let (socket, round_trip) = socket::dial(&route.addr).await?;
         let port = socket.peer_addr()?;
         socket.set_nodelay(true)?;
         socket::tune(&socket, round_trip);
+        if route.lane == Lane::Urgent {
+            socket::expedite(&socket);
+        }
         let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
         self.established.store(true, Relaxed);
         tokio::select! {

@@ -1,8 +1,9 @@
 //! Calls between nodes over mutual TLS, on the same port as clients' HTTP.
 //!
 //! - [`Secrets`] are the cluster's keys. Only a process that has them can call a node's handler.
-//! - A [`Transport`] makes calls. It keeps at most three connections to a peer: for bulk data, for
-//!   other long requests, and for the rest. Each is made on first use and closed when idle.
+//! - A [`Transport`] makes calls. It keeps at most four connections to a peer: for bulk data, for
+//!   other long requests, for the catalog, and for the rest. Each is made on first use and closed
+//!   when idle.
 //! - [`Transport::serve`] answers peers, and passes other connections on as [`Clients`].
 
 mod answer;

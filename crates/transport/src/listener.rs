@@ -3,7 +3,7 @@
 //! Clients get at most three quarters of the files that the process may open. With none left, the
 //! node could neither open its bricks nor accept its peers, who would take its port for closed.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 
 use halocline_platform::Handler;
 use rustix::process::{Resource, getrlimit};
@@ -128,7 +128,13 @@ impl Door {
                 (Visitor::Client, stream) => Either::Right(Box::new(stream)),
                 (Visitor::Peer, stream) => {
                     socket::tune(stream.get_ref().0, start.elapsed());
-                    tokio::spawn(answer(stream, self.handler.clone(), self.serving.clone()));
+                    let socket = stream.get_ref().0.as_fd().try_clone_to_owned().ok();
+                    tokio::spawn(answer(
+                        stream,
+                        socket,
+                        self.handler.clone(),
+                        self.serving.clone(),
+                    ));
                     return Ok(());
                 }
             }

@@ -1,6 +1,6 @@
 //! TCP between peers, set up to notice a cut promptly and to recover from it promptly.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -63,3 +63,21 @@ pub(crate) fn tune(socket: &TcpStream, round_trip: Duration) {
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn tune(_: &TcpStream, _: Duration) {}
+
+/// Puts a socket's packets ahead of others in this machine's queue, and asks switches to do the same.
+#[cfg(target_os = "linux")]
+pub(crate) fn expedite(socket: &impl AsFd) {
+    /// The class AF21, which is for data that needs low latency.
+    const CLASS: u32 = 18 << 2;
+    /// The highest priority that takes no privilege.
+    const PRIORITY: u32 = 6;
+
+    let socket = socket2::SockRef::from(socket);
+    _ = socket.set_tos_v4(CLASS);
+    _ = socket.set_tclass_v6(CLASS);
+    // Setting the class resets the priority, so this comes last.
+    _ = socket.set_priority(PRIORITY);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn expedite(_: &impl AsFd) {}

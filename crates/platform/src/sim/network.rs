@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
     hash::{DefaultHasher, Hash, Hasher},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -60,6 +60,9 @@ pub(super) enum Port {
     Silent,
 }
 
+/// How many calls there have been, by the addresses of the caller and the callee.
+pub type Calls = BTreeMap<(String, String), u64>;
+
 struct State {
     rng: Rng,
     faults: NetFaults,
@@ -69,6 +72,8 @@ struct State {
     /// The addresses that take no calls, each with the one caller that this is limited to.
     walled: BTreeSet<(String, Option<String>)>,
     messages: u64,
+    /// The addresses whose calls are being counted.
+    watched: Vec<(String, Weak<Mutex<Calls>>)>,
     trace: DefaultHasher,
 }
 
@@ -87,6 +92,7 @@ impl Net {
             slow_links: Arc::default(),
             walled: BTreeSet::new(),
             messages: 0,
+            watched: Vec::new(),
             trace: DefaultHasher::new(),
         })))
     }
@@ -139,6 +145,22 @@ impl Net {
     /// The number of requests and replies sent so far.
     pub fn messages(&self) -> u64 {
         self.0.lock().messages
+    }
+
+    /// The calls between one address and others while some work runs. Each entry would be a connection.
+    pub async fn calls_of(&self, addr: &str, work: impl Future) -> Calls {
+        let calls = Arc::default();
+        self.0.lock().watched.push((addr.to_owned(), Arc::downgrade(&calls)));
+        work.await;
+        std::mem::take(&mut calls.lock())
+    }
+
+    fn count_call(&self, from: &str, to: &str) {
+        let state = self.0.lock();
+        let watchers = state.watched.iter().filter(|(addr, _)| (addr == from) != (addr == to));
+        for calls in watchers.filter_map(|(_, calls)| calls.upgrade()) {
+            *calls.lock().entry((from.to_owned(), to.to_owned())).or_default() += 1;
+        }
     }
 
     /// A hash of every message so far, in order.
@@ -230,9 +252,11 @@ struct Call {
 impl Call {
     async fn make_over_links(self) -> Result<Bytes> {
         let (links, from, to) = (self.net.slow_links(), self.from.clone(), self.to.clone());
-        links.carry(&from, &to, self.request.len()).await;
+        let is_urgent = self.channel.is_urgent(self.request.len());
+        self.net.count_call(&from, &to);
+        links.carry(&from, &to, self.request.len(), is_urgent).await;
         let reply = self.make().await?;
-        links.carry(&to, &from, reply.len()).await;
+        links.carry(&to, &from, reply.len(), is_urgent).await;
         Ok(reply)
     }
 

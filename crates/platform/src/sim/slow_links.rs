@@ -1,4 +1,4 @@
-//! Links that carry only so many bytes a second, each behind one queue.
+//! Links that carry only so many bytes a second, each behind a queue in which urgent calls go first.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,14 +18,16 @@ pub struct SlowLinks(Mutex<State>);
 struct State {
     bytes_a_second: Option<u64>,
     links: BTreeMap<String, Link>,
-    carried: u64,
 }
 
 #[derive(Default)]
 struct Link {
     /// When all that is in its queue will have left.
     free: Option<Instant>,
+    /// The same for its urgent messages alone.
+    free_for_urgent: Option<Instant>,
     lag: Duration,
+    carried: u64,
 }
 
 impl SlowLinks {
@@ -42,14 +44,19 @@ impl SlowLinks {
 
     /// The bytes that the links have carried while they were limited.
     pub fn carried(&self) -> u64 {
-        self.0.lock().carried
+        self.0.lock().links.values().map(|link| link.carried).sum()
+    }
+
+    /// Those of them that one machine sent.
+    pub fn carried_from(&self, addr: &str) -> u64 {
+        self.0.lock().links.get(addr).map_or(0, |link| link.carried)
     }
 
     pub(super) fn are_limited(&self) -> bool {
         self.0.lock().bytes_a_second.is_some()
     }
 
-    pub(super) async fn carry(&self, from: &str, to: &str, bytes: usize) {
+    pub(super) async fn carry(&self, from: &str, to: &str, bytes: usize, is_urgent: bool) {
         let Some(rate) = self.0.lock().bytes_a_second.filter(|_| from != to) else { return };
         let mut left = bytes + WRAPPING_BYTES;
         while left > 0 {
@@ -57,12 +64,13 @@ impl SlowLinks {
             left -= window;
             let arrival = {
                 let (state, now) = (&mut *self.0.lock(), Instant::now());
-                state.carried += window as u64;
                 let link = state.links.entry(from.into()).or_default();
-                let start = link.free.map_or(now, |free| free.max(now));
-                let end = start + Duration::from_micros(window as u64 * 1_000_000 / rate);
-                link.free = Some(end);
-                end + link.lag
+                link.carried += window as u64;
+                let time = Duration::from_micros(window as u64 * 1_000_000 / rate);
+                let book =
+                    |free: &mut Option<Instant>| *free.insert(now.max(free.unwrap_or(now)) + time);
+                let end = book(&mut link.free);
+                (if is_urgent { book(&mut link.free_for_urgent) } else { end }) + link.lag
             };
             sleep_until(arrival).await;
         }
