@@ -3,9 +3,15 @@
 import argparse
 from pathlib import Path
 
-from . import jobs, lab, nodes, readers, versions
+from . import everyone, jobs, lab, nodes, readers, versions
 
-CROWDS = {"jobs": jobs.run, "nodes": nodes.run, "readers": readers.run, "versions": versions.run}
+CROWDS = {
+    "everyone": everyone.run,
+    "jobs": jobs.run,
+    "nodes": nodes.run,
+    "readers": readers.run,
+    "versions": versions.run,
+}
 
 parser = argparse.ArgumentParser(prog="python -m crowd")
 parser.add_argument("binary", type=Path, help="a release build of halocline")

@@ -172,9 +172,9 @@ impl Catalog {
         self.read(read::Locate { cells, shards }).await
     }
 
-    /// Like [`locate`](Self::locate), but the answer may be two seconds old. Cells never change, so
-    /// at worst an old answer sends a reader to a node that no longer has them.
-    pub async fn locate_recent(&self, cells: StageId, shards: &[u32]) -> Result<Located> {
+    /// Like [`locate`](Self::locate), but the answer may have further shards, and be twenty seconds
+    /// old. Cells never change, so at worst it sends a reader to a node that no longer has them.
+    pub async fn locate_recent(&self, cells: StageId, shards: &[u32]) -> Result<Arc<Located>> {
         self.view().locate_recent(read::LocateRecent { cells, shards: shards.into() }).await
     }
 
@@ -189,7 +189,7 @@ impl Catalog {
     }
 
     /// Stores [`Labels::pieces`] for a user, and returns their hashes. Pieces whose hashes are in `held`
-    /// belong to a version already, and are not sent again. The others are dropped after ten minutes
+    /// belong to a version already, and are not sent again. The others are dropped after four to ten minutes,
     /// unless a job refers to them.
     pub async fn put_labels(
         &self,

@@ -10,6 +10,9 @@ use crate::{FormatMark, format, timeouts};
 /// The number of voters, so that the catalog survives the loss of any two.
 pub(crate) const VOTERS: usize = 5;
 
+/// The number of relays. With three connections for each, and the voters', the leader has under 100.
+pub const RELAYS: usize = 24;
+
 /// An operator's leave to found one cluster. It is kept outside the data folder, because an empty
 /// folder may be a new disk, or the place where an old one is yet to be mounted. Both calls block.
 pub trait Permit: Debug + Send + Sync {
@@ -65,6 +68,8 @@ pub struct Config {
     pub work_retention: Duration,
     /// How long a node may be silent before its shards are copied elsewhere.
     pub dead_after: Duration,
+    /// How many nodes besides the voters call the leader. Any others call through those.
+    pub relays: usize,
     /// Whether a voter checks its whole state after every write, and panics if that is wrong. This
     /// is slow, and is meant for tests and the simulator.
     pub checks_invariants: bool,
@@ -85,6 +90,7 @@ impl Config {
             retention: timeouts::DEFAULT_RETENTION,
             work_retention: timeouts::DEFAULT_RETENTION,
             dead_after: timeouts::DEFAULT_DEAD_AFTER,
+            relays: RELAYS,
             checks_invariants: false,
         }
     }

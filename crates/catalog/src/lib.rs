@@ -16,6 +16,7 @@
 //! | `raft`, `wire` | The messages between nodes. `wire::read` lists the reads |
 //! | `link` | This node's identity, and finding and calling the leader |
 //! | `view` | The reads that a node makes, with all its caches |
+//! | `relay` | Passing other nodes' calls to the leader, in a large cluster |
 //! | `consensus` | A voter's log and snapshots, and catching up after a restart |
 //! | `leader` | Answering requests, and looking after nodes, jobs, data and voters |
 //! | `node` | Joining a cluster, heartbeats, moves, and recovering from the loss of most voters |
@@ -33,6 +34,7 @@ mod link;
 mod model;
 mod node;
 mod raft;
+mod relay;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -41,7 +43,7 @@ mod view;
 mod wire;
 
 pub use catalog::Catalog;
-pub use config::{Config, Notice, Permit};
+pub use config::{Config, Notice, Permit, RELAYS};
 pub use format::{FORMAT, FormatMark};
 pub use link::is_sealed;
 pub use model::*;

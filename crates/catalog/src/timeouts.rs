@@ -28,6 +28,8 @@ pub const READ_ROUND: Duration = millis(1500);
 pub const READ_REFUSED: Duration = millis(3500);
 /// How much one round's replies may delay the leader's other messages.
 pub const ROUND_DELAY: Duration = millis(40);
+/// How much longer a round lasts for each relay's batch in it. That allows about 2,000 a second.
+pub const BATCH_GAP: Duration = Duration::from_micros(500);
 /// The longest pause between a node's searches for a new leader, while the last is still connected.
 pub const SEARCH_PAUSE_MAX: Duration = seconds(4);
 /// How long a greeting may take. The first greeting to a node includes a TLS handshake.
@@ -38,10 +40,19 @@ pub fn retry_pause(nodes: usize) -> Duration {
     (FASTEST_HEARTBEAT / 4).max(heartbeat_interval(nodes) / 20)
 }
 
+/// How long a call through a relay may take before the relay is probed, and the probe before other
+/// relays are.
+pub const RELAY_LATE: Duration = millis(200);
+/// How long a relay that is probed waits to hear from the leader.
+pub const RELAY_PROBE: Duration = millis(150);
+/// How long a relay goes on looking for a leader, before it refuses a call.
+pub const RELAY_RETRIES: Duration = seconds(2);
+
 // What a node may believe without asking the leader.
 
-/// How long a reader may use the locations of a version's shards.
-pub const LOCATION_MAX_AGE: Duration = seconds(2);
+/// How long a reader may use the locations of a version's shards. Its relay may have had them for as
+/// long again.
+pub const LOCATION_MAX_AGE: Duration = seconds(10);
 
 // Heartbeats. The leader stores and computes like any other node, and a job waits for its slowest
 // node. So these periods grow with the cluster, which keeps the leader's extra work constant.
@@ -62,6 +73,8 @@ pub const GREET_RETIRED: Duration = seconds(5);
 pub const VOTERS_DATES: Duration = seconds(2);
 /// The most of the catalog's clock that a change of leader may lose while a deadline is pending.
 pub const CLOCK_STEP_MS: u64 = 5 * MINUTE_MS;
+/// How long after unused labels were stored a repeat is answered without storing them again.
+pub const FRESH_LABELS_MS: u64 = MINUTE_MS;
 /// How long new nodes wait before data is moved to them. Nodes tend to be added together, and the
 /// first must not take the shares of the others.
 pub const GROW_AFTER_MS: u64 = 3000;
@@ -239,6 +252,11 @@ const _: () = {
     assert!(ms(REQUEST) > latest + ms(FIRST_ATTEMPT) + ms(GREETING));
     assert!(ms(CONTACT_LOST) > latest + ms(GREETING));
     assert!(ms(VOTER_LOST) > latest + ms(FASTEST_HEARTBEAT));
+    // A relay answers a probe in time, and carries a call over an election.
+    assert!(ms(RELAY_PROBE) < ms(RELAY_LATE));
+    assert!(latest < ms(RELAY_RETRIES) && ms(RELAY_RETRIES) < ms(READ_REFUSED));
+    // Such labels then last four minutes more, however far the state's clock lags.
+    assert!(FRESH_LABELS_MS + CLOCK_STEP_MS + 4 * MINUTE_MS <= UNUSED_LABELS_MS);
     // A recovery waits one request's time for nodes to notice that their leader is gone.
     assert!(ms(REQUEST) > ms(CONTACT_LOST) + ms(FASTEST_HEARTBEAT) + ms(INSPECTION_PAUSE));
     // Describing a log may wait three messages' time for the log to open.
@@ -261,6 +279,7 @@ mod tests {
         for nodes in 1..=1000 {
             let interval = heartbeat_interval(nodes);
             assert!(heartbeat_reply(nodes) + TICK <= grace(nodes), "{nodes}");
+            assert!(3 * RELAY_LATE < heartbeat_reply(nodes), "{nodes}");
             assert!(heartbeat_reply(nodes) <= REQUEST, "{nodes}");
             assert!(10 * retry_pause(nodes) <= REQUEST, "{nodes}");
             assert!(settling_time(nodes) >= interval + retry_pause(nodes), "{nodes}");

@@ -205,7 +205,7 @@ async fn while_opening<T, F: Future<Output = Result<T>>>(
     (name, number): (&str, u64),
     read: impl FnOnce(Version) -> F,
 ) -> Result<T> {
-    let opening = api.catalog().open(name, Some(number));
+    let opening = api.catalog().reopen(name, number);
     let Some(version) = api.catalog().recall(name, number) else {
         return read(opening.await?).await;
     };

@@ -32,19 +32,20 @@ pub async fn parts(
     Path(name): Path<String>,
     Query(read): Query<Read>,
 ) -> Reply<Json<Vec<Part>>> {
-    let version = api.catalog().open(&name, Some(read.version)).await?;
+    let version = api.catalog().reopen(&name, read.version).await?;
     let region = read.region(&version)?;
     let bytes = region.cells() * version.schema.dtype.size() as u64;
     ensure!(bytes <= BOX_BYTES, Invalid, "the box has {bytes} bytes; ask for 1 TiB at a time");
     let (layout, cells) = (version.layout.clone(), region.clone());
     let shards: Vec<u32> = blocking(move || layout.shards(&cells).into_iter().collect()).await;
-    let placement = api.catalog().locate_recent(version.cells, &shards).await?.placement;
+    let located = api.catalog().locate_recent(version.cells, &shards).await?;
     let copies = api.catalog().copies() as usize;
     let listing = blocking(move || {
         let Version { schema, layout, .. } = &version;
         let part = |(id, cells): (u64, Region)| {
             let first = layout.bricks(&cells).next().expect("a part has cells");
-            let replicas = placement.replicas(layout.shard_of(first)).into_iter().take(copies);
+            let replicas =
+                located.placement.replicas(layout.shard_of(first)).into_iter().take(copies);
             let shown = Region::from_iter(schema.squeeze(&cells.minus(&schema.region.start()).0));
             let replicas = replicas.map(|peer| node_url(&peer.addr)).collect();
             Part { id, ranges: (&shown).into(), keepers: replicas }

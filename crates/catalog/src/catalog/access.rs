@@ -6,7 +6,7 @@ use halocline_core::{Digest, Result, error};
 
 use super::Catalog;
 use crate::{
-    Revocation, Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User,
+    Revocation, Share, ShareFilter, ShareKey, ShareList, SharedVersion, Token, User, Version,
     state::{AccessChange, revocations::Pick},
     wire::read,
 };
@@ -15,8 +15,8 @@ impl Catalog {
     /// Finds the user whose token has this [`Digest::of`]. Every node refuses a token from the
     /// moment that [`revoke_tokens`](Self::revoke_tokens) returns.
     ///
-    /// It asks the leader each time. A lease would spare that, but would outlive a revocation on a
-    /// machine that is suspended or whose clock is slow.
+    /// The leader confirms each check, in a request that many share. A lease would spare that, but
+    /// would outlive a revocation on a machine that is suspended or whose clock is slow.
     pub async fn authenticate(&self, hash: Digest) -> Result<User> {
         self.view().refresh_tokens().await?;
         self.view().tokens.user(hash).ok_or_else(|| {
@@ -25,6 +25,13 @@ impl Catalog {
                 "the token is unknown or revoked; ask the administrator for one"
             )
         })
+    }
+
+    /// As [`open`](Self::open) with a number, for a request that has been
+    /// [authenticated](Self::authenticate). That check showed where the catalog stood. If no write has
+    /// come since the version was last opened here, the leader is not asked again.
+    pub async fn reopen(&self, name: &str, number: u64) -> Result<Version> {
+        self.view().reopen(name, number).await
     }
 
     /// The tokens that have not been revoked, oldest first.

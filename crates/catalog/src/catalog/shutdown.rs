@@ -19,9 +19,8 @@ impl Catalog {
     pub async fn find_missing_nodes(&self) -> Result<BTreeSet<NodeId>> {
         let members = self.fresh_members().await?;
         let alive = members.iter().filter(|member| member.alive).map(|member| &member.peer);
-        let addresses = alive.clone().map(|peer| peer.addr.clone()).collect();
-        let mut missing: BTreeSet<_> = alive.map(|peer| peer.id).collect();
-        for greeting in self.0.node.link.greet_all(addresses).await {
+        let mut missing: BTreeSet<_> = alive.clone().map(|peer| peer.id).collect();
+        for greeting in self.0.node.link.greet_members(alive.cloned().collect()).await {
             if greeting.registered {
                 missing.remove(&greeting.from.id);
             }

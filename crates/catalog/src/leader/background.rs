@@ -3,7 +3,10 @@
 //!
 //! Each change is conditional on the state that prompted it, so one that commits late does no harm.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use halocline_core::NodeId;
@@ -34,10 +37,10 @@ impl Service {
             // A change that fails is proposed again in the next round, if it is still needed.
             let applied = join_all(changes.into_iter().map(|change| self.write(change))).await;
             let coordinators = applied.into_iter().filter_map(|applied| match applied {
-                Ok(Applied::Job(job)) => job.coordinator.clone().map(|peer| peer.addr),
+                Ok(Applied::Job(job)) => job.coordinator.clone(),
                 _ => None,
             });
-            self.link.greet_all(coordinators.collect()).await;
+            self.link.greet_members(BTreeSet::from_iter(coordinators).into_iter().collect()).await;
             if tick % timeouts::SLOW_ROUND_TICKS == 0 {
                 self.plan_repairs().await;
                 self.expire_shares(None).await.ok();

@@ -96,11 +96,17 @@ impl Service {
                         .nodes()
                         .map(|(&id, _)| (NodeId(id), timeouts::FASTEST_HEARTBEAT)),
                 );
+                // Relays come first too, since their nodes learn of a new leader from them.
+                for relay in self.link.relays_of(self.link.me.id) {
+                    wanted
+                        .entry(relay.id)
+                        .or_insert(timeouts::heartbeat_interval(liveness.count()));
+                }
                 newest_job = state.jobs().next().map(|job| job.id);
                 for node in liveness.calls(&wanted) {
                     if state.incarnation(node).is_some() {
-                        let (link, addr) = (self.link.clone(), state.peer(node).addr);
-                        greetings.spawn(async move { drop(link.greet(addr).await) });
+                        let (link, member) = (self.link.clone(), state.peer(node));
+                        greetings.spawn(async move { drop(link.greet_member(member).await) });
                     }
                 }
             }

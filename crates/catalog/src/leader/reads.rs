@@ -7,6 +7,7 @@ use super::service::Service;
 use crate::{
     Listing, ShareList, SharedVersion, UsageListing, Version,
     codec::encode,
+    consensus::Metadata,
     model::{PAGE_SHARDS, PAGE_SHARES, PAGE_VERSIONS},
     state::State,
     wire::read::{
@@ -37,7 +38,9 @@ impl Service {
                 reply(it, |it| Ok(Listing::first_of(state.versions(&it.name, it.after))))
             }
             Query::Locate(it) => reply(it, |it| state.locate(it.cells, it.shards.as_deref())),
-            Query::LocateRecent(it) => reply(it, |it| state.locate(it.cells, Some(&it.shards))),
+            Query::LocateRecent(it) => reply(it, |it| {
+                state.locate(it.cells, Some(&state.shards_within(it.cells, it.shards.0)))
+            }),
             Query::LabelPiece(it) => reply(it, |it| state.label_piece(it.hash).cloned()),
 
             Query::Job(it) => reply(it, |it| state.job(it.id).cloned()),
@@ -59,7 +62,7 @@ impl Service {
             Query::Clock(it) => reply(it, |_| Ok(clock_ms)),
 
             Query::Tokens(it) => {
-                reply(it, |it| Ok(tokens(state, it.known, self.link.config.admin_token_hash)))
+                reply(it, |it| Ok(tokens(&metadata, it.known, self.link.config.admin_token_hash)))
             }
             Query::Shares(it) => reply(it, |it| {
                 let shares = state.shares_after(&it.filter, it.after)?.take(PAGE_SHARES).collect();
@@ -89,9 +92,10 @@ impl Service {
     }
 }
 
-fn tokens(state: &State, known: u64, first: Digest) -> TokenUpdate {
+fn tokens(metadata: &Metadata, known: u64, first: Digest) -> TokenUpdate {
+    let (state, position) = (&metadata.state, metadata.applied);
     let stamp = state.token_stamp();
-    TokenUpdate { stamp, tokens: (known != stamp).then(|| state.tokens(first)) }
+    TokenUpdate { stamp, tokens: (known != stamp).then(|| state.tokens(first)), position }
 }
 
 fn usage_page(state: &State, read: read::UsageByName, clock_ms: u64) -> UsageListing {

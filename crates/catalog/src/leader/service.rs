@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Outcome,
-    codec::encode,
+    codec::{decode, encode},
     consensus::{Metadata, Voter},
     link::Link,
     state::{AccessChange, Applied, Burden, Change, Command, RULES, State},
@@ -98,17 +98,16 @@ impl Service {
             }
             LeaderRequest::Read(query) => {
                 self.check_unsealed()?;
-                let read = async {
-                    match query {
-                        Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
-                        Query::Shares(_) => self.expire_shares(None).await?,
-                        _ => {}
-                    }
-                    Ok(self.read(from.id, query)?)
-                };
-                let afresh = LinearizerOption::from(ReadPolicy::ReadIndex);
-                let confirm = self.confirm(afresh.with_wait_timeout(timeouts::READ_ROUND));
-                Ok(self.rounds.answer(async { confirm.await.is_ok() }, read).await?)
+                let read =
+                    self.rounds.answer(self.confirm_round(), self.read_timely(from.id, query));
+                Ok(read.await?)
+            }
+            LeaderRequest::Reads(queries) => {
+                self.check_unsealed()?;
+                let read =
+                    |query: Bytes| async move { self.read_timely(from.id, decode(&query)?).await };
+                let answers = self.rounds.answer_batch(self.confirm_round(), queries, read);
+                Ok(encode(&answers.await?))
             }
             // The write has just proved that this node leads, so the read need not ask the voters.
             LeaderRequest::WriteAndRead(change, query) => {
@@ -126,6 +125,21 @@ impl Service {
             "the catalog's answer of {bytes} bytes is too large to send"
         );
         answer
+    }
+
+    async fn confirm_round(&self) -> bool {
+        let afresh = LinearizerOption::from(ReadPolicy::ReadIndex);
+        self.confirm(afresh.with_wait_timeout(timeouts::READ_ROUND)).await.is_ok()
+    }
+
+    /// Answers a read, having first ended any share that it asks about and whose time is up.
+    async fn read_timely(&self, from: NodeId, query: Query) -> Result<Bytes, Refusal> {
+        match query {
+            Query::Shared(ref read) => self.expire_shares(Some(read.key)).await?,
+            Query::Shares(_) => self.expire_shares(None).await?,
+            _ => {}
+        }
+        Ok(self.read(from, query)?)
     }
 
     fn check_unsealed(&self) -> Result<(), Refusal> {

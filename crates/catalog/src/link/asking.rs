@@ -3,9 +3,12 @@
 //! A request goes to the newest leader that this node has heard of, and is sent again as soon as
 //! the node hears of a newer one. It is not sent again while the network still carries it, and the
 //! time in which it is being served does not count against its limit.
+//!
+//! A node that has a relay sends its requests there, and leaves it to the relay to find the leader.
 
 use std::{pin::pin, time::Duration};
 
+use bytes::Bytes;
 use halocline_core::{Peer, Result};
 use halocline_platform::{CARRIER_QUIET, longest_transfer};
 use parking_lot::Mutex;
@@ -18,15 +21,18 @@ use tokio::{
 
 use super::Link;
 use crate::{
-    codec::encoded_len,
+    codec::{decode, encoded_len},
     timeouts,
-    wire::{Leader, LeaderRequest, Refusal, Request},
+    wire::{LeaderRequest, Refusal, Relayed, Request},
 };
 
 /// The most reads that one node has at the leader. The rest of a crowd waits on its own nodes.
 const READS_AT_ONCE: usize = 8;
 /// How many times the usual pause a call waits at most, after a connected leader has refused it.
 const MOST_BACKOFF: u32 = 8;
+/// How often a call is broken off to follow a change of relays. A long call on a slow link may itself
+/// be what makes each relay seem bad.
+const MOST_RELAY_CHANGES: u32 = 2;
 const NO_LEADER: &str = "it has no leader";
 
 /// What a node's calls to the leader know of each other.
@@ -54,12 +60,15 @@ impl Default for Callers {
 }
 
 impl Callers {
-    fn was_answered_within(&self, period: Duration) -> bool {
+    pub fn was_answered_within(&self, period: Duration) -> bool {
         self.news.lock().answered.is_some_and(|at| at.elapsed() < period)
     }
 }
 
 struct Call {
+    from: Peer,
+    /// Whether this node makes the call as a relay.
+    is_forwarded: bool,
     request: Request,
     began: Instant,
     deadline: Instant,
@@ -67,9 +76,50 @@ struct Call {
     allowed: Duration,
 }
 
+/// Where one attempt at a call goes.
+enum Way {
+    Leader { leader: Peer, proxy: Option<String> },
+    Relay(Peer),
+}
+
 impl Call {
+    fn new(from: Peer, request: LeaderRequest, limit: Duration) -> Self {
+        let (request, began) = (Request::Leader(request), Instant::now());
+        let (deadline, allowed) = (began + limit, timeouts::FIRST_ATTEMPT);
+        Self { from, is_forwarded: false, request, began, deadline, allowed }
+    }
+
     fn is_read(&self) -> bool {
-        matches!(self.request, Request::Leader(LeaderRequest::Read(_)))
+        let (Request::Leader(request) | Request::Relay(request)) = &self.request else {
+            return false;
+        };
+        matches!(request, LeaderRequest::Read(_) | LeaderRequest::Reads(_))
+    }
+
+    fn address(&mut self, way: &Way) {
+        self.request = match (std::mem::replace(&mut self.request, Request::CallBack), way) {
+            (Request::Leader(request), Way::Relay(_)) => Request::Relay(request),
+            (Request::Relay(request), Way::Leader { .. }) => Request::Leader(request),
+            (request, _) => request,
+        };
+    }
+}
+
+impl Way {
+    /// The address that this node calls, and whether that is the leader's.
+    fn first_hop(&self) -> (&str, bool) {
+        match self {
+            Self::Leader { leader, proxy: None } => (&leader.addr, true),
+            Self::Leader { proxy: Some(proxy), .. } => (proxy, false),
+            Self::Relay(relay) => (&relay.addr, false),
+        }
+    }
+
+    fn silence(&self) -> Refusal {
+        Refusal::Retry(match self {
+            Self::Leader { leader, .. } => format!("its leader at {} is silent", leader.addr),
+            Self::Relay(relay) => format!("its relay at {} is silent", relay.addr),
+        })
     }
 }
 
@@ -80,36 +130,60 @@ impl Link {
         leader_request: LeaderRequest,
         limit: Duration,
     ) -> Result<T> {
-        let (request, began) = (Request::Leader(leader_request), Instant::now());
-        let mut call =
-            Call { request, began, deadline: began + limit, allowed: timeouts::FIRST_ATTEMPT };
+        let mut call = Call::new(self.me.clone(), leader_request, limit);
         let _turn = if call.is_read() { Some(self.turn_to_read(&mut call).await?) } else { None };
+        match self.pursue(call).await {
+            Ok(answer) => decode(&answer),
+            Err(Refusal::Final(error)) => Err(error),
+            Err(Refusal::Retry(cause)) => Err(self.unavailable(&cause)),
+        }
+    }
+
+    /// Gets the leader's answer as a relay, and so never through another. It soon gives up on a
+    /// leader that fails, since its caller takes a long wait to mean that the call is being served.
+    pub async fn forward(&self, from: Peer, request: LeaderRequest) -> Result<Bytes, Refusal> {
+        let call = Call::new(from, request, timeouts::REQUEST);
+        self.pursue(Call { is_forwarded: true, ..call }).await
+    }
+
+    /// Sends a call until it is answered or runs out of time.
+    async fn pursue(&self, mut call: Call) -> Result<Bytes, Refusal> {
         let (mut leaders, mut proxies) = (self.leaders(), self.proxy.subscribe());
-        let (mut cause, mut backoff) = (NO_LEADER.to_owned(), 1);
+        let (mut relays, mut relay_changes) = (self.relays.chosen.subscribe(), 0);
+        let (mut cause, mut backoff, is_own) = (NO_LEADER.to_owned(), 1, !call.is_forwarded);
         loop {
             let leader = leaders.borrow_and_update().clone();
-            let via = proxies.borrow_and_update().clone();
+            let proxy = proxies.borrow_and_update().clone();
+            let relay = relays.borrow_and_update().clone();
+            let relay = relay.filter(|_| is_own && !*self.seated.borrow());
+            let is_relayed = relay.is_some();
+            let unrelayed = leader.map(|it| Way::Leader { leader: it.peer, proxy });
             let attempt = async {
-                if let Some(Leader { peer, .. }) = leader {
-                    match self.attempt(&mut call, via.as_deref(), &peer).await {
-                        Ok(answer) => return Some(Ok(answer)),
-                        Err(Some(Refusal::Final(error))) => return Some(Err(error)),
-                        Err(Some(Refusal::Retry(why))) => cause = why,
-                        Err(None) => return Some(Err(self.unavailable(&cause))),
+                if let Some(way) = relay.map(Way::Relay).or(unrelayed) {
+                    match self.attempt(&mut call, &way).await {
+                        Some(Err(Refusal::Retry(why))) => cause = why,
+                        Some(answer) => return Some(answer),
+                        None => return Some(Err(Refusal::retry(&cause))),
                     }
                 }
                 self.callers.news.lock().cause = Some(cause.clone());
-                self.want_search();
-                let pause = self.retry_pause() * if self.is_connected() { backoff } else { 1 };
+                self.doubt(is_relayed);
+                if !is_own && call.began.elapsed() > timeouts::RELAY_RETRIES {
+                    return Some(Err(Refusal::retry(&cause)));
+                }
+                // A relay that finds no leader has made the call wait already.
+                let backs_off = !is_relayed && self.is_connected();
+                let pause = self.retry_pause() * if backs_off { backoff } else { 1 };
                 backoff = MOST_BACKOFF.min(2 * backoff);
                 let late = timeout_at(call.deadline, sleep(pause)).await.err();
-                late.map(|_| Err(self.unavailable(&cause)))
+                late.map(|_| Err(Refusal::retry(&cause)))
             };
             select! {
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
-                _ = leaders.changed() => {}
-                _ = proxies.changed() => {}
+                _ = leaders.changed(), if !is_relayed => {}
+                _ = proxies.changed(), if !is_relayed => {}
+                _ = relays.changed(), if is_own && relay_changes < MOST_RELAY_CHANGES => relay_changes += 1,
             }
         }
     }
@@ -131,16 +205,27 @@ impl Link {
         }
     }
 
-    /// Sends a call once. The error is `None` if its deadline passes first.
-    async fn attempt<T: DeserializeOwned>(
-        &self,
-        call: &mut Call,
-        via: Option<&str>,
-        leader: &Peer,
-    ) -> Result<T, Option<Refusal>> {
+    async fn send_by(&self, way: &Way, from: &Peer, request: &Request) -> Result<Bytes, Refusal> {
+        match way {
+            Way::Leader { leader, proxy } => {
+                self.send_via(from, proxy.as_deref(), leader, request).await
+            }
+            Way::Relay(relay) => {
+                let Relayed { leader, answer } = self.send(relay, request).await?;
+                leader.into_iter().for_each(|leader| self.follow(leader));
+                answer
+            }
+        }
+    }
+
+    /// Sends a call once. The outcome is `None` if its deadline passes first.
+    async fn attempt(&self, call: &mut Call, way: &Way) -> Option<Result<Bytes, Refusal>> {
+        call.address(way);
+        let ((first_hop, is_direct), is_relayed) = (way.first_hop(), matches!(way, Way::Relay(_)));
         let (is_read, sent, period) = (call.is_read(), Instant::now(), 4 * self.retry_pause());
-        let mut reply = pin!(self.send_via(via, leader, &call.request));
-        let (mut next_look, mut overdue) = (sent + period, sent + call.allowed);
+        let mut reply = pin!(self.send_by(way, &call.from, &call.request));
+        let mut next_look = sent + if is_relayed { timeouts::RELAY_LATE } else { period };
+        let mut overdue = sent + call.allowed;
         let mut size = None;
         loop {
             select! {
@@ -151,16 +236,16 @@ impl Link {
                         news.answered = now;
                         news.read_served = news.read_served.max(now.filter(|_| is_read));
                     }
-                    return reply.map_err(Some);
+                    return Some(reply);
                 }
                 () = sleep_until(next_look.min(overdue).min(call.deadline)) => {}
             }
             let now = Instant::now();
             let gap = timeouts::CONTACT_LOST + timeouts::heartbeat_interval(self.nodes());
             let is_leading = self.callers.was_answered_within(gap);
-            // To hear from a proxy means nothing, unless the leader's answers come through it too.
-            let heard = self.platform.network.last_heard(via.unwrap_or(&leader.addr));
-            let heard = heard.filter(|_| via.is_none() || is_leading);
+            // To hear from a proxy or a relay means nothing, unless the leader's answers come too.
+            let heard = self.platform.network.last_heard(first_hop);
+            let heard = heard.filter(|_| is_direct || is_leading);
             // By then, a leader that cannot serve a read has refused it.
             let served = heard.filter(|&at| at > sent + timeouts::READ_REFUSED).filter(|_| {
                 if is_read {
@@ -177,22 +262,23 @@ impl Link {
             overdue = heard.map_or(overdue, |at| overdue.max(at + CARRIER_QUIET));
             if now >= overdue || (now >= call.deadline && now >= sent + call.allowed) {
                 call.allowed *= 2;
-                return Err(Some(Refusal::retry(format!(
-                    "its leader at {} is silent",
-                    leader.addr
-                ))));
+                return Some(Err(way.silence()));
             }
             if now >= call.deadline {
-                return Err(None);
+                return None;
             }
             if now >= next_look {
                 next_look = now + period;
                 let is_busy = served.is_some_and(|at| now < at + CARRIER_QUIET);
-                if !is_busy && heard.is_none_or(|at| now >= at + period) {
-                    self.want_search();
+                if is_relayed || (!is_busy && heard.is_none_or(|at| now >= at + period)) {
+                    self.doubt(is_relayed);
                 }
             }
         }
+    }
+
+    fn doubt(&self, is_relayed: bool) {
+        if is_relayed { self.relays.doubted.notify_one() } else { self.want_search() }
     }
 
     fn is_connected(&self) -> bool {

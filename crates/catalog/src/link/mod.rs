@@ -6,7 +6,7 @@ mod generation;
 mod identity;
 mod moves;
 mod proxy;
-
+mod relays;
 mod route;
 
 use std::{
@@ -91,6 +91,7 @@ pub(crate) struct Link {
     /// leader.
     search_wanted: Notify,
     callers: asking::Callers,
+    relays: relays::Relays,
 }
 
 impl Link {
@@ -128,6 +129,7 @@ impl Link {
             proxy: watch::Sender::default(),
             search_wanted: Notify::new(),
             callers: asking::Callers::default(),
+            relays: relays::Relays::default(),
         };
         link.check_move().await?;
         Ok(link)
@@ -354,8 +356,9 @@ impl Link {
         Some(greeting)
     }
 
-    async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
-        let hello = self.envelope(None, &Request::Hello(greeting));
+    /// Delivers a greeting, which may be another node's, and does not take in the answer.
+    pub async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
+        let hello = envelope(&greeting.from.clone(), None, &Request::Hello(greeting));
         timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
     }
 
@@ -374,7 +377,7 @@ impl Link {
         to: &Peer,
         request: &Request,
     ) -> Result<T, Refusal> {
-        let envelope = self.envelope_for(to.id, request).await?;
+        let envelope = self.envelope_for(&self.me, to.id, request).await?;
         match request {
             Request::Voter(_) => self.exchange(&self.whereabouts(to), envelope).await,
             Request::Recovery(RecoveryRequest::Compare(_)) => {
@@ -412,15 +415,16 @@ impl Link {
         is_meant
     }
 
-    async fn envelope_for(&self, node: NodeId, request: &Request) -> Result<Bytes, Refusal> {
+    async fn envelope_for(
+        &self,
+        from: &Peer,
+        node: NodeId,
+        request: &Request,
+    ) -> Result<Bytes, Refusal> {
         self.cluster.wait().await;
         let to = self.recipient(node, request);
         let to = to.ok_or_else(|| Refusal::retry("this node waits for a restore"))?;
-        Ok(self.envelope(Some(to), request))
-    }
-
-    fn envelope(&self, to: Option<Recipient>, request: &Request) -> Bytes {
-        encode(&Envelope { from: self.me.clone(), to, request })
+        Ok(envelope(from, Some(to), request))
     }
 
     async fn exchange<T: DeserializeOwned>(
@@ -428,9 +432,13 @@ impl Link {
         addr: &str,
         request: Bytes,
     ) -> Result<T, Refusal> {
+        Ok(decode(&self.exchange_bytes(addr, request).await?)?)
+    }
+
+    async fn exchange_bytes(&self, addr: &str, request: Bytes) -> Result<Bytes, Refusal> {
         let reply = self.call(addr, request).await?;
         self.note_commit(reply.seen);
-        Ok(decode(&reply.body?)?)
+        reply.body
     }
 
     async fn call(&self, addr: &str, request: Bytes) -> Result<Reply, Refusal> {
@@ -439,11 +447,15 @@ impl Link {
     }
 }
 
-/// The greetings of those of these addresses that answer.
-async fn gather<F: Future<Output = Option<Greeting>>>(
-    addresses: BTreeSet<String>,
-    greet: impl FnMut(String) -> F,
+fn envelope(from: &Peer, to: Option<Recipient>, request: &Request) -> Bytes {
+    encode(&Envelope { from: from.clone(), to, request })
+}
+
+/// The greetings of those of these nodes that answer.
+async fn gather<T, F: Future<Output = Option<Greeting>>>(
+    nodes: impl IntoIterator<Item = T>,
+    greet: impl FnMut(T) -> F,
 ) -> Vec<Greeting> {
-    let greetings = stream::iter(addresses).map(greet).buffer_unordered(GREETINGS_AT_ONCE);
+    let greetings = stream::iter(nodes).map(greet).buffer_unordered(GREETINGS_AT_ONCE);
     greetings.filter_map(std::future::ready).collect().await
 }

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_core::Peer;
 use halocline_platform::{Channel, MESSAGE_BYTES};
-use serde::de::DeserializeOwned;
 use tokio::{
     select,
     time::{Instant, sleep, timeout},
 };
 
-use super::Link;
+use super::{Link, envelope};
 use crate::{
+    codec::decode,
     timeouts,
     wire::{Greeting, Refusal, Request},
 };
@@ -40,15 +40,16 @@ impl Link {
     }
 
     /// Calls the leader through the node at `via`, or else directly.
-    pub(super) async fn send_via<T: DeserializeOwned>(
+    pub(super) async fn send_via(
         &self,
+        from: &Peer,
         via: Option<&str>,
         leader: &Peer,
         request: &Request,
-    ) -> Result<T, Refusal> {
-        let Some(via) = via else { return self.send(leader, request).await };
-        let envelope = self.envelope_for(leader.id, request).await?;
-        self.exchange(via, self.envelope(None, &Request::Proxy(envelope))).await
+    ) -> Result<Bytes, Refusal> {
+        let inner = self.envelope_for(from, leader.id, request).await?;
+        let Some(via) = via else { return self.exchange_bytes(&leader.addr, inner).await };
+        self.exchange_bytes(via, envelope(&self.me, None, &Request::Proxy(inner))).await
     }
 
     /// Uses a proxy for as long as the direct link is broken and some proxy works.
@@ -91,9 +92,10 @@ impl Link {
         let hello = Request::Hello(self.greeting());
         // The limit is generous, so that a leader that is only busy is not probed through proxies
         // as well.
-        let answer =
-            timeout(timeouts::grace(self.nodes()), self.send_via::<Greeting>(via, leader, &hello))
-                .await;
-        matches!(answer, Ok(Ok(greeting)) if greeting.from.id == leader.id)
+        let answer = self.send_via(&self.me, via, leader, &hello);
+        let Ok(Ok(answer)) = timeout(timeouts::grace(self.nodes()), answer).await else {
+            return false;
+        };
+        decode::<Greeting>(&answer).is_ok_and(|greeting| greeting.from.id == leader.id)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A firewall or a wrong advertised address stops calls in one direction only. One voter's word is
 //! enough to pass. It takes three to fail, or all that answer, since two voters may be at fault.
+//! Where there are relays, five of those take the voters' part, for a node that has no seat.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,13 +12,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::LocalNode;
 use crate::{
+    config::VOTERS,
+    link::Link,
     timeouts,
     wire::{Greeting, Request},
 };
 
 const MOST_FAULTY_VOTERS: usize = 2;
 
-/// The voters and learners, and when each of them last called this node.
+/// The nodes to ask, and when each of them last called this node.
 #[derive(Default)]
 pub(super) struct Callers {
     seats: Vec<Peer>,
@@ -25,7 +28,10 @@ pub(super) struct Callers {
 }
 
 impl Callers {
-    pub fn learn_seats(&mut self, seats: &[Peer]) {
+    pub fn learn(&mut self, link: &Link, seats: &[Peer]) {
+        let mut relays = link.relays_of(link.me.id);
+        relays.retain(|relay| *relay != link.me);
+        let seats = relays.get(..VOTERS).filter(|_| !seats.contains(&link.me)).unwrap_or(seats);
         if self.seats != seats {
             *self = Self { seats: seats.to_vec(), last_calls: BTreeMap::new() };
         }

@@ -30,6 +30,7 @@ use crate::{
     consensus::Seat,
     leader::Leadership,
     link::Link,
+    relay::Relay,
     state::change,
     timeouts,
     view::View,
@@ -60,6 +61,7 @@ pub(crate) struct LocalNode {
     pub link: Arc<Link>,
     pub seat: Arc<Seat>,
     pub view: View,
+    relay: Relay,
     pub directives: watch::Sender<Option<Directives>>,
     /// Set if the cluster refuses this node for good.
     pub refusal: SetOnce<Error>,
@@ -90,6 +92,7 @@ impl LocalNode {
             link: link.clone(),
             seat: seat.clone(),
             view: View::new(link.clone()),
+            relay: Relay::new(link.clone()),
             directives: watch::Sender::default(),
             refusal: SetOnce::new(),
             contact: Mutex::default(),
@@ -103,6 +106,7 @@ impl LocalNode {
             new_voters: Notify::new(),
         });
         let mut tasks = JoinSet::new();
+        tasks.spawn(link.clone().keep_relay());
         tasks.spawn(link.search_for_leader());
         tasks.spawn(seat.run());
         tasks.spawn(node.clone().save_periodically());
@@ -110,6 +114,8 @@ impl LocalNode {
         tasks.spawn(node.clone().check_calls_periodically());
         tasks.spawn(node.clone().stay_registered());
         tasks.spawn(node.clone().keep_voters_connected());
+        let relay = node.clone();
+        tasks.spawn(async move { relay.relay.run().await });
         let leader = node.clone();
         tasks.spawn(async move {
             leader.leadership.run(&leader.link, &leader.seat, &leader.view.members).await
@@ -142,6 +148,9 @@ impl LocalNode {
                 Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
             }
             Request::CallBack => Ok(encode(&self.call_back(&from).await)),
+            Request::Relay(request) => Ok(encode(&self.relay.ask(from, request).await)),
+            Request::ProbeRelay => Ok(encode(&self.relay.reaches_leader().await)),
+            Request::Greet { addr, greeting } => Ok(encode(&link.say_hello(addr, greeting).await)),
             Request::Voter(message) => self.seat.handle(from, message).await,
             Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
             Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
@@ -283,7 +292,8 @@ impl LocalNode {
             let members = self.view.members.list();
             self.link.learn_members(members.iter().map(|it| it.peer.addr.clone()).collect());
         }
-        self.callers.lock().learn_seats(&seats);
+        self.link.learn_relays(&self.view.members.list(), &seats);
+        self.callers.lock().learn(&self.link, &seats);
         if seats.iter().all(|seat| seat.id != self.link.me.id) {
             self.seat.vacate(position);
         }

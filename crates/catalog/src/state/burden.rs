@@ -33,6 +33,9 @@ impl State {
                 let first = self.outcome(jobs::request(user, request_id));
                 first.map_or(Burden::Optional, |first| Burden::Answered(first.map(Into::into)))
             }
+            Change::PutLabels(put) if self.labels.will_keep(&put.piece, self.clock_ms) => {
+                Burden::Answered(Ok(Applied::Done))
+            }
             Change::PutLabels(change::PutLabels { user, .. }) => Burden::Growth {
                 user: User { name: user.clone(), admin: self.is_admin(user) },
                 more: 0,

@@ -7,7 +7,7 @@ use halocline_core::{Digest, Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::LabelsRef;
+use crate::{LabelsRef, timeouts};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pieces {
@@ -31,6 +31,13 @@ impl Pieces {
         if self.pieces.entry(hash).or_insert(Piece { bytes, references: 0, user }).references == 0 {
             self.unused.insert(hash, clock_ms);
         }
+    }
+
+    /// Whether a piece is here, and will be for long enough that it need not be logged again.
+    pub fn will_keep(&self, bytes: &[u8], clock_ms: u64) -> bool {
+        let hash = Digest::of(bytes);
+        let is_fresh = |&since_ms: &u64| clock_ms < since_ms + timeouts::FRESH_LABELS_MS;
+        self.pieces.contains_key(&hash) && self.unused.get(&hash).is_none_or(is_fresh)
     }
 
     /// Each piece's user and size.

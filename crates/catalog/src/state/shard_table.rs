@@ -3,7 +3,7 @@
 //! Shards are most of a large catalog: 5,000 jobs a day on 1,000 nodes add over a million. So they
 //! have the same form in memory and in a snapshot, which is a row of about 25 bytes for each.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Digest, ShardId, StageId};
@@ -116,6 +116,12 @@ impl State {
     /// A shard of a version that is kept.
     pub(super) fn shard(&self, id: ShardId) -> Option<Shard> {
         self.versions.get(&id.stage)?.shards.get(id.index)
+    }
+
+    /// Those of a range of indices at which a version has shards.
+    pub fn shards_within(&self, cells: StageId, range: RangeInclusive<u32>) -> Vec<u32> {
+        let shards = self.versions.get(&cells).into_iter().flat_map(|stored| stored.shards.iter());
+        shards.map(|shard| shard.index).filter(|index| range.contains(index)).collect()
     }
 
     /// Completes a state that has just been decoded. It packs the shards of an earlier release, and

@@ -112,10 +112,7 @@ async fn on_full_disks_jobs_are_refused_but_restarts_elections_and_removals_work
     set_capacity(&rig, Some(0));
     // The large pieces may leave room for small changes.
     for bytes in [100_000, 1000] {
-        let refusal = until("a refusal", async || {
-            rig.node(0).put_labels("ann", vec![vec![7; bytes].into()], &[]).await.err()
-        })
-        .await;
+        let refusal = until("a refusal", async || rig.put_new_labels(bytes).await.err()).await;
         assert_eq!(refusal.kind, ErrorKind::Full);
     }
 
@@ -145,4 +142,39 @@ async fn a_write_that_most_voters_cannot_sync_is_not_acknowledged() {
     set_sync(0.0);
     rig.healthy().await;
     rig.add_user("ann", false).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn labels_that_are_sent_again_are_logged_again_only_to_keep_them_from_expiring() {
+    let rig = Rig::founded(9, 5).await;
+    let node = rig.node(0);
+    let writes_of_a_put = async || {
+        let before = node.status().await.unwrap().catalog_writes;
+        let hashes = node.put_labels("ann", vec![vec![7; 1000].into()], &[]).await.unwrap();
+        (node.status().await.unwrap().catalog_writes - before, hashes)
+    };
+    assert_eq!(writes_of_a_put().await.0, 1);
+    assert_eq!(writes_of_a_put().await.0, 0);
+    sleep(seconds(8 * 60)).await;
+    let (writes, hashes) = writes_of_a_put().await;
+    sleep(seconds(4 * 60)).await;
+    assert_eq!((writes, node.pieces(&hashes).await), (1, Ok(vec![7; 1000])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checked_token_vouches_for_an_opened_version_until_the_next_write() {
+    let rig = Rig::founded(10, 7).await;
+    let (version, at) = (rig.create("sst", &[0, 1, 2]).await, rig.by_rank().await[6]);
+    let node = rig.node(at);
+    let check = async || node.authenticate(rig.config.admin_token_hash).await.unwrap();
+    check().await;
+    node.reopen("sst", 1).await.unwrap();
+    check().await;
+    rig.isolate(&[at]);
+    assert_eq!(node.reopen("sst", 1).await, Ok(version));
+
+    rig.net.heal();
+    rig.node((at + 1) % 7).remove("r", &user("ann"), "sst", true).await.unwrap();
+    check().await;
+    assert_eq!(node.reopen("sst", 1).await.unwrap_err().kind, ErrorKind::Gone);
 }

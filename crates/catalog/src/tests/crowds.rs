@@ -8,13 +8,21 @@ use super::{
     fixtures::creation,
     rig::{Rig, seconds, until},
 };
+use crate::RELAYS;
 
 const NODES: usize = 400;
 
 async fn crowd(seed: u64) -> Rig {
-    let rig = Rig::founded(seed, NODES).await;
-    let knows_all = |at| rig.node(at).members().iter().filter(|it| it.alive).count() == NODES;
-    until("every list is whole", async || (0..NODES).all(knows_all).then_some(())).await;
+    crowd_of(NODES, RELAYS, seed).await
+}
+
+pub(super) async fn crowd_of(nodes: usize, relays: usize, seed: u64) -> Rig {
+    let mut rig = Rig::new(seed, nodes);
+    rig.config.relays = relays;
+    rig.start_all(0..nodes).await;
+    rig.healthy().await;
+    let knows_all = |at| rig.node(at).members().iter().filter(|it| it.alive).count() == nodes;
+    until("every list is whole", async || (0..nodes).all(knows_all).then_some(())).await;
     rig
 }
 
@@ -26,11 +34,23 @@ async fn calls_during(rig: &Rig, work: impl Future) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn hundreds_join_at_once_and_then_heartbeat_about_a_hundred_times_a_second() {
-    let rig = crowd(8).await;
+    let rig = crowd_of(NODES, 0, 8).await;
     let joining = rig.net.messages() / 2 / NODES as u64;
     assert!(joining <= 20, "joining took {joining} calls a node");
     let idle = calls_during(&rig, sleep(seconds(20))).await / 20;
     assert!(idle <= 140, "an idle cluster made {idle} calls a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_add_a_hop_to_each_heartbeat_and_nothing_to_the_leaders_calls() {
+    let rig = crowd(8).await;
+    let joining = rig.net.messages() / 2 / NODES as u64;
+    assert!(joining <= 30, "joining took {joining} calls a node");
+    let leader = rig.machines[rig.by_rank().await[0]].addr();
+    let idle = calls_during(&rig, sleep(seconds(20))).await / 20;
+    assert!(idle <= 260, "an idle cluster made {idle} calls a second");
+    let led = rig.net.calls_of(leader, sleep(seconds(20))).await.values().sum::<u64>() / 20;
+    assert!(led <= 140, "its leader had {led} calls a second");
 }
 
 #[tokio::test(start_paused = true)]
@@ -94,7 +114,11 @@ async fn a_new_leader_outlasts_the_rush_to_it_but_not_its_death() {
 const MEGABIT: u64 = 125_000;
 
 /// Runs some work, and checks all the while that this node, and no other, leads.
-async fn under_one_leader<T>(rig: &Rig, leader: usize, work: impl Future<Output = T>) -> T {
+pub(super) async fn under_one_leader<T>(
+    rig: &Rig,
+    leader: usize,
+    work: impl Future<Output = T>,
+) -> T {
     let watch = async {
         loop {
             let leaders: Vec<_> =

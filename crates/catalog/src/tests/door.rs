@@ -79,7 +79,7 @@ async fn a_url_can_be_made_while_the_voters_disks_are_full() {
     let full = DiskFaults { capacity: Some(0), ..DiskFaults::default() };
     rig.machines.iter().for_each(|machine| machine.drive().set_faults(full));
     for bytes in [100_000, 1000, 10] {
-        let fill = async || node.put_labels("ann", vec![vec![7; bytes].into()], &[]).await.err();
+        let fill = async || rig.put_new_labels(bytes).await.err();
         until("a refusal", fill).await;
     }
     let share = Share {

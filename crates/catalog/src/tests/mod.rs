@@ -13,6 +13,7 @@ mod golden;
 mod losses;
 mod open;
 mod recovery;
+mod relays;
 mod restarts;
 mod rig;
 mod shutdown;

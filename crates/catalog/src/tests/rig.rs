@@ -173,6 +173,12 @@ impl Rig {
         node.open(name, None).await
     }
 
+    /// Stores a piece of labels that is unlike any other.
+    pub async fn put_new_labels(&self, bytes: usize) -> Result<Vec<Digest>> {
+        let piece = self.net.messages().to_le_bytes().into_iter().cycle().take(bytes).collect();
+        self.node(0).put_labels("ann", vec![piece], &[]).await
+    }
+
     pub fn log_bytes(&self, at: usize) -> Option<u64> {
         let files = self.machines[at].drive().files();
         files.into_iter().find(|(path, _)| path == "catalog/log").map(|(_, size)| size)

@@ -19,7 +19,7 @@ type Entries<T> = unsync::Cache<Digest, Entry<T>, ByWeight, BuildHasherDefault<D
 /// The library sizes its history of evicted keys by the expected number of entries.
 const EXPECTED_ENTRIES: usize = 1000;
 
-pub(super) struct Cache<T> {
+pub(crate) struct Cache<T> {
     max_age: Duration,
     entries: Mutex<Entries<T>>,
 }

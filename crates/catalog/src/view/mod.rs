@@ -6,8 +6,11 @@
 //! | Labels, a job's submitter, a version that was opened before | Immutable | A cache, and for labels shared requests |
 //! | Where shards are, for a reader | Stale by a bounded time | A cache, and shared requests |
 //! | Tokens | Linearizable | A copy, and concurrent callers share a request to confirm it |
+//! | Whether a version is still there | As of the last check of a token | A cache, while the catalog stands where it did |
 //! | Members | As of the last heartbeat, so only a hint | A copy that heartbeats update |
 //! | Anything else | Linearizable | Not at all |
+//!
+//! In a large cluster, a relay then shares requests and cached replies among its nodes.
 
 mod cache;
 mod coalescer;
@@ -16,9 +19,9 @@ mod tokens;
 
 use std::sync::Arc;
 
-use cache::Cache;
-use coalescer::Coalescer;
-use futures::{StreamExt, TryStreamExt, stream};
+pub(crate) use cache::Cache;
+pub(crate) use coalescer::Coalescer;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};
 pub(crate) use members::Members;
 use tokens::Tokens;
@@ -27,6 +30,7 @@ use tokio::{sync::Semaphore, time::Instant};
 use crate::{
     LabelsRef, Located, Member, ShareKey, SharedVersion, Version,
     link::Link,
+    raft::Position,
     timeouts,
     wire::read::{
         Consistency, Read, {self},
@@ -43,6 +47,13 @@ const CACHED_JOBS: usize = 1000;
 const CACHED_VERSIONS: usize = 256;
 const CACHED_SHARDS: usize = 20_000;
 
+#[derive(Clone)]
+struct Opened {
+    version: Version,
+    /// It was readable at this position of the catalog, or at a later one.
+    readable_at: Option<Position>,
+}
+
 pub(crate) struct View {
     link: Arc<Link>,
     pub members: Members,
@@ -50,11 +61,11 @@ pub(crate) struct View {
 
     submitters: Cache<String>,
     labels: Cache<Arc<Labels>>,
-    locations: Cache<Located>,
-    versions: Cache<Version>,
+    locations: Cache<Arc<Located>>,
+    versions: Cache<Opened>,
 
     opens: Coalescer<Digest, Version>,
-    locates: Coalescer<Digest, Located>,
+    locates: Coalescer<Digest, Arc<Located>>,
     label_reads: Coalescer<Digest, Arc<Labels>>,
     /// A permit for each piece of labels that is being fetched and decoded.
     loading: Semaphore,
@@ -92,15 +103,25 @@ impl View {
     }
 
     pub async fn open(&self, read: read::Open) -> Result<Version> {
-        let name = read.name.clone();
+        let (name, readable_at) = (read.name.clone(), self.tokens.position());
         let version = self.opens.share(Digest::of_value(&read), self.read(read)).await?;
-        self.versions.insert(version_key(&name, version.number), version.clone(), 1);
+        let opened = Opened { version: version.clone(), readable_at };
+        self.versions.insert(version_key(&name, version.number), opened, 1);
         Ok(version)
     }
 
     /// A version that was opened here before, and that may have been removed since.
     pub fn recall(&self, name: &str, number: u64) -> Option<Version> {
-        self.versions.get(version_key(name, number))
+        self.versions.get(version_key(name, number)).map(|opened| opened.version)
+    }
+
+    /// Opens a version as of the last check of a token, or of a later moment.
+    pub async fn reopen(&self, name: &str, number: u64) -> Result<Version> {
+        let checked_at = self.tokens.position();
+        match self.versions.get(version_key(name, number)) {
+            Some(it) if checked_at.is_some() && it.readable_at == checked_at => Ok(it.version),
+            _ => self.open(read::Open { name: name.into(), number: Some(number) }).await,
+        }
     }
 
     pub async fn shared(&self, key: ShareKey) -> Result<SharedVersion> {
@@ -111,13 +132,13 @@ impl View {
         self.clock_reads.share((), self.read(read::Clock {})).await
     }
 
-    pub async fn locate_recent(&self, read: read::LocateRecent) -> Result<Located> {
-        let (key, weight) = (Digest::of_value(&read), read.shards.len());
+    pub async fn locate_recent(&self, read: read::LocateRecent) -> Result<Arc<Located>> {
+        let key = Digest::of_value(&read);
         if let Some(located) = self.locations.get(key) {
             return Ok(located);
         }
-        let located = self.locates.share(key, self.read(read)).await?;
-        self.locations.insert(key, located.clone(), weight);
+        let located = self.locates.share(key, self.read(read).map_ok(Arc::new)).await?;
+        self.locations.insert(key, located.clone(), located.manifests.len());
         Ok(located)
     }
 

@@ -49,6 +49,22 @@ pub(crate) enum Request {
     Proxy(Bytes),
     /// Asks a node to call the sender. The reply is whether the sender answered.
     CallBack,
+    /// Asks a relay to get the leader's answer. The reply is a [`Relayed`].
+    Relay(LeaderRequest),
+    /// The reply is whether the leader answers the relay.
+    ProbeRelay,
+    /// Asks a relay to deliver the leader's greeting. The reply is the greeting it gets back, if any.
+    Greet {
+        addr: String,
+        greeting: Greeting,
+    },
+}
+
+/// A relay's reply, from which its caller also learns who leads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Relayed {
+    pub leader: Option<Leader>,
+    pub answer: Result<Bytes, Refusal>,
 }
 
 /// What a node knows of the cluster.
@@ -92,6 +108,8 @@ pub(crate) enum LeaderRequest {
     Read(read::Query),
     /// A write and then a read, in one round trip. The reply is a [`WrittenAndRead`].
     WriteAndRead(Change, read::Query),
+    /// A relay's batch of encoded queries. The reply has the outcomes of one or more of the first.
+    Reads(Vec<Bytes>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +128,7 @@ pub(crate) struct Reply {
     pub body: Result<Bytes, Refusal>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Refusal {
     /// The request may succeed later, or at another node.
     Retry(String),

@@ -1,6 +1,6 @@
 //! The reads: what each asks, the type of its reply, and how old that reply may be.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{Digest, JobId, Layout, NodeId, Placement, StageId};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::Consistency::{Immutable, Linearizable, Stale};
 use crate::{
     Inquiry, JobFilter, Listing, Located, NameUsage, Pruned, Pruning, ShareFilter, ShareKey,
-    ShareList, SharedVersion, Token, UsageListing, User, Version, timeouts,
+    ShareList, SharedVersion, Token, UsageListing, User, Version, raft::Position, timeouts,
 };
 
 /// What a read promises about the age of its reply, which decides whether a node may cache it.
@@ -36,6 +36,14 @@ macro_rules! reads {
         #[derive(Serialize, Deserialize)]
         pub(crate) enum Query {
             $($name($name),)*
+        }
+
+        impl Query {
+            pub fn consistency(&self) -> Consistency {
+                match self {
+                    $(Self::$name(_) => $name::CONSISTENCY,)*
+                }
+            }
         }
 
         $(
@@ -69,7 +77,7 @@ reads! {
     /// The replicas of some of a version's shards, or of all of them.
     Locate { cells: StageId, shards: Option<Vec<u32>> } -> Located, Linearizable;
     /// The same, for a reader that can try another replica if the one listed has lost the shard.
-    LocateRecent { cells: StageId, shards: Vec<u32> } -> Located, Stale(timeouts::LOCATION_MAX_AGE);
+    LocateRecent { cells: StageId, shards: Block } -> Located, Stale(timeouts::LOCATION_MAX_AGE);
     /// The piece of stored labels that has this hash.
     LabelPiece { hash: Digest } -> Bytes, Immutable;
 
@@ -114,6 +122,20 @@ reads! {
     Rehearse { user: User, pruning: Pruning } -> Pruned, Linearizable;
 }
 
+/// The smallest aligned block of indices that has some shards. Many reads thus need the same one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Block(pub RangeInclusive<u32>);
+
+impl From<&[u32]> for Block {
+    fn from(shards: &[u32]) -> Self {
+        const LEAST: u32 = 64;
+        let first = shards.first().copied().unwrap_or(0);
+        let differing = shards.iter().fold(LEAST - 1, |bits, shard| bits | (shard ^ first));
+        let mask = u32::MAX >> differing.leading_zeros();
+        Self(first & !mask..=first | mask)
+    }
+}
+
 /// The reply to [`Sites`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SiteFacts {
@@ -138,4 +160,6 @@ pub(crate) struct TokenUpdate {
     pub stamp: u64,
     /// Every token, unless the caller's copy has this stamp already.
     pub tokens: Option<Vec<Token>>,
+    /// The last entry that the leader had applied.
+    pub position: Option<Position>,
 }

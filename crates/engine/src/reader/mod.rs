@@ -95,7 +95,8 @@ impl Reader {
         let Version { name, number, .. } = version;
         let lost =
             |cause| error!(Unavailable, "no replica can give part of {name}@{number}: {cause}");
-        if located == recent {
+        let (now, before) = (&located.placement, &recent.placement);
+        if now.shards().all(|shard| now.replicas(shard) == before.replicas(shard)) {
             return Err(lost(cause));
         }
         read_all(&located).await.map_err(lost)

@@ -109,8 +109,7 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
 }
 
 #[test]
-#[should_panic(expected = "the leader was deposed")]
-fn open_readers_of_cells_on_slow_links_leave_the_leader_in_place() {
+fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, _| {
         for name in ["b", "c", "d"] {
@@ -139,5 +138,43 @@ fn open_readers_of_cells_on_slow_links_leave_the_leader_in_place() {
             }
         };
         futures::future::join(join_all((0..cluster.machines.len()).map(crowd)), watch).await;
+        // The audit removes the other three.
+        client.remove("d", true).await;
+    });
+}
+
+#[test]
+fn paused_relays_make_no_other_node_look_dead_and_give_no_old_version_when_they_wake() {
+    const NODES: usize = 40;
+    let cluster = Cluster::new(Setup { nodes: NODES, ..Setup::new(0) });
+    play(&cluster, async |client, _| {
+        let voters = crate::voters(&cluster).await;
+        let members = || cluster.ask(voters[0], async |it| it.catalog().fresh_members().await);
+        let open = |node| cluster.ask(node, async |it| it.catalog().open("a", None).await);
+        let by_id = members().await.unwrap();
+        let by_id = by_id.iter().map(|member| cluster.node_at(&member.peer.addr));
+        let relays = Vec::from_iter(by_id.filter(|node| !voters.contains(node)).take(8));
+        for pair in relays.chunks(2) {
+            let pause = async {
+                cluster.sleep(SECOND / 250).await;
+                pair.iter().for_each(|&relay| cluster.pause(relay, true));
+            };
+            let others = join_all((0..NODES).filter(|node| !pair.contains(node)).map(open));
+            let (opened, ()) = futures::join!(cluster.within(SECOND, others), pause);
+            assert!(opened.expect("a read took a second").iter().all(Result::is_ok));
+            for _ in 0..30 {
+                for member in members().await.unwrap().iter() {
+                    assert!(member.alive || pair.contains(&cluster.node_at(&member.peer.addr)));
+                }
+                cluster.sleep(SECOND / 10).await;
+            }
+            let (newest, _) = committed(client, client.upload("a", crate::noise(3)).await).await;
+            pair.iter().for_each(|&relay| cluster.pause(relay, false));
+            for version in join_all((0..NODES).map(open)).await {
+                assert_eq!(version.unwrap(), newest);
+            }
+            halocline_sim::repaired(client).await;
+            cluster.sleep(2 * SECOND).await;
+        }
     });
 }

@@ -26,7 +26,7 @@ use crate::{
     tests::fixtures::user,
     wire::{
         Envelope, Greeting, Heartbeat, HeartbeatReply, Leader, LeaderRequest, Message, Recipient,
-        Refusal, Rejected, Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
+        Refusal, Rejected, Relayed, Reply, Report, Request, Roster, SnapshotPart, WrittenAndRead,
         read::{
             Query, Read, {self},
         },
@@ -54,6 +54,7 @@ fn the_messages_of_this_protocol_have_not_changed() {
             ..Heartbeat::default()
         }),
         LeaderRequest::Barrier,
+        LeaderRequest::Reads(vec![PIECE]),
         LeaderRequest::WriteAndRead(log[0].change.clone(), read::Clock {}.into()),
     ];
     leader_requests.extend(log.into_iter().map(|command| LeaderRequest::Write(command.change)));
@@ -61,6 +62,8 @@ fn the_messages_of_this_protocol_have_not_changed() {
     assert_every_variant(&leader_requests);
 
     let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE), Request::CallBack];
+    let greet = Request::Greet { addr: peer(2).addr, greeting: greeting() };
+    requests.extend([Request::Relay(LeaderRequest::Barrier), Request::ProbeRelay, greet]);
     requests.extend(messages.into_iter().map(Request::Voter));
     requests.extend(recoveries.into_iter().map(Request::Recovery));
     requests.extend(leader_requests.into_iter().map(Request::Leader));
@@ -195,6 +198,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
     vec![
         Sample::new("reply", &reply(Ok(PIECE))),
         Sample::new("refusals", &refusals.map(|refusal| reply(Err(refusal)))),
+        Sample::new("relayed", &Relayed { leader: greeting().leader, answer: Ok(PIECE) }),
         Sample::new("reply to a heartbeat", &to_heartbeat),
         Sample::new("replies to writes", &[Applied::Done, Applied::Incarnation(1)]),
         Sample::new("verdicts", &verdicts.map(Applied::Verdict)),
@@ -248,7 +252,7 @@ impl Reads {
         self.add(read::List { after: "mean".into() }, Listing::first_of(state.list("mean")));
         self.add(read::Versions { name, after: 2 }, Listing::default());
         self.add(read::Locate { cells, shards: None }, located.clone());
-        self.add(read::LocateRecent { cells, shards: vec![0, 1] }, located);
+        self.add(read::LocateRecent { cells, shards: read::Block(0..=63) }, located);
         self.add(read::LabelPiece { hash: token("piece") }, PIECE);
         self.add(read::Job { id }, Arc::clone(job));
         let filter = JobFilter { limit: 100, ..JobFilter::default() };
@@ -285,7 +289,10 @@ impl Reads {
         let page = UsageListing { names: vec![usage.clone()], has_more: false };
         let pruning = Pruning { scope: Scope::All, keep: 0 };
         let pruned = state.rehearse(&user("admin"), &pruning).unwrap();
-        self.add(read::Tokens { known: 0 }, read::TokenUpdate { stamp: 4, tokens });
+        self.add(
+            read::Tokens { known: 0 },
+            read::TokenUpdate { position: Some(position()), stamp: 4, tokens },
+        );
         self.add(read::Shares { filter, after: None }, ShareList { clock_ms: 1000, shares });
         self.add(read::Shared { key: SHARE }, SharedVersion { user: "ann".into(), version });
         self.add(read::Usage {}, state.usage(Disks::default()));
