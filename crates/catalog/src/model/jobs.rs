@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use halocline_core::{
-    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage, StageId,
+    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage,
+    StageId, Stripe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -282,6 +283,9 @@ pub enum Outcome {
     Commit {
         /// Every shard of the output.
         shards: BTreeMap<u32, FinishedShard>,
+        /// The stripes that some of them form, in place of having copies.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        stripes: Vec<Stripe>,
         /// What the job showed of some nodes' [`pace`](crate::NodeStatus::pace).
         paces: Vec<(NodeId, u16)>,
     },

@@ -101,8 +101,10 @@ pub struct HeldSet {
     pub epoch: u64,
     /// This node's state in it.
     pub replica_state: ReplicaState,
-    /// The number of members that are settled and alive. The lowest is the most endangered.
+    /// The fewest further losses that would lose its shards. The lowest is the most endangered.
     pub safe_copies: u32,
+    /// Whether it is one place of a stripe.
+    pub is_striped: bool,
     /// The other nodes that may have its shards, best first.
     pub others: Vec<Peer>,
     /// Its shards in every version that is readable or read by a running job, with the hashes of

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::NodeId;
+use halocline_core::{NodeId, Stripe};
 
 use crate::Member;
 
@@ -89,9 +89,26 @@ impl<N: Copy + Ord> Racks<N> {
 
     /// Whether `node` is one too many for its rack, beside the others of a set.
     pub fn crowds(&self, node: N, set: impl IntoIterator<Item = N>) -> bool {
+        self.crowds_set(false, node, set)
+    }
+
+    /// The same racks, with the limit for the places of a stripe: as many as it can lose.
+    #[must_use]
+    pub fn for_stripes(self) -> Self {
+        Self { limit: Stripe::PARITIES, ..self }
+    }
+
+    /// As [`crowds`](Self::crowds), for copies or for the places of a stripe.
+    pub(crate) fn crowds_set(
+        &self,
+        is_striped: bool,
+        node: N,
+        set: impl IntoIterator<Item = N>,
+    ) -> bool {
+        let limit = if is_striped { Stripe::PARITIES } else { self.limit };
         self.numbers.get(&node).is_some_and(|rack| {
             let is_mate = |other: &N| *other != node && self.numbers.get(other) == Some(rack);
-            set.into_iter().filter(is_mate).count() >= self.limit
+            set.into_iter().filter(is_mate).count() >= limit
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Digest, Layout, Placement, Region, Schema, StageId};
+use halocline_core::{Digest, Layout, Placement, Region, Schema, StageId, Stripe};
 use serde::{Deserialize, Serialize};
 
 /// One version of an array.
@@ -72,4 +72,15 @@ pub struct Located {
     /// For each shard that has yet to reach the replica set in which it belongs, that set's settled
     /// members. What is made from the shard should be stored there.
     pub heirs: Placement,
+    /// The size of one copy of each shard.
+    pub sizes: BTreeMap<u32, u64>,
+    /// The stripes that any of the shards are in. Such a shard has one member.
+    pub stripes: Vec<Stripe>,
+}
+
+impl Located {
+    /// The stripe that a shard is in, unless it has copies.
+    pub fn stripe_of(&self, shard: u32) -> Option<&Stripe> {
+        self.stripes.iter().find(|stripe| stripe.place_of(shard).is_some())
+    }
 }

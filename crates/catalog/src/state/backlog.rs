@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use halocline_core::NodeId;
 
 use super::{State, plan::share, sets::ReplicaSetRecord};
-use crate::Backlog;
+use crate::{Backlog, ReplicaState};
 
 impl State {
     /// What is left to do, and the fewest safe copies that any data has, while these nodes are
@@ -18,11 +18,13 @@ impl State {
         let mut fewest = self.fewest_copies_with(&lost, down).unwrap_or(self.copies);
         let mut backlog = Backlog::default();
         for set in sets.iter().map(|id| &self.sets[id]) {
-            let safe = if set.shards.is_empty() { self.copies } else { set.safe_copies(down) };
+            let safe =
+                if set.shards.is_empty() { self.copies } else { self.safe_copies(set, down) };
             fewest = fewest.min(safe);
             backlog.groups_filling += u64::from(!set.is_settled(self.copies));
             backlog.groups_unavailable += u64::from(safe == 0);
-            backlog.repair_bytes += u64::from(self.copies - safe) * set.bytes;
+            let whole = set.with(ReplicaState::Settled).filter(|it| !down.contains(it)).count();
+            backlog.repair_bytes += (u64::from(set.size(self.copies)) - whole as u64) * set.bytes;
             backlog.groups_moving += u64::from(set.leaving.is_some());
             backlog.move_bytes += self.moves_left(set) as u64 * set.bytes;
         }
@@ -48,7 +50,7 @@ impl State {
     ) -> Option<u32> {
         let sets = nodes.iter().flat_map(|node| &self.nodes[node].sets).map(|id| &self.sets[id]);
         let lost = self.as_good_as_lost(down);
-        sets.filter(|set| !set.shards.is_empty()).map(|set| set.safe_copies(&lost)).min()
+        sets.filter(|set| !set.shards.is_empty()).map(|set| self.safe_copies(set, &lost)).min()
     }
 
     /// The number of members that are being moved off, are draining, or are not in the set's

@@ -5,11 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{JobId, NodeId, Result, StageId, ensure};
+use halocline_core::{JobId, NodeId, Result, StageId, Stripe, ensure};
 
 use super::{
     State,
     names::{Entry, Stored},
+    places::nodes_of,
     shard_table::{Shard, ShardTable},
 };
 use crate::{
@@ -36,14 +37,15 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, paces } => match self.check_commit(id, &shards) {
+            Outcome::Commit { shards, stripes, paces } => match self.check_commit(id, &shards) {
                 Err(refusal) => self.fail(id, refusal, wall_ms),
                 Ok(()) => {
+                    self.check_protection(&shards, &stripes)?;
                     let stale = self.stale_receipts(&shards)?;
                     if !stale.is_empty() {
                         return Ok(Verdict::Stale(stale));
                     }
-                    self.commit(id, &shards, wall_ms);
+                    self.commit(id, &shards, stripes, wall_ms);
                     self.note_paces(&paces);
                 }
             },
@@ -61,7 +63,7 @@ impl State {
         self.check_unmoved(submission)?;
         self.check_overwrite(submission)?;
         self.check_replacing(submission)?;
-        let stored: u64 = shards.values().map(|shard| shard.stored_bytes).sum();
+        let stored = cell_bytes(shards);
         let shared = self.overlap(&submission.output, shards).map_or(0, |(_, bytes)| bytes);
         self.check_growth(submission, stored - shared)
     }
@@ -91,21 +93,19 @@ impl State {
 
     fn stale_receipts(&self, shards: &BTreeMap<u32, FinishedShard>) -> Result<Vec<NodeId>> {
         ensure!(!shards.is_empty(), Internal, "a commit needs at least one shard");
-        let copies = self.copies as usize;
-        for (index, shard) in shards {
-            ensure!(
-                shard.receipts.len() == copies && replicas(shard).len() == copies,
-                Invalid,
-                "shard {index} needs receipts from exactly {copies} different nodes"
-            );
-        }
         let receipts = shards.values().flat_map(|shard| &shard.receipts);
         let stale =
             receipts.filter(|receipt| self.incarnation(receipt.node) != Some(receipt.incarnation));
         Ok(stale.map(|receipt| receipt.node).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
-    fn commit(&mut self, id: JobId, shards: &BTreeMap<u32, FinishedShard>, wall_ms: u64) {
+    fn commit(
+        &mut self,
+        id: JobId,
+        shards: &BTreeMap<u32, FinishedShard>,
+        stripes: Vec<Stripe>,
+        wall_ms: u64,
+    ) {
         let submission = &self.jobs[&id].submission;
         let cells = StageId { job: id, index: submission.program.stages.len() as u32 - 1 };
         let version = Version {
@@ -118,7 +118,7 @@ impl State {
             user: submission.user.clone(),
             description: submission.description.clone(),
             created_ms: wall_ms,
-            stored_bytes: shards.values().map(|shard| shard.stored_bytes).sum(),
+            stored_bytes: cell_bytes(shards),
             is_edited: matches!(submission.input, Input::Edit { .. }),
             restored_from: None,
         };
@@ -129,10 +129,14 @@ impl State {
             self.amend(&version.name, |name| name.discharge(number, bytes));
         }
         let job = self.jobs[&id].clone();
+        let places = stripes.iter().flat_map(|stripe| self.attach_stripe(cells, stripe, shards));
+        let places = BTreeMap::from_iter(places);
         let attach = |(&index, shard): (&u32, &FinishedShard)| {
-            let (nodes, bytes) = (replicas(shard), shard.stored_bytes);
-            let target = self.target_for(&job.submission, index, &nodes);
-            let set = self.attach(cells.shard(index), bytes, &nodes, target);
+            let (nodes, bytes) = (nodes_of([shard]), shard.stored_bytes);
+            let set = places.get(&index).copied().unwrap_or_else(|| {
+                let target = self.target_for(&job.submission, index, &nodes);
+                self.attach(cells.shard(index), bytes, &nodes, target)
+            });
             Shard { index, set, manifest: shard.manifest, bytes }
         };
         let shards = ShardTable::new(&Vec::from_iter(shards.iter().map(attach)));
@@ -140,7 +144,7 @@ impl State {
             self.grow_latecomers(id);
         }
         self.labels.hold(&version.labels);
-        let stored = Stored { version: version.clone(), shards, numbers: BTreeSet::new() };
+        let stored = Stored { version: version.clone(), shards, stripes, numbers: BTreeSet::new() };
         let replaced = self.versions.insert(cells, Arc::new(stored));
         assert!(replaced.is_none(), "job {id} committed twice");
         self.publish(&version, entry, expires_ms);
@@ -157,7 +161,9 @@ impl State {
     ) -> ReplicaSetId {
         let source = job.placed_with().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
-        if let Some(Shard { set, .. }) = alike.and_then(|source| source.shards.get(index)) {
+        if let Some(Shard { set, .. }) = alike.and_then(|source| source.shards.get(index))
+            && !self.sets[&set].is_striped()
+        {
             return self.sets[&set].target.unwrap_or(set);
         }
         let meant =
@@ -168,6 +174,8 @@ impl State {
     }
 }
 
-fn replicas(shard: &FinishedShard) -> BTreeSet<NodeId> {
-    shard.receipts.iter().map(|receipt| receipt.node).collect()
+/// The size of one copy of the cells, without any parity.
+fn cell_bytes(shards: &BTreeMap<u32, FinishedShard>) -> u64 {
+    let data = shards.iter().filter(|(index, _)| !Stripe::is_parity(**index));
+    data.map(|(_, shard)| shard.stored_bytes).sum()
 }

@@ -104,7 +104,7 @@ impl State {
 
     fn check_enough_stay(&self, id: NodeId, silent: &BTreeSet<NodeId>) -> Result<()> {
         let left = self.staying().filter(|node| *node != id && !silent.contains(node)).count();
-        let least = least_voters(self.copies).max(self.copies as usize);
+        let least = least_voters(self.copies).max(self.copies as usize).max(self.widest_stripe());
         ensure!(
             left >= least,
             Conflict,
@@ -120,7 +120,7 @@ impl State {
         if node.retired || silent.contains(&id) {
             let mut sets = node.sets.iter().map(|set| &self.sets[set]);
             ensure!(
-                sets.all(|set| set.shards.is_empty() || set.safe_copies(silent) > 0),
+                sets.all(|set| set.shards.is_empty() || self.safe_copies(set, silent) > 0),
                 Conflict,
                 "node {addr} may have the last copy of some data; start it or another of that \
                  data's replicas, or purge the arrays that `halocline verify` finds lost"
@@ -139,7 +139,7 @@ impl State {
 
     /// Whether a node keeps anything, or is to keep part of an array that is being made.
     pub fn is_needed(&self, id: NodeId) -> bool {
-        !self.nodes[&id].sets.is_empty() || self.running.keys().any(|job| self.places(job, id))
+        !self.nodes[&id].sets.is_empty() || self.running.keys().any(|job| self.writes_to(job, id))
     }
 
     /// The running jobs that write to a draining node, or read what has since moved off it.
@@ -150,11 +150,11 @@ impl State {
         let sets = self.nodes[&id].sets.iter().map(|set| &self.sets[set]);
         let left = sets.filter(|set| set.replicas.get(&id) == Some(&ReplicaState::Former));
         let readers: BTreeSet<_> = left.flat_map(|set| &set.readers).collect();
-        let holds = |job: &&JobId| readers.contains(job) || self.places(job, id);
+        let holds = |job: &&JobId| readers.contains(job) || self.writes_to(job, id);
         self.running.keys().filter(holds).copied().collect()
     }
 
-    fn places(&self, job: &JobId, id: NodeId) -> bool {
+    fn writes_to(&self, job: &JobId, id: NodeId) -> bool {
         let placement = self.jobs[job].submission.input.placement();
         placement.is_some_and(|placement| placement.nodes().iter().any(|peer| peer.id == id))
     }

@@ -39,7 +39,8 @@ impl State {
     fn assert_replica_sets(&self) {
         for (id, set) in &self.sets {
             assert!(!set.shards.is_empty() || !set.temporaries.is_empty(), "{id:?} is unused");
-            assert!(set.members().count() <= self.copies as usize, "{id:?} has too many members");
+            let size = set.size(self.copies) as usize;
+            assert!(set.members().count() <= size, "{id:?} has too many members");
             assert!(set.replicas.keys().all(|node| self.nodes[node].sets.contains(id)), "{id:?}");
             let shards = || set.shards.iter().map(|it| self.shard(it).expect("it is a version's"));
             assert_eq!(set.bytes, shards().map(|it| it.bytes).sum::<u64>(), "{id:?}");
@@ -54,6 +55,12 @@ impl State {
                 assert!(self.sets[&target].temporaries.contains(id), "the target of {id:?}");
             }
             assert!(set.temporaries.iter().all(|it| self.sets[it].target == Some(*id)), "{id:?}");
+
+            assert!(self.places(set).all(|it| it.stripe == set.stripe), "the places of {id:?}");
+            assert!(!set.is_striped() || set.target.is_none() && set.temporaries.is_empty());
+            for node in set.members().chain(set.with(ReplicaState::Arriving)) {
+                assert!(!self.has_other_place(*id, node), "{node} has two places of a stripe");
+            }
 
             // The leader plans repairs only for the sets that are listed as unsettled.
             assert!(self.is_at_rest(set) || self.unsettled.contains(id), "{id:?} is overlooked");

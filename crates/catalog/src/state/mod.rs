@@ -30,6 +30,7 @@ mod names;
 mod nodes;
 mod open_uploads;
 mod owners;
+mod places;
 mod plan;
 mod racks;
 mod recent;

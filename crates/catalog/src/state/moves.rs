@@ -84,7 +84,7 @@ impl State {
         match step {
             Step::Refill { set, to } => self.refill(set, to),
             Step::Move { set, epoch, from, to } => {
-                if at(set, epoch).is_some_and(|set| self.can_move(set, from, to)) {
+                if at(set, epoch).is_some() && self.can_move(set, from, to) {
                     self.replica_set_mut(set).leaving = Some(from);
                     self.set_replica_state(set, to, ReplicaState::Arriving);
                 }
@@ -100,7 +100,9 @@ impl State {
                 }
             }
             Step::Reinstate { set, epoch, from, to } => {
-                if at(set, epoch).is_some_and(|set| set.can_reinstate(from, to)) {
+                if at(set, epoch).is_some_and(|set| set.can_reinstate(from, to))
+                    && !self.has_other_place(set, to)
+                {
                     self.set_replica_state(set, from, ReplicaState::Former);
                     self.set_replica_state(set, to, ReplicaState::Filling);
                 }
@@ -118,14 +120,16 @@ impl State {
     pub(super) fn refill(&mut self, id: ReplicaSetId, node: NodeId) {
         let has_place =
             |set: &Arc<ReplicaSetRecord>| set.vacancies(self.copies) > 0 && !set.has_member(node);
-        if self.sets.get(&id).is_some_and(has_place) {
+        if self.sets.get(&id).is_some_and(has_place) && !self.has_other_place(id, node) {
             self.set_replica_state(id, node, ReplicaState::Filling);
         }
     }
 
-    pub(super) fn can_move(&self, set: &ReplicaSetRecord, from: NodeId, to: NodeId) -> bool {
+    pub(super) fn can_move(&self, id: ReplicaSetId, from: NodeId, to: NodeId) -> bool {
+        let set = &self.sets[&id];
         let is_free = set.leaving.is_none() && set.vacancies(self.copies) == 0;
-        is_free && set.has_member(from) && !set.replicas.contains_key(&to)
+        let is_outside = !set.replicas.contains_key(&to) && !self.has_other_place(id, to);
+        is_free && set.has_member(from) && is_outside
     }
 
     /// Ends a replica set's move, and gives the node that was arriving.
@@ -190,7 +194,7 @@ impl State {
     }
 
     fn can_release(&self, set: &ReplicaSetRecord) -> bool {
-        set.is_settled(self.copies)
+        self.places(set).all(|place| place.is_settled(self.copies))
             && set.with(ReplicaState::Former).next().is_some()
             && !set.readers.iter().any(|job| self.running.contains_key(job))
     }
@@ -237,6 +241,7 @@ impl State {
     pub(super) fn can_split(&self, set: &ReplicaSetRecord) -> bool {
         let first = set.shards.iter().next().map(|shard| shard.index);
         self.is_at_rest(set)
+            && !set.is_striped()
             && set.temporaries.is_empty()
             && set.shards.iter().any(|shard| Some(shard.index) != first)
     }

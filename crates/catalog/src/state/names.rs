@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Error, Result, StageId, ensure, error, is_unnamed};
+use halocline_core::{Error, Result, StageId, Stripe, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{State, shard_table::ShardTable};
@@ -47,6 +47,8 @@ pub(super) struct Stored {
     pub version: Version,
     #[serde(default, rename = "table")]
     pub shards: ShardTable,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stripes: Vec<Stripe>,
     /// The readable versions that have them. Each restore adds one.
     pub numbers: BTreeSet<u64>,
 }
@@ -207,13 +209,17 @@ impl State {
 
     pub fn locate(&self, cells: StageId, wanted: Option<&[u32]>) -> Result<Located> {
         let gone = || error!(Gone, "this version has expired or been purged; open the name again");
-        let shards = &self.versions.get(&cells).ok_or_else(gone)?.shards;
+        let Stored { shards, stripes, .. } = &**self.versions.get(&cells).ok_or_else(gone)?;
         let found: Vec<_> = match wanted {
             Some(wanted) => wanted.iter().filter_map(|&index| shards.get(index)).collect(),
             None => shards.iter().collect(),
         };
         let sets = || found.iter().map(|shard| (shard.index, &self.sets[&shard.set]));
+        let sizes = BTreeMap::from_iter(found.iter().map(|shard| (shard.index, shard.bytes)));
+        let is_touched = |it: &&Stripe| it.shards().any(|index| sizes.contains_key(&index));
         Ok(Located {
+            stripes: stripes.iter().filter(is_touched).cloned().collect(),
+            sizes,
             heirs: sets()
                 .filter_map(|(index, set)| Some((index, self.heirs(set)?.map(|id| self.peer(id)))))
                 .collect(),

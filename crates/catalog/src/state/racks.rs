@@ -28,8 +28,13 @@ impl State {
     ) -> impl Iterator<Item = (ReplicaSetId, &'a ReplicaSetRecord)> {
         let sets = self.sets.iter().take_while(|_| !racks.is_empty());
         sets.map(|(&id, set)| (id, set.as_ref())).filter(|(_, set)| {
-            let crowds = |node| racks.crowds(node, set.destination());
-            set.target.is_none() && set.destination().any(crowds)
+            let nodes = || self.places(set).flat_map(ReplicaSetRecord::destination);
+            let crowds = |node| racks.crowds_set(set.is_striped(), node, nodes());
+            // The limit for copies can always be met, and the one for stripes may not.
+            let has_room = |node| !crowds(node) && nodes().all(|other| other != node);
+            set.target.is_none()
+                && set.destination().any(crowds)
+                && (!set.is_striped() || self.staying().any(has_room))
         })
     }
 
@@ -42,9 +47,16 @@ impl State {
     pub fn has_copies_in_two_racks(&self, down: &BTreeSet<NodeId>) -> bool {
         let lost = self.as_good_as_lost(down);
         self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
-            let mut safe = set.safe(&lost);
-            safe.next().is_some_and(|first| safe.any(|other| !self.fail_together(first, other)))
+            let safe = Vec::from_iter(self.settled(set).filter(|node| !lost.contains(node)));
+            safe.len() >= self.most_together(&safe) + set.enough()
         })
+    }
+
+    /// The most of these nodes that fail together.
+    fn most_together(&self, nodes: &[NodeId]) -> usize {
+        let racks: Vec<_> = nodes.iter().filter_map(|&id| self.rack(id)).collect();
+        let counts = racks.iter().map(|rack| racks.iter().filter(|it| *it == rack).count());
+        counts.max().unwrap_or(1)
     }
 
     /// The most that any one rack has, unless no node has a rack.
@@ -53,13 +65,10 @@ impl State {
         if racks.is_empty() {
             return None;
         }
-        let most_together = |nodes: Vec<NodeId>| {
-            let racks: Vec<_> = nodes.into_iter().filter_map(|id| self.rack(id)).collect();
-            let counts = racks.iter().map(|rack| racks.iter().filter(|it| *it == rack).count());
-            counts.max().unwrap_or(1) as u32
-        };
+        let most_together = |nodes: Vec<NodeId>| self.most_together(&nodes) as u32;
+        let members = |set| self.places(set).flat_map(ReplicaSetRecord::members).collect();
         let sets = self.sets.values().filter(|set| !set.shards.is_empty());
-        let copies = sets.map(|set| most_together(set.members().collect()));
+        let copies = sets.map(|set| most_together(members(set)));
         Some(Spread {
             racks: racks.len() as u32,
             most_copies: copies.max().unwrap_or(0),

@@ -230,7 +230,7 @@ impl State {
     pub fn salvage(&self, survivors: &BTreeSet<NodeId>, last_change_ms: Option<u64>) -> Salvage {
         // A replica in any other state may lack some of the set's shards.
         let is_kept = |(_, set)| {
-            self.sets[&set].with(ReplicaState::Settled).any(|node| survivors.contains(&node))
+            self.safe_copies_among(&self.sets[&set], |node| survivors.contains(node)) > 0
         };
         let is_unkept = |cells| !self.versions[cells].shards.sets().all(is_kept);
         let mut unkept = Vec::new();

@@ -37,6 +37,9 @@ pub(crate) struct ReplicaSetRecord {
     pub(super) target: Option<ReplicaSetId>,
     #[serde(rename = "strays")]
     pub(super) temporaries: BTreeSet<ReplicaSetId>,
+    /// If it is a [place](super::places) of a stripe, all that stripe's places.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) stripe: Vec<ReplicaSetId>,
 }
 
 impl ReplicaSetRecord {
@@ -65,26 +68,17 @@ impl ReplicaSetRecord {
         states.into_iter().flat_map(|replica_state| self.with(replica_state))
     }
 
-    /// The members that have every shard, leaving out these nodes.
-    pub(super) fn safe(&self, silent: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
-        self.with(ReplicaState::Settled).filter(|id| !silent.contains(id))
-    }
-
-    pub(super) fn safe_copies(&self, silent: &BTreeSet<NodeId>) -> u32 {
-        self.safe(silent).count() as u32
-    }
-
     pub(super) fn is_settled(&self, copies: u32) -> bool {
-        self.with(ReplicaState::Settled).count() == copies as usize
+        self.with(ReplicaState::Settled).count() == self.size(copies) as usize
     }
 
     /// Whether all its members are settled, and it has no arriving or former replica.
     pub(super) fn is_still(&self, copies: u32) -> bool {
-        self.is_settled(copies) && self.replicas.len() == copies as usize
+        self.is_settled(copies) && self.replicas.len() == self.size(copies) as usize
     }
 
     pub(super) fn vacancies(&self, copies: u32) -> usize {
-        copies as usize - self.members().count()
+        self.size(copies) as usize - self.members().count()
     }
 
     /// Whether a member that lacks shards may change places with a former one.
@@ -162,7 +156,7 @@ impl State {
         id
     }
 
-    fn add_shard(&mut self, set: ReplicaSetId, id: ShardId, bytes: u64) {
+    pub(super) fn add_shard(&mut self, set: ReplicaSetId, id: ShardId, bytes: u64) {
         assert!(self.replica_set_mut(set).shards.insert(id), "{id:?} joined {set:?} twice");
         self.resize(set, |before| before + bytes);
     }

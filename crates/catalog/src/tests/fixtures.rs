@@ -69,7 +69,8 @@ pub fn commit(shards: impl IntoIterator<Item = Vec<Receipt>>) -> Outcome {
             },
         )
     };
-    Outcome::Commit { shards: (0..).zip(shards).map(shard).collect(), paces: Vec::new() }
+    let shards = (0..).zip(shards).map(shard).collect();
+    Outcome::Commit { shards, stripes: Vec::new(), paces: Vec::new() }
 }
 
 pub fn ended(verdict: Verdict) -> Job {

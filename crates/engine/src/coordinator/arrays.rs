@@ -59,8 +59,9 @@ impl Arrays {
                 .iter()
                 .map(|(&index, shard)| (index, shard.sealed.manifest))
                 .collect(),
+            sizes: shards.iter().map(|(&index, it)| (index, it.sealed.stored_bytes)).collect(),
             placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
-            heirs: Placement::default(),
+            ..Located::default()
         };
         let index = cells.index as usize;
         let layout = job.layout_of(index).clone();

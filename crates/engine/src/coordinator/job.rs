@@ -223,6 +223,7 @@ impl JobDriver {
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
+            stripes: Vec::new(),
             paces: if is_fair_race { self.costs.paces() } else { Vec::new() },
         };
         let stats =

@@ -73,8 +73,9 @@ impl Loads {
             .staying()
             .map(|id| (id, NodeLoad { share: share(id), loads: totals.clone() }))
             .collect();
-        for &(measure, bytes) in parts.values().flatten() {
-            totals[measure] += bytes * f64::from(state.copies);
+        for (id, parts) in &parts {
+            let copies = f64::from(state.sets[id].size(state.copies));
+            parts.iter().for_each(|&(measure, bytes)| totals[measure] += bytes * copies);
         }
         let mut loads = Self { nodes, totals, parts };
         for (&id, set) in state.sets.iter().filter(|(_, set)| set.target.is_none()) {

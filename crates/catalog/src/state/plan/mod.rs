@@ -141,9 +141,8 @@ impl<'a> Planner<'a> {
         let mut short: Vec<_> =
             self.unsettled().filter(|(_, set)| set.vacancies(state.copies) > 0).collect();
         short.sort_by_cached_key(|(_, set)| {
-            let safe =
-                set.with(ReplicaState::Settled).filter(|node| self.queues.contains_key(node));
-            (safe.count(), set.target.is_some())
+            let safe = state.safe_copies_among(set, |node| self.queues.contains_key(node));
+            (safe, set.target.is_some())
         });
         let senders: BTreeSet<_> = short.iter().flat_map(|(_, set)| set.members()).collect();
         let places =
@@ -179,7 +178,8 @@ impl<'a> Planner<'a> {
             });
             // A former member probably has most of the shards, so it needs little room.
             let is_back = |node: &NodeId| self.queues.contains_key(node) && !cannot_fill(*node);
-            let former = set.with(ReplicaState::Former).find(is_back);
+            let is_free = |node: &NodeId| !state.has_other_place(id, *node);
+            let former = set.with(ReplicaState::Former).filter(is_free).find(is_back);
             match (to, former) {
                 (Some(to), _) => drop(self.try_move(id, from, to)),
                 (None, Some(to)) => {
@@ -231,7 +231,13 @@ impl<'a> Planner<'a> {
         let ready =
             state.crowded(racks).filter(|(_, it)| it.leaving.is_none() && self.is_healthy(it));
         for (id, set) in ready.take(CHOICES).collect::<Vec<_>>() {
-            let surplus = set.members().filter(|&node| racks.crowds(node, set.members()));
+            // One move may be enough for all the places of a stripe.
+            if set.stripe.iter().any(|place| self.gains.contains_key(place)) {
+                continue;
+            }
+            let members = || state.places(set).flat_map(ReplicaSetRecord::members);
+            let surplus =
+                set.members().filter(|&it| racks.crowds_set(set.is_striped(), it, members()));
             let loads = self.loads();
             let from = surplus.max_by(|&a, &b| loads.bytes(a).total_cmp(&loads.bytes(b)));
             let to = self.cheapest(id, from, |node, queue, crowds| {
@@ -257,17 +263,21 @@ impl<'a> Planner<'a> {
         Some((off_target.min_by_key(|&node| !self.racks.are_together(node, to))?, to))
     }
 
-    /// A replica set's members, and those that are about to be.
+    /// The members of a replica set's places, and those that are about to be.
     fn members(&self, id: ReplicaSetId) -> impl Iterator<Item = NodeId> {
         let set = &self.state.sets[&id];
-        let gains = self.gains.get(&id).into_iter().flatten().copied();
-        set.members().chain(set.with(ReplicaState::Arriving)).chain(gains)
+        let ids = set.stripe.iter().copied().filter(move |&place| place != id).chain([id]);
+        let gains = ids.filter_map(|place| self.gains.get(&place)).flatten().copied();
+        let places = self.state.places(set);
+        places.flat_map(|it| it.members().chain(it.with(ReplicaState::Arriving))).chain(gains)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.
     fn crowds(&self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) -> bool {
-        let leaving = [from, self.state.sets[&id].leaving];
-        self.racks.crowds(to, self.members(id).filter(|&node| !leaving.contains(&Some(node))))
+        let set = &self.state.sets[&id];
+        let leaving = || self.state.places(set).filter_map(|place| place.leaving).chain(from);
+        let staying = self.members(id).filter(|&node| leaving().all(|other| other != node));
+        self.racks.crowds_set(set.is_striped(), to, staying)
     }
 
     fn is_healthy(&self, set: &ReplicaSetRecord) -> bool {
@@ -303,7 +313,7 @@ impl<'a> Planner<'a> {
     /// it.
     fn try_move(&mut self, id: ReplicaSetId, from: NodeId, to: NodeId) -> bool {
         let is_free = !self.gains.contains_key(&id) && !self.queues[&to].is_full();
-        let can_start = is_free && self.state.can_move(&self.state.sets[&id], from, to);
+        let can_start = is_free && self.state.can_move(id, from, to);
         if can_start {
             self.assign(id, Some(from), to);
         }

@@ -5,6 +5,7 @@ mod lives;
 mod moves;
 mod names;
 mod owners;
+mod places;
 mod plans;
 mod racks;
 mod room;

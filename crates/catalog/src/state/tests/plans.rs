@@ -159,5 +159,5 @@ fn each_lost_place_is_repaired_on_another_node_the_most_endangered_first() {
     let targets: BTreeSet<_> = steps.iter().filter_map(Step::receiver).collect();
     assert_eq!(targets.len() as u64, places);
     let Step::Refill { set, .. } = steps[0] else { panic!("{steps:?}") };
-    assert_eq!(state.sets[&set].safe_copies(&BTreeSet::new()), 1);
+    assert_eq!(state.safe_copies(&state.sets[&set], &BTreeSet::new()), 1);
 }
