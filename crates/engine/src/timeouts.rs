@@ -33,13 +33,22 @@ pub const fn worker_silence(workers: usize) -> Duration {
     millis(800 + workers as u64)
 }
 
-// A peer that answers pings may still be *slow*. After one of these, another is asked as well.
+// A peer that answers pings may still be *slow*. A stage's coordinator finds that out by comparing
+// its nodes. The waits below are for what it cannot see. After one, another peer is asked as well.
 
+/// No node is slow for a wait that is only this much longer than its peers have.
+pub const HICCUP: Duration = millis(150);
+/// How long a node avoids a slow peer, unless it hears the same again.
+pub const AVOIDANCE: Duration = seconds(2);
+/// A node earns the right to one hedge of a peer that is neither silent nor slow in each such period.
+pub const HEDGE_PERIOD: Duration = seconds(1);
+/// Within a stage, nothing is asked again for being late until no node has worked for this long.
+pub const STANDSTILL: Duration = seconds(2);
 /// For stored bytes.
 pub const SLOW_READ: Duration = seconds(3);
 /// For a total or a halo. It is multiplied by the number of exchanges that the value waits for.
 pub const SLOW_SUMMARY: Duration = seconds(3);
-/// For a shard. Four times what the quickest replica took is added to it.
+/// For a shard. Four times what the other nodes took is added to it.
 pub const SLOW_TASK: Duration = seconds(3);
 /// For tiles of an import. Their reader may have many files to read first, and a second reader would
 /// only add to the work.
@@ -55,7 +64,8 @@ pub const REPLY_SENDING: Duration = millis(500);
 
 // The coordinator and its workers.
 
-/// How long a worker may hold an assignment's reply back while it has no news.
+/// How long a worker may hold an assignment's reply back while it has no news. Early in a stage it
+/// is less, so that a small job soon finds a slow node.
 pub const REPORT_HOLD: Duration = millis(300);
 /// How often a coordinator looks for nodes to take the shards that are short of receipts.
 pub const STAFFING_PERIOD: Duration = millis(100);
@@ -107,6 +117,9 @@ const _: () = {
     assert!(is_shorter(SLOW_READ, RESEND_AFTER) && is_shorter(SLOW_SUMMARY, RESEND_AFTER));
     // A worker that holds its reply back does not seem to be down.
     assert!(is_shorter(REPORT_HOLD, worker_silence(0)));
+    // Workers hear again of a slow node, and of any work, before they forget it.
+    assert!(is_shorter(REPORT_HOLD.saturating_mul(4), AVOIDANCE));
+    assert!(is_shorter(REPORT_HOLD.saturating_mul(4), STANDSTILL));
     // A stage outlasts a failed call and a retry of its task.
     assert!(is_shorter(CALL_SILENCE.saturating_add(TASK_RETRY), STAGE_STUCK));
     // Workers keep their runs while a coordinator gives up and its successor starts.

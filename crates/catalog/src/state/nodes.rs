@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{State, holdings::Discards};
 use crate::{DesiredState, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE};
 
+/// No pace below this comes of bad luck.
+const SICK_PACE: u16 = 40;
+
 /// How many retired nodes that keep no data are remembered. The leader greets their addresses, in
 /// case they come back.
 const RETIRED_KEPT: usize = 1000;
@@ -134,13 +137,15 @@ impl State {
         }
     }
 
-    /// Gives each new measure a fifth of the weight, so that one unlucky job counts for little.
+    /// Gives each new measure a fifth of the weight, so that one unlucky job counts for little. A
+    /// node that has fallen sick, or has recovered, shows that at once.
     pub(super) fn note_paces(&mut self, paces: &[(NodeId, u16)]) {
+        let offset = |pace: u16| pace as i16 - USUAL_PACE as i16;
         for &(id, pace) in paces {
-            let pace_offset = pace as i16 - USUAL_PACE as i16;
-            self.nodes
-                .entry(id)
-                .and_modify(|node| node.pace_offset += (pace_offset - node.pace_offset) / 5);
+            self.nodes.entry(id).and_modify(|node| {
+                let is_sick = node.pace_offset.min(offset(pace)) < offset(SICK_PACE);
+                node.pace_offset += (offset(pace) - node.pace_offset) / if is_sick { 1 } else { 5 };
+            });
         }
     }
 

@@ -224,7 +224,7 @@ impl JobDriver {
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
             stripes: Vec::new(),
-            paces: if is_fair_race { self.costs.paces() } else { Vec::new() },
+            paces: self.costs.paces(is_fair_race),
         };
         let stats =
             self.costs.of_commit(&self.job.submission, shards.values().map(|it| &it.sealed));

@@ -60,6 +60,7 @@ pub struct StageDriver<'a> {
 struct Polling<'a> {
     driver: StageDriver<'a>,
     run: RunId,
+    started: Instant,
     /// The stage's [`Spec`](crate::wire::Spec), serialised once for all workers.
     spec: Bytes,
     tally: Tally<'a>,
@@ -68,6 +69,8 @@ struct Polling<'a> {
     in_flight: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
     /// How long a worker may be silent before it counts as down.
     max_silence: Duration,
+    /// The nodes that all workers have been told are slow.
+    slow: BTreeSet<NodeId>,
 }
 
 /// How the polling of one worker stands.
@@ -116,16 +119,19 @@ impl<'a> StageDriver<'a> {
         let mut polling = Polling {
             driver: self,
             run,
+            started: Instant::now(),
             spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
             tally: Tally::new(roll, copies, members, suspects, plans, patience, Instant::now()),
             polls: manifests.into_iter().map(poll).collect(),
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
+            slow: BTreeSet::new(),
         };
         let result = polling.until_finished(spec.placement.nodes()).await;
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
+        driver.costs.slow_paces.extend(tally.speeds.slow_paces());
         let has_dissent_over_totals = tally.has_dissent_over_totals();
         StageOutcome { result, outvoted: tally.outvoted(), has_dissent_over_totals }
     }
@@ -162,6 +168,7 @@ impl Polling<'_> {
             if let Some(shards) = self.tally.finished()? {
                 return Ok(shards);
             }
+            self.announce_slow_nodes(nodes);
             for peer in with_new_tasks {
                 let poll = self.polls.entry(peer.id).or_default();
                 poll.is_done = false;
@@ -169,6 +176,22 @@ impl Polling<'_> {
                     self.assign(vec![peer], Duration::ZERO);
                 }
             }
+        }
+    }
+
+    /// Tells the workers at once if another node has become slow, since they may be waiting for it.
+    fn announce_slow_nodes(&mut self, nodes: &[Peer]) {
+        let known = std::mem::replace(&mut self.slow, self.tally.outlook().slow);
+        if self.slow.is_subset(&known) {
+            return;
+        }
+        let is_listening = |peer: &&Peer| {
+            let is_set_up = self.polls.get(&peer.id).is_some_and(|poll| poll.seen.is_some());
+            is_set_up && self.tally.answers(peer.id) && !self.slow.contains(&peer.id)
+        };
+        let listeners = Vec::from_iter(nodes.iter().filter(is_listening).cloned());
+        for group in FanOut::new(self.driver.local.clone()).groups(&listeners, self.max_silence) {
+            self.assign(group, Duration::ZERO);
         }
     }
 
@@ -210,6 +233,7 @@ impl Polling<'_> {
                 group.push(peer);
             }
         }
+        self.tally.speeds.judge(Instant::now());
         let with_new_tasks: BTreeSet<_> =
             group.iter().flat_map(|peer| self.tally.staff_around(peer.id)).collect();
         group.retain(|peer| !with_new_tasks.contains(peer));
@@ -262,6 +286,9 @@ impl Polling<'_> {
     fn assign(&mut self, group: Vec<Peer>, pause: Duration) {
         let is_group_busy =
             group.iter().any(|peer| !self.polls.entry(peer.id).or_default().is_done);
+        let (now, outlook) = (Instant::now(), self.tally.outlook());
+        let hold =
+            ((now - self.started) / 3).clamp(timeouts::STAFFING_PERIOD, timeouts::REPORT_HOLD);
         let mut assignments = Vec::new();
         let mut pending = Vec::new();
         for peer in group {
@@ -277,9 +304,11 @@ impl Polling<'_> {
                 setup: poll.seen.is_none().then(setup),
                 tasks: self.tally.tasks(peer.id),
                 seen: poll.seen,
-                hold: if must_answer_at_once { Duration::ZERO } else { timeouts::REPORT_HOLD },
+                hold: if must_answer_at_once { Duration::ZERO } else { hold },
                 is_watched: self.driver.observers.is_watched(),
+                outlook: outlook.clone(),
             };
+            self.tally.speeds.expect_report(peer.id, now + pause + hold);
             poll.awaits_setup = setup_bytes(&assignment, &self.spec) > LONG_SETUP_BYTES;
             pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
             assignments.push((peer, assignment));

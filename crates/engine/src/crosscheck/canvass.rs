@@ -29,6 +29,11 @@ pub trait Panel: Sync {
         Vec::new()
     }
 
+    /// The further time that a node gets if it is late, but neither silent nor known to be slow.
+    fn grace(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// One node's vote. None if that node counts as lost.
     fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>>;
 }
@@ -61,7 +66,7 @@ impl Canvass<'_> {
         let (mut own, mut value, started) = (pin!(own), None, Instant::now());
         let (mut witnesses, mut spares) = (VecDeque::from(self.witnesses()), None);
         let (mut ballot, mut lost, mut failure) = (Ballot::default(), 0, None);
-        // A node that is overdue is no longer awaited, though its answer still counts.
+        // A node that is slow or overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
         let mut patience = None;
         loop {
@@ -72,7 +77,7 @@ impl Canvass<'_> {
                 let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
                 let Some(node) = witnesses.pop_front().or_else(spare) else { break };
                 asked.push(self.hear(node.clone(), is_spare));
-                awaited.push(node);
+                awaited.extend(Some(node).filter(|node| !self.peers.is_slow(node.id)));
             }
             let is_over = winner.is_some() || wanted == 0 || asked.is_empty();
             if let Some(value) = value.take_if(|_| is_over) {
@@ -109,7 +114,7 @@ impl Canvass<'_> {
         witnesses.retain(|peer| peer != self.catalog.me());
         witnesses.sort_by_cached_key(|peer| {
             let is_silent = self.peers.is_silent(peer, timeouts::HEDGE_SILENCE);
-            (is_silent, self.suspects.contains_key(&peer.id))
+            (is_silent, self.peers.is_slow(peer.id), self.suspects.contains_key(&peer.id))
         });
         witnesses
     }
@@ -136,8 +141,9 @@ impl Canvass<'_> {
         }
     }
 
-    /// Ends when another node should be asked: in place of the silent one that it gives, or else of
-    /// all. A spare is asked only after this node's `patience`, which it has once its own work is done.
+    /// Ends when another node should be asked: in place of the slow or silent one that it gives, or
+    /// else of all. Unless one is slow, a spare is asked only after this node's `patience`, which it
+    /// has once its own work is done.
     async fn overdue(
         &self,
         awaited: &[Peer],
@@ -145,13 +151,19 @@ impl Canvass<'_> {
         patience: Option<Duration>,
     ) -> Option<NodeId> {
         let wait = if has_witnesses_left { Some(self.max_wait) } else { patience };
-        let Some(wait) = wait.filter(|_| !awaited.is_empty()) else { return pending().await };
+        if awaited.is_empty() {
+            return pending().await;
+        }
+        let impatience = self.peers.impatience(wait.unwrap_or_default(), || self.panel.grace());
+        let slowness = |peer: &Peer| self.peers.slowness(peer.id).boxed();
+        let slowness = select_all(Vec::from_iter(awaited.iter().map(slowness)));
         let silence = |peer| self.peers.silence(peer, timeouts::HEDGE_SILENCE).boxed();
         let silence = select_all(Vec::from_iter(awaited.iter().map(silence)));
         tokio::select! {
             biased;
             ((), place, _) = silence, if has_witnesses_left => Some(awaited[place].id),
-            () = sleep(wait) => None,
+            ((), place, _) = slowness => Some(awaited[place].id),
+            () = impatience, if wait.is_some() => None,
         }
     }
 

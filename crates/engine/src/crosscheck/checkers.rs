@@ -25,14 +25,22 @@ impl Panel for Checkers<'_> {
         self.claim.witnesses.clone()
     }
 
-    /// The same replicas get the same spares, which then borrow each brick only once.
+    /// Each subject has spares of its own, so a slow node's votes are spread over all the others.
     fn spares(&self) -> Vec<Peer> {
-        let (catalog, witnesses) = (&self.crosscheck.catalog, &self.claim.witnesses);
-        let (members, first) = (catalog.members(), witnesses.iter().map(|peer| peer.id).min());
+        let (CrossCheck { catalog, peers, .. }, witnesses) =
+            (self.crosscheck, &self.claim.witnesses);
+        let (members, draw) = (catalog.members(), Digest::of_value(&self.claim.subject).number());
         let is_spare = |peer: &Peer| peer != catalog.me() && !witnesses.contains(peer);
         let mut spares = Vec::from_iter(members.iter().filter(|it| is_spare(&it.peer)));
-        spares.sort_by_key(|it| (!it.alive, it.sanction.is_some(), Some(it.peer.id) < first));
+        let first = draw as usize % spares.len().max(1);
+        spares.rotate_left(first);
+        spares
+            .sort_by_cached_key(|it| (!it.alive, peers.is_slow(it.peer.id), it.sanction.is_some()));
         spares.into_iter().take(SPARES).map(|member| member.peer.clone()).collect()
+    }
+
+    fn grace(&self) -> BoxFuture<'_, ()> {
+        self.crosscheck.author.standstill()
     }
 
     fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>> {
@@ -54,7 +62,8 @@ impl Checkers<'_> {
     async fn hear(&self, witness: &Peer, question: GetOpinion) -> Result<Option<Opinion>> {
         let CrossCheck { peers, account, .. } = self.crosscheck;
         let call = ForwardQuestion { question, witness: witness.clone() };
-        let mut direct = pin!(peers.call(witness, &call.question, Some(account)));
+        let mut direct =
+            pin!(peers.call_with_grace(witness, &call.question, || self.grace(), Some(account)));
         let silence = peers.silence(witness, timeouts::worker_silence(0));
         let cause = tokio::select! {
             biased;

@@ -23,7 +23,7 @@ use std::{
 
 pub use canvass::{Canvass, Outcome, Panel};
 use checkers::Checkers;
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::BoxFuture};
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
@@ -40,6 +40,9 @@ use crate::{
 pub trait Author: Send + Sync {
     /// All that a node needs to compute a subject, if it has no part in the run.
     fn loan(&self, subject: &Subject) -> Setup;
+
+    /// Ends once the run has stood still for a while, on all nodes.
+    fn standstill(&self) -> BoxFuture<'_, ()>;
 
     /// The run's vote for a hash that it has just found.
     fn vote(&self, hash: Digest) -> Vote<Digest>;

@@ -29,12 +29,16 @@ const MOST_SCALE: u32 = 16;
 const ROUND_TRIP_LIFE: u32 = 10;
 /// A peer has just fallen silent if it has been so for this long.
 const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
+/// The hedges that a node may save up, for peers that are neither silent nor known to be slow.
+const HEDGES_SAVED: u32 = 8;
 
 #[derive(Default)]
 pub struct PeerHealth {
     contacts: BTreeMap<NodeId, Contact>,
     /// The newest first.
     round_trips: VecDeque<RoundTrip>,
+    /// When it will have earned back all the hedges that it has spent.
+    hedges_repaid: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +47,8 @@ struct Contact {
     silent_since: Option<Instant>,
     /// When the last ping left, if it is still open.
     pinged: Option<Instant>,
+    /// When it was last found to be slow.
+    found_slow: Option<Instant>,
 }
 
 struct RoundTrip {
@@ -88,6 +94,28 @@ impl PeerHealth {
         contact.silent_since = None;
     }
 
+    /// True if that is news.
+    pub fn note_slow(&mut self, peer: NodeId) -> bool {
+        let is_news = !self.is_slow(peer);
+        self.contacts.entry(peer).or_default().found_slow = Some(Instant::now());
+        is_news
+    }
+
+    pub fn is_slow(&self, peer: NodeId) -> bool {
+        self.contact(peer).found_slow.is_some_and(|at| at.elapsed() < timeouts::AVOIDANCE)
+    }
+
+    /// Pays for one hedge of a peer that is neither silent nor known to be slow. False if it cannot yet.
+    pub fn spend_hedge(&mut self) -> bool {
+        let now = Instant::now();
+        let repaid = self.hedges_repaid.map_or(now, |at| at.max(now)) + timeouts::HEDGE_PERIOD;
+        let can_pay = repaid - now <= HEDGES_SAVED * timeouts::HEDGE_PERIOD;
+        if can_pay {
+            self.hedges_repaid = Some(repaid);
+        }
+        can_pay
+    }
+
     /// Whether a peer has left pings unanswered for this long.
     pub fn is_silent_for(&self, peer: NodeId, plain: Duration) -> bool {
         let since = self.contact(peer).silent_since;
@@ -109,7 +137,7 @@ impl PeerHealth {
 
     /// Starts a ping if one is due. The peer counts as silent until it is next heard.
     pub fn begin_ping(&mut self, peer: NodeId) -> Option<OpenPing> {
-        let Contact { heard, pinged, silent_since } = self.contact(peer);
+        let known @ Contact { heard, pinged, silent_since, .. } = self.contact(peer);
         if !self.is_overdue(heard, timeouts::PING_AFTER)
             || !self.is_overdue(pinged, timeouts::PING_AGAIN_AFTER)
         {
@@ -117,7 +145,7 @@ impl PeerHealth {
         }
         let sent = Instant::now();
         let contact =
-            Contact { heard, pinged: Some(sent), silent_since: silent_since.or(Some(sent)) };
+            Contact { pinged: Some(sent), silent_since: silent_since.or(Some(sent)), ..known };
         self.contacts.insert(peer, contact);
         Some(OpenPing { peer, sent, is_repeat: silent_since.is_some() })
     }
@@ -148,6 +176,15 @@ mod tests {
         let mut health = PeerHealth::default();
         trips.into_iter().for_each(|(peer, took)| health.note_round_trip(NodeId(peer), took));
         health
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hedges_run_out_and_are_earned_back_up_to_a_bound() {
+        let mut health = PeerHealth::default();
+        for (periods, earned) in [(0, HEDGES_SAVED), (0, 0), (3, 3), (1000, HEDGES_SAVED)] {
+            tokio::time::sleep(periods * timeouts::HEDGE_PERIOD).await;
+            assert_eq!((0..100).filter(|_| health.spend_hedge()).count(), earned as usize);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,14 +1,17 @@
-//! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent.
+//! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent or slow.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, Peer, Result, error};
+use halocline_core::{Counter, NodeId, Peer, Result, error};
 use halocline_platform::{Account, Channel, Network, Throttle};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     local::health::PeerHealth,
@@ -25,12 +28,20 @@ pub struct Peers {
     network: Arc<dyn Network>,
     catalog: Catalog,
     health: Arc<Mutex<PeerHealth>>,
+    /// Told when a peer becomes slow.
+    slow_news: Arc<Notify>,
     pub throttle: Arc<Throttle>,
 }
 
 impl Peers {
     pub fn new(network: Arc<dyn Network>, catalog: Catalog) -> Self {
-        Self { network, catalog, health: Arc::default(), throttle: Arc::default() }
+        Self {
+            network,
+            catalog,
+            health: Arc::default(),
+            slow_news: Arc::default(),
+            throttle: Arc::default(),
+        }
     }
 
     fn scale(&self, plain: Duration) -> Duration {
@@ -108,6 +119,17 @@ impl Peers {
         call: &C,
         account: Option<&Account>,
     ) -> Result<C::Reply> {
+        self.call_with_grace(peer, call, || async {}, account).await
+    }
+
+    /// As [`Self::call`], but a call that is overdue is sent again only once `grace` ends.
+    pub async fn call_with_grace<C: Call, Grace: Future<Output = ()>>(
+        &self,
+        peer: &Peer,
+        call: &C,
+        grace: impl Fn() -> Grace,
+        account: Option<&Account>,
+    ) -> Result<C::Reply> {
         let resending = async {
             let is_patient = Into::<Message>::into(call.clone()).awaits_work();
             let (mut sent, mut interval) = (FuturesUnordered::new(), timeouts::RESEND_AFTER);
@@ -116,7 +138,7 @@ impl Peers {
                 tokio::select! {
                     biased;
                     Some(reply) = sent.next() => return reply,
-                    () = self.wait(interval) => interval *= 2,
+                    () = self.wait(interval).then(|()| grace()) => interval *= 2,
                 }
             }
             Err(error!(
@@ -128,7 +150,7 @@ impl Peers {
     }
 
     /// The first good answer from peers that would all give the same one. The next is asked when
-    /// the last has failed, fallen silent, or taken longer than `max_wait`.
+    /// the last has failed, fallen silent, been found slow, or taken longer than `max_wait`.
     pub async fn any<C: Call>(
         &self,
         peers: Vec<Peer>,
@@ -139,7 +161,7 @@ impl Peers {
         self.any_with_grace(peers, call, max_wait, || async {}, account).await
     }
 
-    /// As [`Self::any`], but a peer that is merely slow has until `grace` ends, after its `max_wait`.
+    /// As [`Self::any`], but a peer that is merely late has until `grace` ends, after its `max_wait`.
     pub async fn any_with_grace<C: Call, Grace: Future<Output = ()>>(
         &self,
         mut peers: Vec<Peer>,
@@ -151,20 +173,22 @@ impl Peers {
         // A node whose disk has stalled answers pings, even once the catalog has retired it.
         peers.sort_by_cached_key(|peer| {
             let is_doubted = self.catalog.doubts(peer.id) || !self.catalog.hears(peer.id);
-            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted)
+            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.is_slow(peer.id))
         });
         let mut waiting = peers.iter();
         let mut asked = FuturesUnordered::new();
-        let mut failure = None;
+        let (mut failure, mut late) = (None, None);
+        let ask = |peer| self.call_with_grace(peer, call, &grace, Some(account));
         loop {
             let latest =
-                waiting.next().inspect(|&peer| asked.push(self.call(peer, call, Some(account))));
+                waiting.next().inspect(|&peer| asked.push(ask(peer).map(|reply| (peer.id, reply))));
             let overdue = async {
                 match latest.filter(|_| waiting.len() > 0) {
                     Some(peer) => tokio::select! {
                         biased;
-                        () = self.lone_silence(C::CHANNEL, peer) => {}
-                        () = self.wait(max_wait).then(|()| grace()) => {}
+                        () = self.lone_silence(C::CHANNEL, peer) => None,
+                        () = self.slowness(peer.id) => None,
+                        () = self.impatience(max_wait, &grace) => Some(peer.id),
                     },
                     None => std::future::pending().await,
                 }
@@ -172,12 +196,56 @@ impl Peers {
             tokio::select! {
                 biased;
                 answer = asked.next() => match answer {
-                    Some(Ok(reply)) => return Ok(reply),
-                    Some(Err(error)) => drop(failure.get_or_insert(error)),
+                    Some((winner, Ok(reply))) => {
+                        // Other calls to a peer that lost with such a start need not wait as long.
+                        if let Some(loser) = late.filter(|&late| late != winner) {
+                            self.note_slow(loser);
+                        }
+                        return Ok(reply);
+                    }
+                    Some((_, Err(error))) => drop(failure.get_or_insert(error)),
                     None => return Err(failure.unwrap_or_else(|| error!(Unavailable, "no other node has it"))),
                 },
-                () = overdue => account.add(Counter::Hedges, 1),
+                was_late = overdue => {
+                    account.add(Counter::Hedges, 1);
+                    late = late.or(was_late);
+                }
             }
+        }
+    }
+
+    /// Has this node avoid a peer for a while, in all its calls.
+    pub fn note_slow(&self, peer: NodeId) {
+        if self.health.lock().note_slow(peer) {
+            self.slow_news.notify_waiters();
+        }
+    }
+
+    pub fn is_slow(&self, peer: NodeId) -> bool {
+        self.health.lock().is_slow(peer)
+    }
+
+    /// Ends once the peer is known to be slow.
+    pub async fn slowness(&self, peer: NodeId) {
+        loop {
+            let news = self.slow_news.notified();
+            if self.is_slow(peer) {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    /// Ends once a peer that is only late may be hedged: after `max_wait` and then `grace`, and
+    /// within this node's allowance.
+    pub async fn impatience<Grace: Future>(&self, max_wait: Duration, grace: impl Fn() -> Grace) {
+        self.wait(max_wait).await;
+        loop {
+            grace().await;
+            if self.health.lock().spend_hedge() {
+                return;
+            }
+            sleep(timeouts::HEDGE_PERIOD).await;
         }
     }
 

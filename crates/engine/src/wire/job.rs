@@ -165,6 +165,7 @@ pub struct Report {
     /// The time from its first assignment until it first had nothing left to do.
     pub finished_after: Option<Duration>,
     pub spent: Spent,
+    pub load: Load,
     /// Its part of the stage's [chart](crate::Chart), while that is watched.
     pub phases: Vec<(u16, Phase)>,
 }
@@ -173,6 +174,43 @@ impl Report {
     pub fn is_busy(&self) -> bool {
         self.tasks.values().any(|(_, state)| *state == TaskState::Working)
     }
+}
+
+/// How hard a node has worked since a run began there.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The output's bricks that it has been given to make.
+    pub bricks: u64,
+    /// Its bytes and busy time are those of all jobs, so that none makes the disk seem slow to another.
+    pub disk: Usage,
+    pub cores: Usage,
+    /// The age of the oldest open call to its disk.
+    pub longest_disk_call: Duration,
+}
+
+impl Load {
+    /// The run's time on this node, apart from waiting for others.
+    pub fn own_time(&self) -> Duration {
+        self.disk.held_up + self.cores.held_up
+    }
+}
+
+/// What a node's disk or cores have done.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub bytes: u64,
+    pub busy: Duration,
+    /// Their part of [`Report::spent`].
+    pub held_up: Duration,
+}
+
+/// What a coordinator can see of a stage, and a worker cannot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outlook {
+    /// The nodes that are not to be waited for, if any other will do.
+    pub slow: BTreeSet<NodeId>,
+    /// How long none of the other nodes has done any work.
+    pub still_for: Duration,
 }
 
 /// What came of one assignment.

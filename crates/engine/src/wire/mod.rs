@@ -84,6 +84,7 @@ calls! {
         hold: Duration,
         /// Whether somebody wants [`Report::phases`].
         is_watched: bool,
+        outlook: Outlook,
     } -> Option<Report>;
 
     /// Has a node send these assignments, and wait for what comes of them.

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Phase, timeouts,
-    wire::{Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber, TaskState, Vote},
+    wire::{Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber, TaskState, Vote},
 };
 
 pub struct Run {
@@ -91,6 +91,11 @@ impl Run {
         work.await
     }
 
+    pub fn take_outlook(&self, Outlook { slow, still_for }: &Outlook) {
+        slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
+        self.context.progress.note_still_for(*still_for);
+    }
+
     /// Starts each task that is new, or must be done again.
     pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
         self.assigned.notify_one();
@@ -139,6 +144,7 @@ impl Run {
                 listed.into_values().flatten().collect()
             }
         };
+        self.context.progress.note_bricks(shard.index, bricks.len());
         let at_once = self.context.local.workers().cores() + 3;
         self.maker.order(&mut bricks, at_once);
         self.context.resources.line_up(shard.index, &bricks);

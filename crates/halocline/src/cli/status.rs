@@ -61,12 +61,16 @@ fn is_passing(cause: &anyhow::Error) -> bool {
     cause.downcast_ref::<Error>().is_some_and(|cause| cause.kind == ErrorKind::Unavailable)
 }
 
+/// The dashboard uses the same.
+const SLOW_PACE: u16 = 75;
+
 fn nodes(status: &Status) -> String {
     let row = |node: &Node| {
         let state = match node.phase {
             _ if !node.alive => "silent",
             Phase::Joining | Phase::Serving if node.suspicion.is_some() => "suspect",
             Phase::Joining => "joining",
+            Phase::Serving if node.pace < SLOW_PACE => "slow",
             Phase::Serving => "alive",
             Phase::Draining => "draining",
             Phase::Drained => "drained",

@@ -1,5 +1,7 @@
 //! Nodes that fall silent, and later go on.
 
+mod slow_nodes;
+
 use std::time::Duration;
 
 use fastrand::Rng;

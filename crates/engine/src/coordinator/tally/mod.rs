@@ -7,11 +7,14 @@
 //! |---|---|
 //! | [`votes`] | What each shard is |
 //! | [`receipts`] | Which nodes hold it, and whether it is finished |
+//! | [`speeds`], [`gauge`] | Which nodes are slow, and whether to replace them |
 //! | [`staffing`] | Whom to ask when it is short of votes or holders |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
+mod gauge;
 mod headway;
 mod receipts;
+mod speeds;
 mod staffing;
 #[cfg(test)]
 mod tests;
@@ -27,7 +30,7 @@ use halocline_catalog::Member;
 use halocline_core::{BrickId, Error, NodeId, Peer};
 use tokio::time::Instant;
 
-use self::headway::Headway;
+use self::{headway::Headway, speeds::Speeds};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
@@ -35,7 +38,7 @@ pub use self::{
 use super::{roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{Outline, Report, ShardTask, Suspects, TaskNumber, TaskState},
+    wire::{Outline, Outlook, Report, ShardTask, Suspects, TaskNumber, TaskState},
 };
 
 /// Why an attempt at a stage ends without finishing it.
@@ -89,7 +92,10 @@ pub struct Tally<'a> {
     shards_of: BTreeMap<NodeId, BTreeSet<u32>>,
     /// How many tasks each node has been given since the start.
     further_tasks: BTreeMap<NodeId, u64>,
+    /// How many of those tasks ask each node first for their source.
+    loans: BTreeMap<NodeId, u64>,
     headway: Headway,
+    pub speeds: Speeds,
     has_short_vote: bool,
     started: Instant,
     now: Instant,
@@ -115,7 +121,9 @@ impl<'a> Tally<'a> {
             open: plans.keys().copied().collect(),
             shards_of: BTreeMap::new(),
             further_tasks: BTreeMap::new(),
+            loans: BTreeMap::new(),
             headway: Headway::new(patience, now),
+            speeds: Speeds::new(now),
             has_short_vote: false,
             started: now,
             now,
@@ -135,6 +143,7 @@ impl<'a> Tally<'a> {
         self.roll.add(peer);
         if is_silent {
             self.roll.note_silence(peer.id, self.now);
+            self.speeds.note_silence(peer.id, self.now);
         }
     }
 
@@ -182,6 +191,7 @@ impl<'a> Tally<'a> {
         self.now = now;
         let has_restarted = self.roll.note_answer(node, report.incarnation, now);
         self.headway.note(node, report, has_restarted, now);
+        self.speeds.note(node, report, now);
         let mut refusal = None;
         for index in self.shards_of(node) {
             let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
@@ -219,6 +229,7 @@ impl<'a> Tally<'a> {
     /// The node is not answering, so its receipts do not count until it does. Its votes stand.
     pub fn lose(&mut self, node: NodeId) {
         self.roll.note_silence(node, self.now);
+        self.speeds.note_silence(node, self.now);
         self.shards_of(node).into_iter().for_each(|index| self.count_receipts(index));
     }
 
@@ -230,10 +241,18 @@ impl<'a> Tally<'a> {
     ) -> Result<BTreeSet<Peer>, Halt> {
         self.roll.note_members(&members, now);
         (self.members, self.now) = (members, now);
+        self.speeds.judge(now);
         self.open.clone().into_iter().for_each(|index| self.count(index));
         self.note_first_tries();
         let changed = self.staff(self.open.clone());
         self.check_headway().map(|()| changed)
+    }
+
+    /// What the workers are told. A lost node is not slow, since it owes no vote.
+    pub fn outlook(&self) -> Outlook {
+        let mut outlook = self.speeds.outlook();
+        outlook.slow.retain(|&node| !self.roll.verdict(node).is_lost());
+        outlook
     }
 
     /// Staffs one node's shards, so that news of it is acted on before the next tick.

@@ -36,6 +36,11 @@ impl Tally<'_> {
         let mut changed = BTreeSet::new();
         for index in shards {
             while let Some((peer, order)) = self.next_task(&self.shards[&index]) {
+                if let ShardTask::Borrow(loan) = &order {
+                    for lender in loan.values().filter_map(|source| source.lenders.first()) {
+                        *self.loans.entry(lender.id).or_default() += 1;
+                    }
+                }
                 self.assign(index, &peer, order);
                 *self.further_tasks.entry(peer.id).or_default() += 1;
                 changed.insert(peer);
@@ -59,10 +64,14 @@ impl Tally<'_> {
             let is_repeat = self.would_repeat(shard, peer.id, &order)?;
             let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
             let crowds = racks.crowds(peer.id, unfailed.iter().copied());
-            let load = self.further_tasks.get(&peer.id);
+            let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
-            Some(((is_repeat, is_outside, crowds, !heirs.contains(peer), load, draw), peer))
+            let is_slow = self.speeds.is_slow(peer.id);
+            Some((
+                (is_repeat, is_outside, crowds, is_slow, !heirs.contains(peer), load, draw),
+                peer,
+            ))
         });
         let (_, peer) = ranked.min()?;
         Some((peer.clone(), order))
@@ -93,7 +102,9 @@ impl Tally<'_> {
         // The lenders that have voted come first, since the disk of any other may have stalled.
         let mut loan = shard.plan.loan.clone();
         for source in loan.values_mut() {
-            source.lenders.sort_by_key(|lender| !shard.ballot.has_voted(lender.id));
+            source.lenders.sort_by_key(|&Peer { id, .. }| {
+                (self.speeds.is_slow(id), !shard.ballot.has_voted(id), self.loans.get(&id))
+            });
         }
         ShardTask::Borrow(loan)
     }
@@ -107,11 +118,13 @@ impl Tally<'_> {
         }
     }
 
-    /// Until some node has shown that a shard can be made, it stays with its source. One that has
-    /// no source moves on, but not from one silent node to the next, since it may be killing them.
+    /// Until some node has shown that a shard can be made, it stays with its source, unless a node
+    /// is still at it and only slow. One that has no source moves on, but not from one silent node
+    /// to the next, since it may be killing them.
     fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
         shard.ballot.voters().len() > 0
+            || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
             || shard.plan.task == ShardTask::Generate
                 && self.hopeful(shard).next().is_none()
                 && self.members.iter().filter(is_down).count() < MOST_VICTIMS
@@ -144,13 +157,21 @@ impl Tally<'_> {
         }
     }
 
-    /// The live nodes that are at work on a shard, and are not far slower than its quickest.
+    /// The live nodes that are at work on a shard, and can be counted on.
     fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
         let working = self.live(shard).filter(|(_, task)| task.is_working());
-        working.filter(|(node, task)| !self.is_slow(shard, *node, task)).map(|(node, _)| node)
+        working
+            .filter(|(node, task)| !self.is_replaced(*node) && !self.is_overdue(shard, *node, task))
+            .map(|(node, _)| node)
     }
 
-    fn is_slow(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
+    /// With one copy, a substitute would have only the slow node to borrow from.
+    fn is_replaced(&self, node: NodeId) -> bool {
+        self.copies > 1 && self.speeds.should_replace(node)
+    }
+
+    /// Whether a task is far behind for a cause that no report shows, such as a slow link.
+    fn is_overdue(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
         let Some(quickest) = shard.quickest else { return false };
         // A copy takes as long as its shard is large, however quickly the shard was linked. So may
         // the others' work, if only one voter has been quick.
@@ -163,7 +184,8 @@ impl Tally<'_> {
             }
             _ => (task.since, timeouts::SLOW_TASK),
         };
-        self.now - since > allowance + 4 * quickest
+        // Nodes make their shards in different orders, so one quick shard shows little.
+        self.now - since > allowance + 4 * quickest.max(self.speeds.usual_length())
     }
 
     fn unasked_heirs<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = &'s Peer> {

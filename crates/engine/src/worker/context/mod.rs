@@ -12,6 +12,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use halocline_core::{BrickId, Choice, Counter, Digest, Placement, Result, ensure};
 use halocline_platform::{Account, Stopwatch};
 use tokio_util::sync::CancellationToken;
@@ -69,7 +70,7 @@ impl Context {
             has_resumed: false.into(),
             sent_spec,
             resources,
-            progress: RunProgress::new(stopwatch),
+            progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
             plan: Arc::new(plan),
             local,
@@ -129,6 +130,10 @@ impl Author for Context {
             loan.into_iter().map(move |(array, source)| ((array, index), source))
         });
         Setup { spec: self.sent_spec.clone(), manifests: manifests.collect() }
+    }
+
+    fn standstill(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.progress.standstill())
     }
 
     fn vote(&self, value: Digest) -> Vote<Digest> {

@@ -6,17 +6,18 @@ use std::{
 };
 
 use halocline_core::{BrickId, Error, Region};
-use halocline_platform::{Activity, Lap, Stopwatch};
+use halocline_platform::{Activity, DiskLoad, DiskMeter, Lap, Stopwatch};
 use halocline_store::{Entry, Size};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
     chart::{Phase, Shown},
-    wire::{Outline, Report, ShardTask, TaskNumber, TaskState, Vote},
+    timeouts,
+    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage, Vote},
     worker::plan::StagePlan,
 };
 
@@ -56,8 +57,14 @@ pub struct RunProgress {
     under_way: Mutex<BTreeSet<(BrickId, Phase)>>,
     /// See [`Report::headway`].
     finished: Mutex<BTreeSet<(BrickId, Phase)>>,
+    /// How many bricks each shard has that it has begun to make.
+    bricks: Mutex<BTreeMap<u32, u64>>,
     stopwatch: Stopwatch,
+    /// The node's, and what it showed when the run began.
+    disk_meter: (DiskMeter, DiskLoad),
     started: Instant,
+    /// When any node last worked on the stage, as far as the coordinator has said.
+    stirred: Mutex<Instant>,
 }
 
 /// Shows a brick in a phase until this is dropped.
@@ -75,14 +82,17 @@ impl Drop for InPhase<'_> {
 }
 
 impl RunProgress {
-    pub fn new(stopwatch: Stopwatch) -> Self {
+    pub fn new(stopwatch: Stopwatch, disk_meter: DiskMeter) -> Self {
         Self {
             news: watch::Sender::default(),
             made: Mutex::default(),
             under_way: Mutex::default(),
             finished: Mutex::default(),
+            bricks: Mutex::default(),
             stopwatch,
+            disk_meter: (disk_meter.clone(), disk_meter.load()),
             started: Instant::now(),
+            stirred: Instant::now().into(),
         }
     }
 
@@ -169,7 +179,42 @@ impl RunProgress {
         let news = self.news.borrow().clone();
         let bricks_done = self.made.lock().len() as u64;
         let headway = self.finished.lock().len() as u64;
-        Report { bricks_done, headway, spent: self.stopwatch.spent(), ..news }
+        Report { bricks_done, headway, spent: self.stopwatch.spent(), load: self.load(), ..news }
+    }
+
+    fn load(&self) -> Load {
+        use Activity::*;
+        let ((meter, before), spent) = (&self.disk_meter, self.stopwatch.spent());
+        let (disk, (bytes, busy)) = (meter.load(), self.stopwatch.output());
+        let held_up = |by: &[Activity]| by.iter().map(|&it| spent[it as usize]).sum();
+        Load {
+            bricks: self.bricks.lock().values().sum(),
+            disk: Usage {
+                bytes: disk.bytes - before.bytes,
+                busy: disk.busy - before.busy,
+                held_up: held_up(&[Read, Write]),
+            },
+            cores: Usage { bytes, busy, held_up: held_up(&[Summarise, Compute, Queue]) },
+            longest_disk_call: disk.longest_call,
+        }
+    }
+
+    pub fn note_bricks(&self, shard: u32, count: usize) {
+        self.bricks.lock().insert(shard, count as u64);
+    }
+
+    /// See [`Outlook::still_for`](crate::wire::Outlook::still_for).
+    pub fn note_still_for(&self, time: Duration) {
+        *self.stirred.lock() = Instant::now() - time.min(self.started.elapsed());
+    }
+
+    /// Ends once the whole stage has stood still for a while. Until then, a late answer is only
+    /// waiting its turn, and to ask again would lengthen the queues.
+    pub async fn standstill(&self) {
+        let deadline = || *self.stirred.lock() + timeouts::STANDSTILL;
+        while Instant::now() < deadline() {
+            sleep_until(deadline()).await;
+        }
     }
 
     /// Notes how long a brick waited for its carries and halos.
@@ -236,7 +281,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_starts_again_only_if_it_fell_short_and_its_number_has_risen() {
-        let progress = RunProgress::new(Stopwatch::new(1));
+        let progress = RunProgress::new(Stopwatch::new(1), DiskMeter::default());
         let starts = |count| progress.accept([(7, ((1, count), ShardTask::Compute))].into()).len();
         assert_eq!([starts(1), starts(1), starts(2)], [1, 0, 0]);
         assert!(progress.is_busy());

@@ -23,7 +23,7 @@ use super::{
     answers::{BoundaryId, BoundaryPart, Finding},
     boundary::{Band, Boundary, blank},
     rims::{ArrayRims, RimPasses},
-    summaries::{grace, pass_bytes, summarise},
+    summaries::{pass_bytes, summarise},
 };
 use crate::{
     crosscheck::{Claim, Role},
@@ -359,7 +359,7 @@ pub async fn ask_for_halo(
     let (local, account) = (&context.local, context.resources.output_account());
     let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
-    let (nodes, grace) = (context.routes.replicas(brick), || grace(context));
+    let (nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
     let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
     let (reply, counts) = asking.await?;
     account.merge(&counts);

@@ -7,17 +7,11 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Either::Left, OptionFuture, join, select},
-};
+use futures::future::{BoxFuture, Either::Left, OptionFuture, join, select};
 use halocline_core::{Action, BrickId, Column, Counter, Digest, Peer, Result, Subtree, error};
 use halocline_platform::Account;
-use tokio::time::sleep;
 
-use super::{
-    Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, summaries::grace, terms,
-};
+use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, terms};
 use crate::{
     crosscheck::{Claim, Role},
     timeouts,
@@ -106,7 +100,8 @@ impl<'a> ColumnTree<'a> {
         }
         // A partial may be megabytes, so this node's own is not packed and unpacked.
         if nodes.first() == Some(me) {
-            let overdue = sleep(max_wait).then(|()| grace(context));
+            let overdue =
+                context.local.peers.impatience(max_wait, || context.progress.standstill());
             if let Left((Ok(partial), _)) = select(pin!(self.give_out(term)), pin!(overdue)).await {
                 return Ok(partial);
             }
@@ -129,7 +124,7 @@ impl<'a> ColumnTree<'a> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let call = GetPartial { run: context.id, tree: self.tree, term };
         let dtype = partials::dtype(plan, self.tree.operator, term);
-        let (peers, grace) = (&context.local.peers, || grace(context));
+        let (peers, grace) = (&context.local.peers, || context.progress.standstill());
         let mut retries = 1..nodes.len();
         loop {
             let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);

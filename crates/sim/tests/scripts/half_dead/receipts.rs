@@ -12,7 +12,7 @@ use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::json;
 
-use super::{assert_three_copies, plain_node};
+use super::assert_three_copies;
 use crate::{SECOND, committed, on_reached, play, rot::bricks, voters};
 
 /// Deletes a job's folders behind the node's back.
@@ -30,13 +30,18 @@ fn a_commit_cites_no_shard_that_was_lost_while_the_job_waited_for_another() {
     for restarts in [false, true] {
         let cluster = Cluster::new(Setup::new(0));
         play(&cluster, async |client, source| {
-            let (slow, victim) = (plain_node(client).await, voters(&cluster).await[1]);
-            let machine = cluster.machines[slow].clone();
-            cluster.machines[slow].on_reached(move |step| {
-                if step == "brick.before_sync" {
-                    machine.set_stalled(true);
-                }
-            });
+            let voters = voters(&cluster).await;
+            // A job would go round one or two stalled disks at once.
+            let slow = (0..7).filter(|node| !voters[..4].contains(node));
+            let (slow, victim) = (Vec::from_iter(slow.map(|it| &cluster.machines[it])), voters[1]);
+            for &machine in &slow {
+                let own = machine.clone();
+                machine.on_reached(move |step| {
+                    if step == "brick.before_sync" {
+                        own.set_stalled(true);
+                    }
+                });
+            }
             let steps = json!([{"op": "isel", "ranges": {}}]);
             let job = client.derive(&source, &steps, "b").await.unwrap();
             cluster.sleep(SECOND).await;
@@ -45,8 +50,11 @@ fn a_commit_cites_no_shard_that_was_lost_while_the_job_waited_for_another() {
                 cluster.boot(victim);
             }
             cluster.sleep(SECOND).await;
-            cluster.machines[slow].on_reached(|_| {});
-            cluster.machines[slow].set_stalled(false);
+            assert!(client.open("b").await.is_none(), "the job is still waiting");
+            for machine in slow {
+                machine.on_reached(|_| {});
+                machine.set_stalled(false);
+            }
             client.wait(&job).await;
             let cells = client.open("b").await.unwrap().cells;
             let located = cluster.ask(0, async move |it| it.catalog().locate(cells, None).await);

@@ -1,0 +1,290 @@
+//! Comparing a stage's nodes with each other, to find the slow ones. It does no I/O.
+//!
+//! A node is *slow* if, against the median node:
+//!
+//! - its disk or its cores hold it up, and do far less in the time that they are busy;
+//! - one call to its disk has been open for far longer; or
+//! - its report is overdue, while the others have little to do.
+//!
+//! Time spent waiting for other nodes is not counted, so a slow node makes no other look slow. Workers
+//! stop waiting for a slow node at once, since that is cheap and can be undone. Its shards go to
+//! other nodes only once they would be [finished sooner](Speeds::should_replace) there.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use halocline_catalog::USUAL_PACE;
+use halocline_core::NodeId;
+use tokio::time::Instant;
+
+use super::gauge::{Gauge, Resource};
+use crate::{
+    crosscheck::vote::QUORUM,
+    timeouts,
+    wire::{Load, Outlook, Report},
+};
+
+/// Rates are compared once the median node has finished this many bricks, or moved this many bytes.
+/// A small job's say little.
+const LEAST_HEADWAY: u64 = 3;
+const LEAST_BYTES: u64 = 8 << 20;
+/// A wait is too long once it is this many times what the median node has had, plus a hiccup.
+const LONGER_WAIT: f64 = 3.0;
+/// Half of a node's work counts as such a wait, up to this many seconds. A node that is mostly busy
+/// counts all of these, since only idle nodes can repeat another's work for nothing.
+const MOST_WORK_COUNTED: f64 = 0.5;
+/// A rate is taken over these seconds, or this part of the stage so far, or a few calls to a disk,
+/// whichever is longest.
+const LEAST_MEMORY: f64 = 1.5;
+const PART_REMEMBERED: f64 = 0.1;
+/// About how much longer a stage gets if one node's shards are made again on the others.
+const COST_OF_REPLACING: f64 = 0.2;
+/// A node keeps its shards until it has lost this part of the stage's time, in case it recovers.
+const LEAST_LOSS: f64 = 0.05;
+/// A low rate may be bad luck, until it has cost this many more seconds.
+const PROOF: f64 = 0.5;
+/// A slow node keeps this percentage of its share of new arrays, so that its recovery will show.
+const LEAST_PACE: u16 = 10;
+
+/// What is known of one node.
+#[derive(Default)]
+struct Track {
+    /// From its last report, and when that came.
+    load: Option<(Load, Instant)>,
+    gauges: [Gauge; Resource::ALL.len()],
+    /// The seconds of its longest recent call to the disk.
+    long_call: f64,
+    headway: u64,
+    bricks_done: u64,
+    finished_after: Option<Duration>,
+    /// When its next report should come.
+    due: Option<Instant>,
+    is_late: bool,
+    lag: Option<Lag>,
+}
+
+#[derive(Clone, Copy)]
+struct Lag {
+    /// The node's speed, as a part of the median node's.
+    pace: f64,
+    /// The seconds that it has fallen behind since it became slow.
+    lost: f64,
+}
+
+/// What the median node shows. Times are in seconds.
+struct Usual {
+    rates: [Option<f64>; Resource::ALL.len()],
+    longest_wait: f64,
+}
+
+pub struct Speeds {
+    tracks: BTreeMap<NodeId, Track>,
+    /// The seconds that the median sound node will take over the stage, and over one brick.
+    forecast: Option<(f64, f64)>,
+    usual_length: Duration,
+    /// The seconds over which rates are taken.
+    memory: f64,
+    started: Instant,
+    judged: Instant,
+    /// When a node that is not slow last did any work.
+    stirred: Instant,
+}
+
+impl Speeds {
+    pub fn new(now: Instant) -> Self {
+        let (tracks, forecast, usual_length) = Default::default();
+        Self {
+            tracks,
+            forecast,
+            usual_length,
+            memory: LEAST_MEMORY,
+            started: now,
+            judged: now,
+            stirred: now,
+        }
+    }
+
+    pub fn expect_report(&mut self, node: NodeId, due: Instant) {
+        self.tracks.entry(node).or_default().due = Some(due);
+    }
+
+    /// Notes that a node is not answering. One that refuses calls keeps nobody waiting.
+    pub fn note_silence(&mut self, node: NodeId, now: Instant) {
+        let track = self.tracks.entry(node).or_default();
+        track.is_late |= track.due.is_none_or(|due| now >= due + timeouts::STAFFING_PERIOD);
+    }
+
+    pub fn note(&mut self, node: NodeId, report: &Report, now: Instant) {
+        let (track, load) = (self.tracks.entry(node).or_default(), report.load);
+        let (before, heard) =
+            track.load.replace((load, now)).unwrap_or((Load::default(), self.started));
+        for (gauge, resource) in track.gauges.iter_mut().zip(Resource::ALL) {
+            gauge.add([before, load].map(|it| resource.usage(&it)), now - heard, self.memory);
+        }
+        let busy = load.disk.busy.saturating_sub(before.disk.busy).as_secs_f64();
+        let faded = track.long_call * (-busy / self.memory).exp();
+        track.long_call = faded.max(load.longest_disk_call.as_secs_f64());
+        let is_held_up = load.own_time() > before.own_time() + (now - heard) / 2;
+        let has_worked = (report.headway, load.cores.bytes) != (track.headway, before.cores.bytes)
+            || is_held_up && load.longest_disk_call < timeouts::STANDSTILL;
+        if has_worked && track.lag.is_none() {
+            self.stirred = now;
+        }
+        (track.headway, track.bricks_done) = (report.headway, report.bricks_done);
+        (track.finished_after, track.due, track.is_late) = (report.finished_after, None, false);
+    }
+
+    /// Decides afresh which nodes are slow.
+    pub fn judge(&mut self, now: Instant) {
+        let passed = (now - std::mem::replace(&mut self.judged, now)).as_secs_f64();
+        let Some(usual) = self.usual() else { return };
+        let remembered = PART_REMEMBERED * (now - self.started).as_secs_f64();
+        self.memory = LEAST_MEMORY.max(remembered).max(usual.longest_wait);
+        self.mark_late(&usual);
+        let paces = Vec::from_iter(self.tracks.values().map(|track| track.slow_pace(&usual)));
+        // If many seem slow, then the work is uneven, or all of them are overloaded.
+        let are_few = 3 * paces.iter().flatten().count() <= paces.len() + 1;
+        for ((node, track), pace) in self.tracks.iter_mut().zip(paces) {
+            let was_slow = track.lag.is_some();
+            track.lag = pace.filter(|_| are_few || was_slow).map(|pace| {
+                let lost = match track.lag {
+                    Some(lag) => lag.lost + passed * (1.0 - pace),
+                    None if pace == 0.0 => usual.longest_wait,
+                    None => 0.0,
+                };
+                Lag { pace, lost }
+            });
+            match track.lag {
+                Some(Lag { pace, .. }) if !was_slow => {
+                    tracing::info!(%node, pace, "a node is slow")
+                }
+                None if was_slow => tracing::info!(%node, "a node is no longer slow"),
+                _ => {}
+            }
+        }
+        (self.forecast, self.usual_length) = (self.make_forecast(), self.median_length());
+    }
+
+    fn usual(&self) -> Option<Usual> {
+        if self.tracks.len() < QUORUM || self.judged - self.started < timeouts::STAFFING_PERIOD {
+            return None;
+        }
+        let heard = || self.tracks.values().filter_map(|track| Some((track, track.load?.0)));
+        let wait = |(track, load): (&Track, Load)| {
+            let is_busy = 2 * load.own_time() > self.judged - self.started;
+            let work =
+                if is_busy { MOST_WORK_COUNTED } else { load.own_time().as_secs_f64() / 2.0 };
+            work.min(MOST_WORK_COUNTED).max(track.long_call)
+        };
+        let longest_wait =
+            timeouts::HICCUP.as_secs_f64() + LONGER_WAIT * median(heard().map(wait))?;
+        let large = heard()
+            .filter(|(it, load)| it.headway >= LEAST_HEADWAY || load.cores.bytes >= LEAST_BYTES);
+        let is_large = 2 * large.count() > self.tracks.len();
+        let rates = std::array::from_fn(|at| {
+            median(heard().filter_map(|(track, _)| track.gauges[at].rate())).filter(|_| is_large)
+        });
+        Some(Usual { rates, longest_wait })
+    }
+
+    /// If more than two are overdue, the delay is a forwarder's, or this node's own.
+    fn mark_late(&mut self, usual: &Usual) {
+        let overdue_by = |track: &Track| Some((self.judged - track.due?).as_secs_f64());
+        let overdue = self.tracks.values().filter_map(overdue_by);
+        if overdue.filter(|&by| by > usual.longest_wait / 2.0).count() < QUORUM {
+            for track in self.tracks.values_mut() {
+                track.is_late |= overdue_by(track) > Some(usual.longest_wait);
+            }
+        }
+    }
+
+    fn make_forecast(&self) -> Option<(f64, f64)> {
+        self.tracks.values().find_map(|track| track.lag)?;
+        let elapsed = self.judged - self.started;
+        let sound = self.tracks.values().filter(|it| it.lag.is_none() && it.bricks() > 0.0);
+        let length = |track: &Track| match track.finished_after {
+            Some(length) => length.as_secs_f64(),
+            None => elapsed.as_secs_f64() * track.bricks() / track.bricks_done as f64,
+        };
+        median(sound.clone().map(length)).zip(median(sound.map(|it| length(it) / it.bricks())))
+    }
+
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.tracks.get(&node).is_some_and(|track| track.lag.is_some())
+    }
+
+    /// Whether a node is slow, and is costing the stage more than it would to make its shards again.
+    pub fn should_replace(&self, node: NodeId) -> bool {
+        let Some(track @ &Track { lag: Some(Lag { pace, lost }), .. }) = self.tracks.get(&node)
+        else {
+            return false;
+        };
+        let Some((length, a_brick)) = self.forecast else { return false };
+        let elapsed = (self.judged - self.started).as_secs_f64();
+        // Until it has sealed its shards, it has something left.
+        let left = (track.bricks() - track.bricks_done as f64).max(0.5);
+        let finish = elapsed + left * a_brick / pace;
+        let will_be_late = lost >= PROOF && finish > (1.0 + COST_OF_REPLACING) * length;
+        lost >= LEAST_LOSS * length && (pace == 0.0 || will_be_late)
+    }
+
+    /// How long the median node took over all its shards, or has taken so far.
+    pub fn usual_length(&self) -> Duration {
+        self.usual_length
+    }
+
+    fn median_length(&self) -> Duration {
+        let lengths = self.tracks.values().filter(|track| track.bricks() > 0.0);
+        let lengths = lengths.map(|it| it.finished_after.unwrap_or(self.judged - self.started));
+        Duration::from_secs_f64(median(lengths.map(|it| it.as_secs_f64())).unwrap_or_default())
+    }
+
+    /// What the workers are told.
+    pub fn outlook(&self) -> Outlook {
+        let slow = self.tracks.iter().filter(|(_, track)| track.lag.is_some());
+        Outlook {
+            slow: slow.map(|(&node, _)| node).collect(),
+            still_for: self.judged - self.stirred,
+        }
+    }
+
+    /// The pace, in percent, of each node that is slow but has not stopped.
+    pub fn slow_paces(&self) -> BTreeMap<NodeId, u16> {
+        let pace = |(&node, track): (&NodeId, &Track)| {
+            let Lag { pace, .. } =
+                track.lag.filter(|it| it.pace > 0.0 && it.lost >= 2.0 * PROOF)?;
+            Some((node, LEAST_PACE.max((pace * f64::from(USUAL_PACE)) as u16)))
+        };
+        self.tracks.iter().filter_map(pace).collect()
+    }
+}
+
+impl Track {
+    fn bricks(&self) -> f64 {
+        self.load.map_or(0.0, |(load, _)| load.bricks as f64)
+    }
+
+    /// Its speed as a part of the median node's, if it is slow.
+    fn slow_pace(&self, usual: &Usual) -> Option<f64> {
+        if self.is_late {
+            return Some(0.0);
+        }
+        let pace = |((gauge, rate), resource): ((&Gauge, Option<f64>), Resource)| {
+            let pace = gauge.rate_over(LEAST_MEMORY.max(usual.longest_wait) / 2.0)? / rate?;
+            // A slow node is given little to do, so it must show that it has recovered.
+            let is_slow = match self.lag {
+                Some(_) => pace < resource.recovered_pace(),
+                None => pace < resource.slow_pace() && gauge.is_bottleneck(),
+            };
+            is_slow.then_some(pace)
+        };
+        let paces = self.gauges.iter().zip(usual.rates).zip(Resource::ALL).filter_map(pace);
+        let has_stalled = self.load?.0.longest_disk_call.as_secs_f64() > usual.longest_wait;
+        paces.min_by(f64::total_cmp).or(has_stalled.then_some(0.0))
+    }
+}
+
+fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len() / 2;
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}

@@ -1,0 +1,131 @@
+//! One node that is far slower than its peers, and clusters in which all are equally slow.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join;
+use halocline_catalog::{Job, Version};
+use halocline_reference::Array;
+use halocline_sim::{Client, Cluster, Setup};
+use serde_json::{Value, json};
+
+use crate::{SECOND, chain, committed, cumsum, derive, play, voters};
+
+const DISK_TIME: Duration = Duration::from_millis(50);
+const NODES: usize = 12;
+
+fn cluster(disk_time: Duration) -> Cluster {
+    let mut setup = Setup { nodes: NODES, disk_time, dead_after: 600 * SECOND, ..Setup::new(0) };
+    (setup.settings.brick_bytes, setup.settings.compress) = (Some(1024), false);
+    setup.settings.lines = NODES;
+    Cluster::new(setup)
+}
+
+/// Each has other cells, so that no job can reuse any work.
+async fn upload(client: &Client<'_>) -> Version {
+    let (mut rng, shape) = (Rng::with_seed(client.cluster.now().as_millis() as u64), [32, 3072]);
+    let cells = (0..shape[0] * shape[1]).flat_map(|_| rng.f64().to_le_bytes()).collect();
+    let array = Array::from_bytes(&["time", "y"], "float64", &shape, &[8, 16], cells).unwrap();
+    committed(client, client.upload("a", array).await).await.0
+}
+
+async fn run(client: &Client<'_>, source: &Version, steps: &Value) -> (f64, Job) {
+    let (_, job) = derive(client, source, steps).await;
+    ((job.ended_ms.unwrap() - job.submitted_ms) as f64 / 1000.0, job)
+}
+
+async fn non_voter(cluster: &Cluster) -> usize {
+    let voters = voters(cluster).await;
+    (0..NODES).rfind(|node| !voters.contains(node)).unwrap()
+}
+
+async fn pace(cluster: &Cluster, node: usize) -> u16 {
+    let status = cluster.ask(0, async |engine| engine.catalog().status().await).await.unwrap();
+    status.nodes.iter().find(|it| cluster.node_at(&it.peer.addr) == node).unwrap().pace
+}
+
+fn assert_calm(job: &Job) {
+    assert_eq!([job.stats.counts["hedges"], job.stats.counts["stand_ins"]], [0, 0]);
+}
+
+#[test]
+fn a_slow_disk_is_replaced_and_named_and_let_back() {
+    for factor in [4, 10] {
+        let cluster = cluster(DISK_TIME);
+        play(&cluster, async |client, _| {
+            let (source, victim) = (upload(client).await, non_voter(&cluster).await);
+            let (healthy, _) = run(client, &source, &cumsum()).await;
+            let source = upload(client).await;
+            cluster.machines[victim].set_disk_time(factor * DISK_TIME);
+            let (slowed, job) = run(client, &source, &cumsum()).await;
+            assert!(slowed < 1.3 * healthy, "{slowed} s against {healthy} s");
+            assert!(job.stats.counts["stand_ins"] > 0);
+            assert!(pace(&cluster, victim).await < 40);
+
+            cluster.machines[victim].set_disk_time(DISK_TIME);
+            let source = upload(client).await;
+            assert_calm(&run(client, &source, &cumsum()).await.1);
+            assert!(pace(&cluster, victim).await >= 75);
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_stalls_in_mid_job_costs_little() {
+    for steps in [cumsum(), chain()] {
+        let cluster = cluster(DISK_TIME);
+        play(&cluster, async |client, _| {
+            let (source, victim) = (upload(client).await, non_voter(&cluster).await);
+            let (healthy, _) = run(client, &source, &steps).await;
+            let source = upload(client).await;
+            let stall = async {
+                cluster.sleep(SECOND.mul_f64(healthy / 3.0)).await;
+                cluster.machines[victim].set_stalled(true);
+            };
+            let ((stalled, job), ()) = join(run(client, &source, &steps), stall).await;
+            cluster.machines[victim].set_stalled(false);
+            assert!(job.stats.counts["stand_ins"] > 0);
+            assert!(stalled < 1.4 * healthy, "{stalled} s against {healthy} s");
+        });
+    }
+}
+
+#[test]
+fn a_small_job_goes_round_a_stalled_disk_or_a_paused_node_at_once() {
+    for is_paused in [false, true] {
+        let mut setup = Setup::new(0);
+        (setup.settings.brick_bytes, setup.settings.lines) = (Some(256), NODES);
+        let cluster = Cluster::new(setup);
+        play(&cluster, async |client, source| {
+            let (healthy, _) = run(client, &source, &chain()).await;
+            let spared = voters(&cluster).await[0];
+            let job = client.derive(&source, &chain(), "b").await.unwrap();
+            let spared = [spared, crate::endings::coordinator(&cluster, &job)];
+            let victim = (0..).find(|node| !spared.contains(node)).unwrap();
+            let harm = |is_harmed| match is_paused {
+                true => cluster.pause(victim, is_harmed),
+                false => cluster.machines[victim].set_stalled(is_harmed),
+            };
+            harm(true);
+            cluster.sleep(5 * SECOND).await;
+            harm(false);
+            let (_, job) = committed(client, job).await;
+            let seconds = (job.ended_ms.unwrap() - job.submitted_ms) as f64 / 1000.0;
+            assert!(job.stats.counts["stand_ins"] > 0);
+            assert!(seconds < healthy + 0.5, "{seconds} s against {healthy} s");
+        });
+    }
+}
+
+#[test]
+fn a_long_job_on_equal_nodes_does_nothing_twice() {
+    let cluster = cluster(20 * DISK_TIME);
+    play(&cluster, async |client, _| {
+        let source = upload(client).await;
+        assert_calm(&run(client, &source, &json!([{"op": "mean", "dims": ["time"]}])).await.1);
+        let (seconds, job) = run(client, &source, &chain()).await;
+        assert!(seconds > 180.0, "{seconds} s");
+        assert_calm(&job);
+        cluster.machines.iter().for_each(|machine| machine.set_disk_time(Duration::ZERO));
+    });
+}
