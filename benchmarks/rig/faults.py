@@ -3,15 +3,28 @@
 import os
 import random
 import signal
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from threading import Event, Timer
 
 from .cluster import Node
 
+#: A node needs little CPU here, so it takes many of these to hold one up.
+BUSY_LOOPS = 16
 
-def _slow_disk(nodes: list[Node]) -> None:
-    random.choice(nodes).disk.panel.rate //= 10
+
+def _slow_disk(factor: int, nodes: list[Node]) -> None:
+    random.choice(nodes).disk.panel.rate //= factor
+
+
+def _slow_cores(nodes: list[Node]) -> None:
+    """Has a node share one core with some busy loops, which end when it does."""
+    pid, core = random.choice(nodes).process.pid, str(random.choice([*os.sched_getaffinity(0)]))
+    subprocess.run(["taskset", "-apc", core, str(pid)], check=True, stdout=subprocess.DEVNULL)
+    loops = f"while kill -0 {pid} 2>/dev/null; do :; done & " * BUSY_LOOPS
+    subprocess.run(["taskset", "-c", core, "sh", "-c", loops], check=True)
 
 
 def _stall_disk(nodes: list[Node]) -> None:
@@ -26,7 +39,9 @@ def _kill_two(nodes: list[Node]) -> None:
 
 
 FAULTS: dict[str, Callable[[list[Node]], None]] = {
-    "slow-disk": _slow_disk,
+    "slow-disk": partial(_slow_disk, 10),
+    "quarter-disk": partial(_slow_disk, 4),
+    "slow-cores": _slow_cores,
     "stall-disk": _stall_disk,
     "kill-two": _kill_two,
 }

@@ -89,6 +89,6 @@ def parse() -> Options:
             parser.error(f"there is no binary at {build}")
     if options.warm and options.setting != BARE:
         parser.error("the slow disks have no cache, so --warm needs --setting bare")
-    if options.fault == "slow-disk" and options.setting == BARE:
-        parser.error("a bare disk has no rate to lower, so slow-disk needs another --setting")
+    if options.fault in ("slow-disk", "quarter-disk") and options.setting == BARE:
+        parser.error("a bare disk has no rate to lower, so this fault needs another --setting")
     return options
