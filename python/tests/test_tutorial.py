@@ -37,6 +37,8 @@ def test_the_tutorial(
     pictures = re.findall(r"\(tutorial/(.*)\)", PAGE)
     assert sorted(pictures) == sorted(path.name for path in tmp_path.glob("*.png"))
     assert made["length"].sel(lat=15, lon=228).max().compute() > 100
+    days = made["in_wave"].sel(lat=15, lon=228).groupby("time.year").sum().compute()
+    assert days.sel(year=2015) > 200 > 20 > days.sel(year=2012)
     island = {"time": "2015-05-20", "lat": 14, "lon": 88}
     assert made["weeks"].sel(island).compute() == 0
     assert made["at_sea"].sel(island).compute().isnull()
