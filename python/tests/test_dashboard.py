@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from PIL import Image
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 import halocline
 from conftest import BRICK_BYTES, Cluster, started
@@ -134,12 +134,50 @@ def test_an_array_can_be_explored(page: Page, cluster: Cluster, client: haloclin
     page.mouse.move(*point(area, 29.5 / 60, 14.5 / 40))
     page.mouse.up()
     expect(readout).to_contain_text("440510 degC to 441429 degC")
+    page.mouse.move(0, 0)
+    page.reload()
+    expect(readout).to_contain_text("440510 degC to 441429 degC")
+    expect(card(page, "History")).to_contain_text("lat 10 degrees_north, lon 186")
     page.get_by_label("Up").select_option("time")
     expect(page.get_by_role("slider", name="lat")).to_have_value("17")
     expect(readout).to_contain_text("1710 degC to 891729 degC")
     with page.expect_download() as download:
         page.get_by_role("button", name="PNG").click()
     assert Image.open(download.value.path()).format == "PNG"
+    page.go_back()
+    expect(page.get_by_label("Name or user")).to_have_value(name)
+
+
+def test_back_leaves_the_jobs_of_a_user(page: Page, cluster: Cluster) -> None:
+    visit(page, cluster)
+    page.get_by_role("link", name="All jobs").click()
+    page.get_by_label("User").press_sequentially("nobody")
+    page.go_back()
+    expect(card(page, "Cluster")).to_contain_text("nodes up")
+
+
+def test_a_late_map_does_not_undo_a_drag(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    visit(page, cluster, f"array?name={client.put(fresh(), sea()).name}")
+    slider = page.get_by_role("slider", name="time")
+    expect(slider).to_have_value("89")
+    held: list[Route] = []
+    page.route("**/map?*", lambda route: held.append(route), times=1)  # noqa: PLW0108 - no builtin will do.
+    with page.expect_request("**/map?*"):
+        slider.fill("3")
+    page.mouse.move(*point(slider, 0.5, 0.5))
+    page.mouse.down()
+    dragged = slider.input_value()
+    held[0].continue_()
+    expect(page).to_have_url(re.compile("at=3%2C"))
+    assert slider.input_value() == dragged != "3"
+
+
+def test_a_page_says_that_its_first_answer_is_late(page: Page, cluster: Cluster) -> None:
+    page.route("**/v1/arrays/late", lambda _: None)
+    visit(page, cluster, "array?name=late")
+    expect(page.get_by_role("alert")).to_have_text("This node is slow to answer.")
 
 
 def test_names_and_attributes_stay_text(
@@ -220,6 +258,14 @@ def test_long_lists_are_shown_in_part(
     expect(page.locator("tbody tr")).to_have_count(50)
     page.get_by_role("link", name="Older").click()
     expect(page.locator("tbody tr")).to_have_count(2)
+
+    (one, *_) = http.ok("GET", "/v1/arrays")["arrays"]
+    arrays = {"arrays": [one | {"name": f"a{i}"} for i in range(150)], "next": None}
+    page.route("**/v1/arrays", lambda route: route.fulfill(json=arrays))
+    page.get_by_role("link", name="Arrays").click()
+    expect(page.locator("tbody tr")).to_have_count(100)
+    page.get_by_role("button", name="Show more").click()
+    expect(page.locator("tbody tr")).to_have_count(150)
 
     many = [{"url": f"https://n{i}:7400", "id": f"{i:x}", "alive": i != 777} for i in range(1000)]
     status["nodes"] = [status["nodes"][0] | node for node in many]
@@ -320,10 +366,11 @@ def test_maps_are_drawn_the_right_way_round(cluster: Cluster, client: halocline.
 def test_figures_are_exact_or_called_a_sample(
     page: Page, cluster: Cluster, client: halocline.Client
 ) -> None:
-    attrs, readout = {"units": "1"}, card(page, "Map").locator(".readout")
+    attrs, readout = {"units": "1", "id": 2**60 + 3}, card(page, "Map").locator(".readout")
     small = client.put(fresh(), xr.DataArray(np.array([[1, 2**60 + 1]]), attrs=attrs))
     visit(page, cluster, f"array?name={small.name}")
     expect(readout).to_contain_text(f"1 to {2**60 + 1}.")
+    expect(card(page, "Attributes")).to_contain_text(str(2**60 + 3))
     long = client.put(fresh(), np.full((2, 40_000), 12345678, "float32"), dims=["x", "time"])
     page.goto(f"{page.url.partition('#')[0]}#/array?name={long.name}")
     expect(readout).to_contain_text("12345678 to 12345678 among the sampled cells")

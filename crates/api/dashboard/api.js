@@ -100,6 +100,18 @@ export async function get(path, query, signal) {
   return (await request(path, query, signal)).json();
 }
 
+/**
+ * For `JSON.parse`. An integer that a number would round keeps its digits for `JSON.stringify`.
+ * @param {string} _
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+export function keepDigits(_, value, context) {
+  const digits = context?.source ?? "";
+  const isRounded = /^-?\d+$/.test(digits) && !Number.isSafeInteger(value);
+  return isRounded ? /** @type {any} */ (JSON).rawJSON(digits) : value;
+}
+
 /** @param {string} name */
 export function arrayPath(name) {
   return `arrays/${encodeURIComponent(name)}`;
@@ -124,7 +136,7 @@ export function keep(signal, work, outdate = () => {}) {
     }
     const start = performance.now();
     const late = setTimeout(() => {
-      if (pause > 0) fill(notice, "This node is slow to answer, so this may be out of date.");
+      fill(notice, "This node is slow to answer", pause > 0 && ", so this may be out of date", ".");
       outdate();
     }, LATE);
     try {
@@ -136,8 +148,8 @@ export function keep(signal, work, outdate = () => {}) {
       outdate();
     }
     clearTimeout(late);
-    // A cluster that answers slowly is asked less often.
-    if (pause > 0) setTimeout(turn, pause + Math.min(2 * (performance.now() - start), 10_000));
+    // A cluster that answers slowly is asked less often, but a second stall must still show soon.
+    if (pause > 0) setTimeout(turn, pause + Math.min(2 * (performance.now() - start), LATE / 2));
   };
   turn();
   return notice;

@@ -1,6 +1,6 @@
 // One version of an array.
 
-import { arrayPath, get, keep } from "./api.js";
+import { arrayPath, keep, keepDigits, request } from "./api.js";
 import { div, el, fill, link, span } from "./dom.js";
 import { byDim, size, summary, time } from "./format.js";
 import { card, facts, note } from "./parts.js";
@@ -14,8 +14,10 @@ export function arrayPage({ params, signal }) {
   const name = params.get("name") ?? "";
   const [title, body] = [el("h1", {}, name), div("")];
   const notice = keep(signal, async () => {
+    const response = await request(arrayPath(name), { version: params.get("version") }, signal);
+    const text = await response.text();
     /** @type {ArrayInfo} */
-    const array = await get(arrayPath(name), { version: params.get("version") }, signal);
+    const array = JSON.parse(text);
     const longName = array.attrs?.long_name;
     fill(
       title,
@@ -25,9 +27,9 @@ export function arrayPage({ params, signal }) {
     const sides = div(
       "stack",
       card("Array", "", describe(array)),
-      card("Attributes", "", attributes(array)),
+      card("Attributes", "", attributes(JSON.parse(text, keepDigits))),
     );
-    fill(body, div("columns", div("stack", viewer(array, signal)), sides));
+    fill(body, div("columns", div("stack", viewer(array, { params, signal })), sides));
   });
   return [title, notice, body];
 }

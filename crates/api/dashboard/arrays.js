@@ -1,9 +1,9 @@
 // The list of arrays.
 
 import { get, keep } from "./api.js";
-import { div, link, refresh, span } from "./dom.js";
+import { div, link, refresh, remember, span } from "./dom.js";
 import { byDim, counted, number, size, time } from "./format.js";
-import { card, clipped, finder, menu, note, table } from "./parts.js";
+import { button, card, clipped, finder, menu, note, table } from "./parts.js";
 
 const MOST_ROWS = 100;
 
@@ -34,13 +34,13 @@ export function arraysPage({ params, signal }) {
   let arrays = [];
   const owner = params.get("owner");
   const list = div("");
-  let [order, isWhole] = ["newest", false];
+  let [order, isWhole, most] = ["newest", false, MOST_ROWS];
   const draw = () => {
     const wanted = find.value.trim().toLowerCase();
     const found = arrays.filter(({ name, user }) =>
       `${name} ${user}`.toLowerCase().includes(wanted),
     );
-    const rows = found.sort(ORDERS[order]).slice(0, MOST_ROWS).map(row);
+    const rows = found.sort(ORDERS[order]).slice(0, most).map(row);
     const headings = [
       "Name",
       "Version ",
@@ -53,9 +53,21 @@ export function arraysPage({ params, signal }) {
     ];
     const shown = rows.length < found.length ? `${number(rows.length)} of ` : "";
     const count = note(shown, counted(found.length, "array"), !isWhole && " so far", ".");
-    refresh(list, rows.length > 0 && table(headings, rows), count);
+    const more = () => {
+      most += MOST_ROWS;
+      draw();
+    };
+    refresh(
+      list,
+      rows.length > 0 && table(headings, rows),
+      count,
+      shown && button("Show more", more),
+    );
   };
-  const find = finder("Name or user", params.get("find"), draw);
+  const find = finder("Name or user", params.get("find"), () => {
+    remember({ find: find.value });
+    draw();
+  });
   const sort = menu("Order", Object.keys(ORDERS), order, (choice) => {
     order = choice;
     draw();

@@ -71,6 +71,13 @@ export function search(query) {
   return text && `?${text}`;
 }
 
+/** Notes choices in this page's URL, for a reload, a shared link or Back. @param {Query} query */
+export function remember(query) {
+  const [path, old] = location.hash.split("?");
+  const all = { ...Object.fromEntries(new URLSearchParams(old)), ...query };
+  history.replaceState(null, "", path + search(all));
+}
+
 /** A link to a page. @param {string} page @param {Query} query @param {Child[]} children */
 export function link(page, query, ...children) {
   return el("a", { href: `#/${page}${search(query)}` }, ...children);

@@ -37,7 +37,8 @@ export function jobsPage({ params, signal }) {
   const filter = { state: params.get("state"), user: params.get("user") };
   const before = params.get("before");
   const go = (/** @type {Query} */ change) => {
-    location.hash = `#/jobs${search({ ...filter, ...change })}`;
+    // A field also reports a change as Back takes it away.
+    if (!signal.aborted) location.hash = `#/jobs${search({ ...filter, ...change })}`;
   };
   const states = ["any", "running", "committed", "failed", "cancelled"];
   const state = menu("State", states, filter.state ?? "any", (it) =>

@@ -1,7 +1,7 @@
 // Looking around an array: a map, pickers for its other dimensions, and the history of one point.
 
 import { arrayPath, get, keep, request } from "./api.js";
-import { div, el, fill, span } from "./dom.js";
+import { div, el, fill, remember, span } from "./dom.js";
 import { history } from "./history.js";
 import { colourMap } from "./map.js";
 import { button, card, labelled, menu, note } from "./parts.js";
@@ -57,6 +57,28 @@ class Viewer {
     this.tracing = latest(signal, this.parts.history);
   }
 
+  /** Takes up what `note` has put in a URL, as far as it fits. @param {URLSearchParams} params */
+  restore(params) {
+    const { dims, shape } = this.array;
+    const [at, zoom] = ["at", "zoom"].map((name) => params.get(name)?.split(",") ?? []);
+    dims.forEach((dim, axis) => {
+      const [index, start, end] = [at[axis] ?? "", ...(zoom[axis] ?? "").split(":")].map((it) =>
+        parseInt(it),
+      );
+      if (0 <= index && index < shape[axis]) this.point.set(dim, index);
+      if (0 <= start && start < end && end <= shape[axis]) this.zoom.set(dim, [start, end]);
+    });
+    this.hasPicked = dims.length > 0 && this.point.size === dims.length;
+    for (const name of ["x", "y", "min", "max"]) this.choices[name] = params.get(name) ?? undefined;
+  }
+
+  note() {
+    const [{ dims }, { x, y, min, max }] = [this.array, this.choices];
+    const zoom =
+      this.zoom.size > 0 ? dims.map((dim) => this.zoom.get(dim)?.join(":")).join() : null;
+    remember({ x, y, min, max, at: dims.map((dim) => this.point.get(dim)).join(), zoom });
+  }
+
   /** @param {(dim: string) => number[] | undefined} range Where the box is not whole. */
   box(range) {
     return this.array.dims
@@ -96,7 +118,10 @@ class Viewer {
         this.loadHistory();
       };
       const { element, mark } = colourMap(map, {
-        pick,
+        pick: (column, row) => {
+          pick(column, row);
+          this.note();
+        },
         zoom: (...spans) => this.zoomTo([x, y], spans),
       });
       fill(this.parts.map, element);
@@ -106,6 +131,7 @@ class Viewer {
         this.hasPicked = true;
         return pick(...middle(map));
       }
+      this.note();
       const [column, row] = [x, y].map((axis) =>
         nearest(axis, this.point.get(axis.dim ?? "") ?? 0),
       );
@@ -203,6 +229,8 @@ class Viewer {
   drawPickers(fixed) {
     const elements = fixed.map(({ dim, index, label }) => {
       const picker = this.pickers.get(dim) ?? this.newPicker(dim);
+      // A map that comes late must not undo a drag.
+      if (picker.slider.matches(":active")) return picker.element;
       picker.slider.value = String(index);
       fill(picker.text, label, label !== String(index) && span("faint", ` [${index}]`));
       return picker.element;
@@ -252,10 +280,11 @@ function nearest({ indices, length }, index) {
   return least < length / indices.length ? gaps.indexOf(least) : -1;
 }
 
-/** @param {ArrayInfo} array @param {AbortSignal} signal */
-export function viewer(array, signal) {
+/** @param {ArrayInfo} array @param {Visit} visit */
+export function viewer(array, { params, signal }) {
   const view = new Viewer(array, signal);
-  view.loadMap(false);
+  view.restore(params);
+  view.loadMap(true);
   const { tools, pickers, map, where, history: line } = view.parts;
   return [
     card("Map", tools, view.mapping.notice, view.saving.notice, map, pickers),
