@@ -148,5 +148,5 @@ def _shown(arguments: Json) -> Iterator[str]:
                     if is_range
                     else f"{dim}={at}"
                 )
-        elif value is not None and value is not False:
+        elif value is not None and value is not False and repr(value) != "[]":
             yield f"{name}={value!r}"

@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import Any, Literal
 
 from ._append import until_unmoved
+from ._html import notice
 from ._session import Json, Session, request_id, route
 from ._strict import ReadOnly
 from .array import Array
@@ -106,6 +107,14 @@ class Job(ReadOnly):
 
     def __repr__(self) -> str:
         return f"<halocline.Job {self.id} to {self.output}, last seen {self._record['state']}>"
+
+    def _repr_html_(self) -> str:
+        state, progress = self.state, self._record["progress"]
+        if state == "running":
+            state += (
+                f", with {progress['bricks_done']:,} of {progress['bricks_total']:,} bricks done"
+            )
+        return notice(f"Job {self.id} to {self.output}", state)
 
     def _discard(self) -> None:
         """Stops the job, or purges what it has committed."""

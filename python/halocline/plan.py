@@ -302,6 +302,9 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
     def __float__(self) -> float:
         return float(self.item())
 
+    def __format__(self, spec: str) -> str:
+        return format(self.item(), spec) if spec else str(self)
+
     def __int__(self) -> int:
         return int(self.item())
 

@@ -13,7 +13,7 @@ import halocline
 from conftest import Cluster
 from halocline import Invalid
 from needs import NEWEST
-from support import N, fresh, sea
+from support import N, assert_same, fresh, sea
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 
@@ -117,6 +117,8 @@ AS_TYPED: dict[str, Call] = {
         .transpose("quantile", "month", "lon")
     ),
     "median by period": lambda x: x.resample(time="MS").median(),
+    "weeks": lambda x: x.resample(time="W").max().resample(time="W-WED").mean(),
+    "weeks from Friday": lambda x: x.resample(time="W-THU").count(),
     "argmax": lambda x: x.fillna(-99).argmax("time") - (x > 3).argmin("time"),
     "idxmin": lambda x: x.idxmin("lat"),
     "groups by number": lambda x: x.groupby((x.time.dt.dayofyear // 5).rename("pentad")).mean(),
@@ -192,6 +194,18 @@ def test_interp(sst: halocline.Array) -> None:
     check(sst.interp(track), on_grid.sel(track))
     nearest = DATA.sel(lon=[0, 48]).drop_vars("basin").assign_coords(lon=[3, 50]).astype(float)
     check(sst.interp(lon=[3, 50], method="nearest"), nearest)
+
+
+def test_nothing_lies_beyond_an_infinity(client: halocline.Client) -> None:
+    ends = client.put(fresh(), xr.DataArray([np.inf, 1, -np.inf], dims="x"))
+    assert_same(ends.interp(x=[-1, 0.5, 2, 3]).values, np.array([N, np.inf, -np.inf, N]))
+
+
+def test_in_a_notebook(sst: halocline.Array) -> None:
+    assert f"{sst.max():.2f} {sst.max()}" == f"29.88 <halocline.Plan {sst.name}@1.max()>"
+    job = sst.min().submit(fresh())
+    job.result()
+    assert "committed" in job._repr_html_()
 
 
 def test_other_levels(client: halocline.Client) -> None:

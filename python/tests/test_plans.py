@@ -106,7 +106,7 @@ def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:
         (lambda a: a.rename(depth="z"), "time, lat, lon"),
         (lambda a: a.rename(lat="lon"), "two things"),
         (lambda a: a.drop_vars("depth"), "time, lat, lon"),
-        (lambda a: a.resample(time="W").mean(), "7D"),
+        (lambda a: a.resample(time="2W").mean(), "7D"),
         (lambda a: a.resample(time="month").mean(), "MS"),
         (lambda a: a.resample(time="MS", label="right").mean(), "one time coordinate"),
         (lambda a: a.resample(lat="MS").mean(), "lat"),

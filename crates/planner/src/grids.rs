@@ -14,8 +14,9 @@ use crate::graph::{Graph, Id};
 
 /// A brick is cut smaller while that makes it take less of some table, until it takes this much.
 const USUAL_TAKE: u64 = 96 << 20;
-/// The most that a brick of whole lines takes of each input.
+/// The most that a brick of whole lines takes of each input, in bytes and in that input's bricks.
 const COLUMN_BYTES: u64 = 256 << 20;
+const COLUMN_BRICKS: u64 = 16;
 /// The cells of whole lines that a brick, and a tile, are meant to have.
 const BRICK_OF_LINES: u64 = 1 << 22;
 const TILE_OF_LINES: u64 = 1 << 20;
@@ -164,6 +165,10 @@ impl Columns<'_> {
         self.along.iter().map(|&axis| self.cells.len(axis)).product()
     }
 
+    fn brick(&self) -> u64 {
+        self.cuts.iter().map(|cut| cut.brick).fold(1, u64::saturating_mul)
+    }
+
     /// Cuts on some axes, whose bricks and tiles are the array's tiles.
     fn tiles(&self, axes: &[usize]) -> Sides {
         let cut = |&axis: &usize| {
@@ -178,12 +183,13 @@ impl Columns<'_> {
     pub fn narrowed(&self, across: &[usize], size: u64) -> Option<Vec<Cut>> {
         let (mut face, mut length) = (self.tiles(across), self.tiles(self.along));
         let wide = face.cells(|cut| cut.tile);
-        if self.line() * wide * size <= COLUMN_BYTES {
+        let most = (COLUMN_BYTES / size).min(self.brick().saturating_mul(COLUMN_BRICKS));
+        if wide == 1 || self.line() * wide <= most {
             return None;
         }
-        face.shrink(BRICK_OF_LINES / self.line(), |cut| &mut cut.tile);
+        face.shrink(most / COLUMN_BRICKS / self.line(), |cut| &mut cut.tile);
         length.0.iter_mut().for_each(|(cut, _)| cut.chunk = cut.brick << 32);
-        length.grow(limits::BRICK_BYTES / 2 / size / wide);
+        length.grow(most / 8 / wide);
         length.shrink(TILE_CELLS / face.cells(|cut| cut.tile), |cut| &mut cut.tile);
         let mut cuts = self.cuts.clone();
         for (&axis, (cut, _)) in across.iter().zip(face.0).chain(self.along.iter().zip(length.0)) {
@@ -195,8 +201,7 @@ impl Columns<'_> {
     /// The cuts across the lines, for a stage that gives each line this many results.
     pub fn face(&self, across: &[usize], results: u64) -> Vec<Cut> {
         let mut face = self.tiles(across);
-        let brick = self.cuts.iter().map(|cut| cut.brick).fold(1, u64::saturating_mul);
-        face.grow(brick.min(BRICK_OF_LINES) / self.line());
+        face.grow(self.brick().min(BRICK_OF_LINES) / self.line());
         face.shrink(BRICK_OF_LINES / results, |cut| &mut cut.brick);
         face.shrink((TILE_OF_LINES / self.line()).min(TILE_CELLS / results), |cut| &mut cut.tile);
         face.0.into_iter().map(|(cut, _)| cut).collect()

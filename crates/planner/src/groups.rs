@@ -54,7 +54,7 @@ impl Groups {
                 refuse(
                     "give a time coordinate and one of year, season, quarter, month, dayofyear, \
                      day and hour, as in \"time.month\", or a period such as YS, QS-DEC, 3MS, YE, \
-                     QE, ME, 7D or 6h",
+                     QE, ME, W, 7D or 6h",
                 )
             })?),
         };

@@ -3,6 +3,8 @@
 use crate::{Calendar, Error, Result};
 
 const MONTHS: &str = "JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC";
+/// From the first day of 2000.
+const WEEKDAYS: &str = "SAT SUN MON TUE WED THU FRI";
 
 /// The hours that label some periods.
 pub(crate) struct Periods {
@@ -18,6 +20,10 @@ pub(crate) fn labels(calendar: Calendar, frequency: &str, hours: &[f64]) -> Resu
     let rest = frequency.trim_start_matches(|it: char| it.is_ascii_digit());
     let count = frequency.strip_suffix(rest).and_then(|it| it.parse().ok()).unwrap_or(1);
     let (name, month) = rest.split_once('-').map_or((rest, None), |(a, b)| (a, Some(b)));
+    if frequency.starts_with(name) && name == "W" && calendar == Calendar::Standard {
+        let day = WEEKDAYS.split(' ').position(|it| it == month.unwrap_or("SUN"));
+        return Ok(weeks(day.ok_or_else(unknown)? as u64, hours));
+    }
     let is_end = name.ends_with('E');
     if count == 0 || is_end && count > 1 || month.is_some() && !name.starts_with(['Q', 'Y']) {
         return Err(unknown());
@@ -54,4 +60,13 @@ pub(crate) fn labels(calendar: Calendar, frequency: &str, hours: &[f64]) -> Resu
     let earliest = label(&(first as f64));
     let all = all.filter(|&label| label >= earliest).collect();
     Ok(Periods { of_hours: hours.iter().map(label).collect(), all })
+}
+
+fn weeks(last_day: u64, hours: &[f64]) -> Periods {
+    let end = |&hour: &f64| (hour as u64 / 24..).find(|day| day % 7 == last_day);
+    let ends = Vec::from_iter(hours.iter().filter_map(end));
+    let all = (ends.iter().copied().min().unwrap_or(1)..=ends.iter().copied().max().unwrap_or(0))
+        .step_by(7);
+    let label = |day: u64| 24.0 * day as f64;
+    Periods { all: all.map(label).collect(), of_hours: ends.into_iter().map(label).collect() }
 }

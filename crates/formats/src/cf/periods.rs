@@ -6,12 +6,16 @@ use super::{Calendar, DateParts, Timeline, time::DAY, written::write_date};
 
 const MONTHS: [&str; 12] =
     ["JAN", "FEB", "MAR", "APR", "MAY", "JUN", "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"];
+const WEEKDAYS: [&str; 7] = ["MON", "TUE", "WED", "THU", "FRI", "SAT", "SUN"];
+const WEEK_HOURS: i64 = 7 * 24;
 
 /// The length of a period, and where one begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frequency {
     /// So many hours, from midnight of the earliest date.
     Hours(i64),
+    /// Weeks, which end on the day so long after Monday, and are labelled by it.
+    Weeks(i64),
     /// Whole months.
     Months {
         /// The months in a year, a quarter or a month.
@@ -26,7 +30,7 @@ pub enum Frequency {
 }
 
 impl Frequency {
-    /// Reads `MS`, `QS-DEC`, `YE`, `5D`, `6h` and the like.
+    /// Reads `MS`, `QS-DEC`, `YE`, `W`, `5D`, `6h` and the like.
     pub fn parse(text: &str) -> Option<Self> {
         let (name, month) = text.split_once('-').map_or((text, None), |(a, b)| (a, Some(b)));
         let (count, name) = name.split_at(name.find(|it: char| !it.is_ascii_digit())?);
@@ -36,6 +40,10 @@ impl Frequency {
             _ if count == 0 => return None,
             ("h", None) => return Some(Self::Hours(count)),
             ("D", None) => return Some(Self::Hours(24 * count)),
+            ("W", day) if count == 1 => {
+                let day = WEEKDAYS.iter().position(|it| *it == day.unwrap_or("SUN"))?;
+                return Some(Self::Weeks(day as i64));
+            }
             ("MS", None) => (1, false),
             ("QS", _) => (3, false),
             ("YS", _) => (12, false),
@@ -57,6 +65,12 @@ impl Frequency {
     pub fn periods(self, coord: &Coord) -> Result<Periods> {
         let timeline = Timeline::read(coord)?;
         let (dates, calendar) = (timeline.dates()?, timeline.calendar);
+        let has_weeks = matches!(calendar, Calendar::Standard | Calendar::Gregorian);
+        ensure!(
+            has_weeks || !matches!(self, Self::Weeks(_)),
+            Invalid,
+            "its calendar has no days of the week; use 7D"
+        );
         let first = dates.iter().min_by_key(|date| (date.year, date.dayofyear, date.hour));
         let first = first.ok_or_else(|| error!(Invalid, "it is empty"))?;
         let own_origin = calendar.date(timeline.units.origin.div_euclid(DAY) as i64);
@@ -85,6 +99,7 @@ impl Frequency {
     fn length(self) -> i64 {
         match self {
             Self::Hours(hours) => hours,
+            Self::Weeks(_) => WEEK_HOURS,
             Self::Months { unit, count, .. } => unit * count,
         }
     }
@@ -92,7 +107,9 @@ impl Frequency {
     /// The hour or month of the calendar that a date is in.
     fn place(self, date: &DateParts, calendar: Calendar) -> i64 {
         match self {
-            Self::Hours(_) => 24 * (calendar.new_year(date.year) + date.dayofyear - 1) + date.hour,
+            Self::Hours(_) | Self::Weeks(_) => {
+                24 * (calendar.new_year(date.year) + date.dayofyear - 1) + date.hour
+            }
             Self::Months { .. } => 12 * (date.year + skipped(date.year, calendar)) + date.month - 1,
         }
     }
@@ -102,13 +119,21 @@ impl Frequency {
         let place = self.place(first, calendar);
         match self {
             Self::Hours(hours) => place - first.hour % hours,
+            Self::Weeks(last_day) => {
+                // The year 2002 began on a Tuesday.
+                place - (place - 24 * (calendar.new_year(2002) + last_day)).rem_euclid(WEEK_HOURS)
+            }
             Self::Months { unit, anchor, .. } => place - (place - anchor).rem_euclid(unit),
         }
     }
 
     /// The hour of the calendar that labels the period which begins at an hour or month.
     fn label(self, start: i64, calendar: Calendar) -> i64 {
-        let Self::Months { unit, is_labelled_at_end, .. } = self else { return start };
+        let (unit, is_labelled_at_end) = match self {
+            Self::Hours(_) => return start,
+            Self::Weeks(_) => return start + WEEK_HOURS - 24,
+            Self::Months { unit, is_labelled_at_end, .. } => (unit, is_labelled_at_end),
+        };
         let (month, days) = if is_labelled_at_end { (start + unit, -1) } else { (start, 0) };
         let year = month.div_euclid(12);
         let year = year - skipped(year - 1, calendar);

@@ -47,7 +47,7 @@ impl Lab {
 }
 
 /// Runs a few plans again after each of: two appends, a patch, and a patch of every other source.
-async fn random_reruns(lab: &Lab, seeds: Range<u64>, cells: u64) {
+async fn random_reruns(lab: &Lab, draw: draw::Drawer, seeds: Range<u64>, cells: u64) {
     each_seed(seeds, async |seed| {
         let (rng, name) = (&mut Rng::with_seed(seed), format!("in{seed}"));
         let all = random_source(seed, rng, cells);
@@ -57,7 +57,7 @@ async fn random_reruns(lab: &Lab, seeds: Range<u64>, cells: u64) {
         let until = |end| all.isel(dim, 0..end).unwrap();
         let others = draw::companions(rng, &all, &name);
         let mut scene = Scene::new(lab, &name, until(ends[0]), others).await;
-        let plans = [2, 3, 5].map(|it| draw::plan(rng, &scene.source.cells, &scene.others, it));
+        let plans = [2, 3, 5].map(|it| draw(rng, &scene.source.cells, &scene.others, it));
         for turn in 0..5 {
             match turn {
                 1 | 2 if ends[turn - 1] < ends[turn] => {
@@ -73,7 +73,7 @@ async fn random_reruns(lab: &Lab, seeds: Range<u64>, cells: u64) {
                 _ => {}
             }
             // An operand that was cut to fit no longer does once the source has grown.
-            let fresh = (turn == 2).then(|| draw::plan(rng, &all, &scene.others, 3));
+            let fresh = (turn == 2).then(|| draw(rng, &all, &scene.others, 3));
             for plan in plans.iter().chain(&fresh).filter(|it| scene.expected(&it.steps).is_ok()) {
                 scene.check(&plan.steps).await.map_err(|fault| format!("turn {turn}: {fault}"))?;
             }
@@ -86,12 +86,25 @@ async fn random_reruns(lab: &Lab, seeds: Range<u64>, cells: u64) {
 
 #[tokio::test]
 async fn random_plans_follow_appends_and_region_writes() {
-    random_reruns(&Lab::start("--nodes 5 --brick-bytes 900").await, 400..408, 2000).await;
+    random_reruns(&Lab::start("--nodes 5 --brick-bytes 900").await, draw::plan, 400..408, 2000)
+        .await;
+}
+
+#[tokio::test]
+async fn random_analyses_follow_appends_and_region_writes() {
+    random_reruns(&Lab::start("--nodes 5 --brick-bytes 900").await, draw::analysis, 400..408, 2000)
+        .await;
 }
 
 #[tokio::test]
 async fn random_plans_follow_writes_to_larger_bricks() {
-    random_reruns(&Lab::start("--nodes 5 --brick-bytes 160KiB").await, 500..502, 100_000).await;
+    random_reruns(
+        &Lab::start("--nodes 5 --brick-bytes 160KiB").await,
+        draw::plan,
+        500..502,
+        100_000,
+    )
+    .await;
 }
 
 /// Daily cells with gaps, and the map `mmm` and the table `p90` that go with them, on other grids.

@@ -184,6 +184,19 @@ async fn analyses_on_seven_nodes_of_which_two_are_dead() {
 }
 
 #[tokio::test]
+async fn analyses_of_lines_so_long_that_their_tiles_are_narrowed_first() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 4KiB").await;
+    let (sea, _) = daily([4, 200, 200], [4, 16, 16]);
+    let scene = Scene::new(&lab, "sea", sea, Sources::new()).await;
+    let steps = json!([
+        {"op": "isel", "ranges": {"lat": {"start": 3}}},
+        {"op": "quantile", "q": [0.1, 0.5], "dims": ["lat", "lon"]},
+    ]);
+    let job = scene.compare(&steps, &scene.expected(&steps).unwrap()).await.unwrap();
+    assert_eq!(job.progress.stages, 3);
+}
+
+#[tokio::test]
 async fn on_eleven_nodes_of_which_two_are_dead() {
     let lab = Lab::start("--nodes 11 --brick-bytes 1500 --no-compress").await;
     lab.kill(&[1, 6]).await;

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod cast;
+mod estimated;
 mod named;
 mod power;
 

@@ -7,7 +7,7 @@ use gsw::{conversions, volume};
 use halocline_core::{DType, Function};
 
 use self::Types::*;
-use super::Block;
+use super::{Block, estimated};
 use crate::float::Float;
 
 /// One row of the table.
@@ -107,6 +107,11 @@ impl Named {
         TABLE.iter().find(|named| named.name == name)
     }
 
+    /// Whether it has a quicker kernel for float32, which gives the same cells.
+    pub fn takes_float32(&self) -> bool {
+        estimated::find(self.name).is_some()
+    }
+
     /// How a formula calls it.
     pub fn function(&self) -> Function {
         let name = self.name.try_into().expect("the table's names are short");
@@ -121,6 +126,7 @@ pub(super) fn apply(name: &str, input: DType, mut block: Block) {
     }
     match (named.types, input) {
         (_, DType::Float64) => (named.of_float64)(block),
+        (_, DType::Float32) => estimated::find(name).expect("the planner found it too")(block),
         (Kept(exact), DType::Int64) => block.binary(|a: i64, b| exact(a.into(), b.into()) as i64),
         (Kept(exact), DType::UInt64) => block.binary(|a: u64, b| exact(a.into(), b.into()) as u64),
         _ => unreachable!("{name} of {input}"),

@@ -14,9 +14,9 @@ use super::Block;
 use crate::{float::Float, simd::vectorised};
 
 /// A NaN that is no result.
-const UNDECIDED: u32 = u32::MAX;
+pub(super) const UNDECIDED: u32 = u32::MAX;
 /// Bounds the estimate's relative error, which is under 2^-42, with room to spare.
-const DOUBT: f64 = 1.0 / (1u64 << 38) as f64;
+pub(super) const DOUBT: f64 = 1.0 / (1u64 << 38) as f64;
 /// Adding this leaves the nearest integer in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
@@ -64,7 +64,7 @@ fn quick(a: f32, b: f32) -> u32 {
 
 /// Of a positive, normal number, by the series of `atanh`.
 #[inline(always)]
-fn log2(x: f64) -> f64 {
+pub(super) fn log2(x: f64) -> f64 {
     let twos = x.to_bits().wrapping_sub(FRAC_1_SQRT_2.to_bits()) as i64 >> 52;
     let near_one = f64::from_bits(x.to_bits().wrapping_sub((twos << 52) as u64));
     let s = (near_one - 1.0) / (near_one + 1.0);
@@ -77,7 +77,7 @@ fn log2(x: f64) -> f64 {
 
 /// Of a number between -1000 and 1000, by Taylor's series.
 #[inline(always)]
-fn exp2(twos: f64) -> f64 {
+pub(super) fn exp2(twos: f64) -> f64 {
     const TERMS: [f64; 12] = {
         let (mut terms, mut nth) = ([1.0; 12], 1);
         while nth < terms.len() {

@@ -55,10 +55,16 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
     let (used, mut counted) =
         (BTreeSet::from_iter(steps.iter().flat_map(used_by)), BTreeSet::new());
     lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
-    let mut kept_bytes = 0;
+    let (mut kept_bytes, mut moved_bytes) = (0, 0);
     for (place, step) in steps.iter().enumerate() {
         lowering.graph.step = place;
+        let earlier = moves_labels(step).then(|| current.labels.clone());
         current = lowering.step(current, step)?;
+        if let Some(earlier) = earlier {
+            let mut shared = BTreeSet::new();
+            earlier.unshared_bytes(&mut shared);
+            moved_bytes += current.labels.unshared_bytes(&mut shared);
+        }
         let kept = used.contains(&place).then(|| current.clone());
         kept_bytes += kept.as_ref().map_or(0, |it| it.labels.unshared_bytes(&mut counted));
         ensure!(
@@ -67,9 +73,30 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
             "the steps keep over {} MiB of changed coordinates and attributes for later steps; drop the large ones first",
             limits::KEPT_LABEL_BYTES >> 20
         );
+        ensure!(
+            moved_bytes <= limits::KEPT_LABEL_BYTES,
+            Invalid,
+            "the steps move over {} MiB of coordinates; drop the large ones first",
+            limits::KEPT_LABEL_BYTES >> 20
+        );
         lowering.results.push(kept);
     }
     Ok((lowering.graph, current))
+}
+
+/// Whether a step makes coordinates anew, cell by cell, which takes time.
+fn moves_labels(step: &Step) -> bool {
+    use Step::*;
+    matches!(
+        step,
+        Transpose { .. }
+            | Concat { .. }
+            | Take(_)
+            | Stride { .. }
+            | Roll { .. }
+            | Pad(_)
+            | Coarsen(_)
+    )
 }
 
 /// The steps whose results a step names.

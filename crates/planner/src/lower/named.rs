@@ -31,7 +31,10 @@ impl Lowering<'_> {
             Types::Kept(_) => common(),
         };
         ensure!(output != DType::Bool, Invalid, "{name} takes no bools; convert them with astype");
-        let wide = if output.is_float() { DType::Float64 } else { types::total(output) };
+        let wide = match output {
+            DType::Float32 if !named.takes_float32() => DType::Float64,
+            _ => types::total(output),
+        };
         let mut arguments = Vec::new();
         for term in terms {
             let rounded = frame.convert(term, output)?;

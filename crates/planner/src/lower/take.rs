@@ -85,7 +85,11 @@ impl Lowering<'_> {
     ) -> Result<Value> {
         let len = value.len(dim)?;
         let back = len - by.rem_euclid(len as i64) as u64;
-        let rolled = self.by_rule(value, dim, len, |x| (x + back) % len)?;
+        let mut moving = value.clone();
+        if !coords {
+            moving.labels.drop_along(dim);
+        }
+        let rolled = self.by_rule(&moving, dim, len, |x| (x + back) % len)?;
         Ok(if coords { rolled } else { Value { labels: value.labels.clone(), ..rolled } })
     }
 
@@ -174,7 +178,7 @@ impl Lowering<'_> {
 /// The two cells between which each new label lies.
 struct Spans<'a> {
     ends: [List<'a>; 2],
-    /// The labels of both, and the new one, which is NaN if it lies outside.
+    /// The labels of both, and the new one. The first is NaN if that lies outside.
     places: Vec<[f64; 3]>,
 }
 
@@ -196,7 +200,7 @@ impl<'a> Spans<'a> {
             let (low, high) = (old[after.saturating_sub(1)], old[after.min(old.len() - 1)]);
             let (low, high, x) = match method {
                 _ if x == low.0 => (low, low, x),
-                _ if low == high => (low, low, f64::NAN),
+                _ if low == high => ((f64::NAN, low.1), low, x),
                 InterpMethod::Linear => (low, high, x),
                 InterpMethod::Nearest if x <= low.0 / 2.0 + high.0 / 2.0 => (low, low, low.0),
                 InterpMethod::Nearest => (high, high, high.0),

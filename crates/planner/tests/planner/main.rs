@@ -1,6 +1,7 @@
 //! The planner's stages, labels and refusals. The bits of its formulas are checked on clusters.
 
 mod drawn;
+mod grids;
 mod labels;
 mod open;
 mod refusals;

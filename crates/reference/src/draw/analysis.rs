@@ -134,6 +134,9 @@ impl Draw<'_> {
                 let window = if by.is_null() { 1 } else { self.pick(&[1, 2, 5]) };
                 json!({"op": "quantile", "q": q, "dims": dims, "by": by, "method": self.pick(&METHODS), "window": window, "center": self.rng.bool()})
             }
+            3 if !by.is_null() => {
+                json!({"op": "quantile", "q": [0.5], "by": self.pick(&["time.W", "time.W-WED", "time.YS"])})
+            }
             3 | 4 => {
                 json!({"op": self.pick(&["argmax", "argmin", "idxmax", "idxmin"]), "dim": dim})
             }
