@@ -89,9 +89,9 @@ def by_labels(plan: Plan, group: Any) -> Key:
     labels, codes = np.unique(cells.values[is_known], return_inverse=True)
     numbers = np.arange(len(labels))
     if not isinstance(group, Builder):
-        group = cells.copy(data=np.full(cells.shape, -1, np.min_scalar_type(-len(labels) - 1)))
-        group = group.drop_attrs(deep=False).drop_encoding()
-        group.values[is_known] = codes
+        places = np.full(cells.shape, -1, np.min_scalar_type(-len(labels) - 1))
+        places[is_known] = codes
+        group = type(cells)(places, cells.coords, cells.dims)
     elif len(np.unique(numbers := labels.astype(float))) < len(labels):
         raise Invalid("the labels are too large for float64 to tell apart")
     return Key(group, {"dim": str(cells.name or "group"), "labels": numbers.tolist()}, labels)
@@ -114,12 +114,15 @@ def by_edges(
 def binned(plan: Plan, keys: Sequence[Key]) -> Parts:
     def reduce(dim: Dims, **fold: object) -> Plan:
         own = dict.fromkeys(str(it) for key in keys for it in key.of.dims)
+        # A key such as `x.lat > 0` has the name of a dimension that is about to go.
+        names = {f"{key.rule['dim']}_": key.rule["dim"] for key in keys if key.rule["dim"] in own}
         written = [{"of": plan._operand(key.of), **key.rule} for key in keys]
+        written = [it | {"dim": f"{it['dim']}_"} if it["dim"] in own else it for it in written]
         result = plan._then(
             "bins", keys=written, dims=listed(list(own) if dim is None else dim), **fold
         )
         labels = {it.rule["dim"]: it.labels for it in keys if it.labels is not None}
-        return result.assign_coords(labels)
+        return (result.rename(names) if names else result).assign_coords(labels)
 
     return Parts(plan, reduce)
 

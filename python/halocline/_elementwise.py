@@ -29,6 +29,7 @@ UNARY: dict[str, Callable[[Elementwise], Plan]] = {
     "negative": lambda x: -x,
     "positive": lambda x: +x,
     "absolute": abs,
+    "fabs": lambda x: apply("copysign", x._itself, 1),
     "deg2rad": lambda x: x * (math.pi / 180),
     "rad2deg": lambda x: x * (180 / math.pi),
     "radians": lambda x: x * (math.pi / 180),

@@ -48,6 +48,19 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
     return found
 
 
+def as_labels(plan: Plan, dim: str, given: xr.DataArray) -> xr.DataArray:
+    """Labels for a dimension, with any text read as dates in its calendar."""
+    if given.dtype.kind != "U":
+        return given
+    own = plan._coord(dim)
+    try:
+        kind: dict[str, Any] = {"calendar": own.dt.calendar, "use_cftime": own.dtype.kind == "O"}
+        dates = [xr.date_range(text, periods=1, **kind).values[0] for text in given.values.tolist()]
+    except (AttributeError, ValueError):
+        raise Invalid(f"{given.values!s:.60} are not dates on {dim!r}") from None
+    return xr.DataArray(dates, dims=given.dims)
+
+
 def with_coords_of(plan: Plan, given: xr.DataArray) -> Plan:
     """The plan with those of a list's coordinates that it lacks."""
     own = plan._coord_dims

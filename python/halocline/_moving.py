@@ -116,14 +116,12 @@ class Moving(Builder):
         DataArrays that share a dimension are read side by side, as the points of a track.
         """
         from ._labels import encode_coord  # noqa: PLC0415 - xarray is slow to import.
-        from ._lists import by_dimension, with_coords_of  # noqa: PLC0415
+        from ._lists import as_labels, by_dimension, with_coords_of  # noqa: PLC0415
 
         plan, wanted = self._itself, {**(coords or {}), **more}
         single = {dim: np.ravel(it) for dim, it in wanted.items() if not np.ndim(it)}
         for lists in by_dimension(wanted | single).values():
-            labels = {
-                k: it.astype("M8[ns]") if it.dtype.kind == "U" else it for k, it in lists.items()
-            }
+            labels = {dim: as_labels(plan, dim, it) for dim, it in lists.items()}
             written = [encode_coord(dim, it.variable) for dim, it in labels.items()]
             plan = plan._then("interp", coords=written, method=method)
             for given in lists.values():

@@ -109,7 +109,7 @@ class Job(ReadOnly):
         return f"<halocline.Job {self.id} to {self.output}, last seen {self._record['state']}>"
 
     def _repr_html_(self) -> str:
-        state, progress = self.state, self._record["progress"]
+        state, progress = str(self.state), self._record["progress"]
         if state == "running":
             state += (
                 f", with {progress['bricks_done']:,} of {progress['bricks_total']:,} bricks done"

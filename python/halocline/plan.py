@@ -45,6 +45,9 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 T = TypeVar("T")
+#: The parts of a date that the cluster groups by. xarray finds the others, which go with the plan.
+DATE_PARTS = ("year", "season", "quarter", "month", "dayofyear", "day", "hour")
+OTHER_PARTS = ("dayofweek", "weekday", "days_in_month", "minute", "second")
 
 
 class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integrals, Reductions):
@@ -135,11 +138,11 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         are whole numbers along one dimension, they give only the reductions of `Parts`.
         """
         if isinstance(group, str):
-            if "." in group:
+            if "." in group and group.rpartition(".")[2] not in OTHER_PARTS:
                 return GroupBy(self, group)
             group = self[group]
         if not isinstance(group, Plan | list):
-            if by := self._date_part(group):
+            if (by := self._date_part(group)) and group.name in DATE_PARTS:
                 return GroupBy(self, by)
             name = str(getattr(group, "name", None) or "group")
             is_line = hasattr(group, "coords") and np.ndim(group) == 1

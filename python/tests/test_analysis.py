@@ -122,6 +122,9 @@ AS_TYPED: dict[str, Call] = {
     "argmax": lambda x: x.fillna(-99).argmax("time") - (x > 3).argmin("time"),
     "idxmin": lambda x: x.idxmin("lat"),
     "groups by number": lambda x: x.groupby((x.time.dt.dayofyear // 5).rename("pentad")).mean(),
+    "groups by weekday": lambda x: np.fabs(x).groupby("time.dayofweek").mean(),
+    "groups by a dimension": lambda x: x.isel(lon=[3, 1, 3]).groupby("lon").max(),
+    "groups by a condition": lambda x: x.groupby(x.lon > 20).max(),
     "groups by a map": lambda x: x.groupby("basin").mean(),
     "groups by text": lambda x: x.groupby(
         xr.where(x.lat > 0, "north", "south").rename("half")
@@ -194,6 +197,12 @@ def test_interp(sst: halocline.Array) -> None:
     check(sst.interp(track), on_grid.sel(track))
     nearest = DATA.sel(lon=[0, 48]).drop_vars("basin").assign_coords(lon=[3, 50]).astype(float)
     check(sst.interp(lon=[3, 50], method="nearest"), nearest)
+
+
+def test_interp_reads_dates_in_the_array_s_calendar(client: halocline.Client) -> None:
+    time = xr.date_range("2000-02-29", periods=3, calendar="360_day")
+    days = client.put(fresh(), xr.DataArray([0, 4, 12], {"time": time}))
+    assert days.interp(time="2000-02-30T06").item() == 6
 
 
 def test_nothing_lies_beyond_an_infinity(client: halocline.Client) -> None:
