@@ -77,6 +77,7 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
         schema: (&version.schema).into(),
         bytes: version.schema.bytes(),
         stored_bytes: version.stored_bytes,
+        rim_bytes: None,
         brick_shape: cuts.iter().map(|cut| cut.brick).collect(),
         tile_shape: cuts.iter().map(|cut| cut.tile).collect(),
         user: version.user.clone(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_catalog::{Catalog, Config};
+use halocline_catalog::{Catalog, Config, Version};
 use halocline_core::Result;
 use halocline_platform::Platform;
 use halocline_store::{Store, Totals};
@@ -115,6 +115,12 @@ impl Engine {
     /// The node's `--memory`.
     pub fn memory_bytes(&self) -> u64 {
         self.local.settings.memory_bytes
+    }
+
+    /// About what a version's rims take on all disks, once it has them. None if it never will.
+    pub fn rim_bytes(&self, version: &Version) -> Option<u64> {
+        let share = self.local.rim_of(&version.layout)?.share(&version.layout);
+        Some((share * version.stored_bytes as f64) as u64)
     }
 
     /// Waits for room for a client's upload or read.

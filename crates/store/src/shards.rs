@@ -1,6 +1,11 @@
 //! The folders of shards, and what the node remembers about them.
 
-use std::{collections::BTreeSet, io, ops::Deref, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    ops::Deref,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use futures::future::join;
 use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
@@ -39,6 +44,7 @@ pub struct Shared {
     pub(crate) bricks: Mutex<Known>,
     pub(crate) unsynced: Mutex<Unsynced>,
     pub(crate) load: watch::Sender<Load>,
+    pub(crate) may_have_rims: AtomicBool,
     on_damage: Box<dyn Fn(ShardId) + Send + Sync>,
 }
 
@@ -66,6 +72,7 @@ impl Store {
             conditions: Arc::default(),
             bricks: Mutex::default(),
             unsynced: Mutex::default(),
+            may_have_rims: true.into(),
             on_damage: Box::new(on_damage),
         }));
         store.create_root()?;

@@ -55,7 +55,9 @@ pub async fn info(
     }
     let attrs = Some(present::attrs(&version, &stored)?);
     let keys = Keys::read(&records(&version, &stored)?);
-    let json = serde_json::to_vec(&ArrayInfo { attrs, keys, ..present::array(&version)? });
+    let rim_bytes = api.engine.rim_bytes(&version);
+    let json =
+        serde_json::to_vec(&ArrayInfo { attrs, keys, rim_bytes, ..present::array(&version)? });
     let json = json.expect("plain data always serialises");
     let answer = ([(header::CONTENT_TYPE, "application/json")], json);
     Ok(match room {

@@ -51,6 +51,7 @@ impl Replicator {
     pub(super) async fn list_disk(&self, was_held: BTreeSet<ShardId>) -> Result<DiskListing> {
         let replicator = self.clone();
         let listing = self.local.store.blocking(move |store| {
+            drop(store.shed_rims());
             let present = store.shards()?;
             let (held, loose) = (&present & &was_held, &present - &was_held);
             let has_shrunk = held.len() < was_held.len();

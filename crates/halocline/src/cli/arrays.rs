@@ -151,6 +151,7 @@ fn details(array: &ArrayInfo, usage: &ArrayUsage) -> String {
         ("owner", usage.owner.clone()),
     ];
     let optional = [
+        array.rim_bytes.map(|bytes| ("rims", format!("up to about {} in all", size(bytes)))),
         array.restored_from.map(|number| ("restored from", format!("version {number}"))),
         (usage.version == Some(array.version)).then(|| ("expires", expiry(usage))),
     ];

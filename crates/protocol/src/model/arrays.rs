@@ -88,6 +88,9 @@ pub struct ArrayInfo {
     pub bytes: u64,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
+    /// About what its rims add to all its copies, once it has them. Left out of lists and jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rim_bytes: Option<u64>,
     /// The lengths of a whole brick, which is kept in one file.
     pub brick_shape: Vec<u64>,
     /// The lengths of a whole tile, which is the least that a read decodes.

@@ -4,9 +4,9 @@ use fastrand::Rng;
 use halocline_catalog::Version;
 use halocline_core::Region;
 use halocline_engine::{Rims, Sharing};
-use halocline_platform::sim::Machine;
+use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
-use halocline_sim::{Client, Cluster, Setup, miscalculate, suspects};
+use halocline_sim::{Client, Cluster, RIM_SEEDS, Setup, miscalculate, run, run_flawed, suspects};
 use serde_json::{Value, json};
 
 use crate::{SECOND, committed, derive, miscalculation::spoil_once, on_reached, play};
@@ -114,6 +114,30 @@ fn rims_that_are_lost_or_rotted_cost_one_job_a_reading_and_blame_nobody() {
             assert_has_rims(client, &source).await;
         }
         assert!(suspects(client).await.is_empty());
+    });
+}
+
+#[test]
+fn rims_add_little_to_the_disks_and_give_way_when_one_is_nearly_full() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(256 << 10);
+    let cluster = Cluster::new(setup);
+    let size = |files: Vec<(String, u64)>| files.iter().map(|it| it.1).sum::<u64>();
+    play(&cluster, async |client, _| {
+        let array = noise(&mut Rng::with_seed(5), &[128, 32, 32], &[8, 16, 16]);
+        let (source, _) = committed(client, client.upload("c", array).await).await;
+        let rims: u64 = cluster.machines.iter().map(|it| size(rim_files(it))).sum();
+        let share = rims as f64 / (3 * source.stored_bytes) as f64;
+        assert!((0.06..0.12).contains(&share), "{share}");
+
+        let machine = cluster.machines.iter().max_by_key(|it| size(rim_files(it))).unwrap();
+        let capacity = Some(size(machine.drive().files()) * 21 / 20);
+        machine.drive().set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+        client.remove("a", true).await;
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(rim_files(machine), []);
+        machine.drive().set_faults(DiskFaults::default());
+        derive(client, &source, &json!([smooth()])).await;
     });
 }
 
@@ -246,5 +270,13 @@ fn drawn_stencils_on_drawn_shapes_match_the_reference_through_edits_rot_and_misc
             }
             assert!(suspects(client).await.keys().all(|&node| node == 2 && seed % 3 == 0));
         });
+    }
+}
+
+#[test]
+fn the_first_seeds_with_rims_keep_every_promise() {
+    for seed in RIM_SEEDS..RIM_SEEDS + 2 {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0 && run_flawed(seed).commits > 0);
     }
 }

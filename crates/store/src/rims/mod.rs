@@ -15,19 +15,21 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::atomic::Ordering::SeqCst,
 };
 
 use bytes::Bytes;
 use halocline_core::{Counter, Digest, JobId, Result, RimSide, ShardId, error};
-use halocline_platform::{Access, Account, DIRECT_ALIGN};
+use halocline_platform::{Access, Account, DIRECT_ALIGN, Space};
 
 pub use self::cutter::RimCutter;
 use self::file::{Listing, Place};
 use crate::{Brick, Store, shards::folder};
 
 pub(crate) const RIM_PREFIX: &str = "rim-";
-/// No rim is written unless more than one part in this many of the disk is free.
+/// No rim is kept unless more than one part in this many of the disk is free, or else this many bytes.
 const FREE_PARTS: u64 = 16;
+const FREE_BYTES: u64 = 4 << 30;
 
 /// A side, and the position of a tile that reaches it.
 pub type SliceName = (RimSide, Vec<u64>);
@@ -184,7 +186,7 @@ impl Store {
         if fits(bytes.len() + slices.values().map(|it| it.encoded.len()).sum::<usize>()) {
             slices.values().for_each(|slice| bytes.extend_from_slice(&slice.encoded));
         }
-        if !fits(bytes.len()) || !disk.space().is_ok_and(|it| it.free > it.total / FREE_PARTS) {
+        if !fits(bytes.len()) || !disk.space().is_ok_and(has_room) {
             return;
         }
         let draft = self.draft_path(shard);
@@ -195,6 +197,7 @@ impl Store {
         if write().is_err() {
             return drop(disk.remove_file(&draft));
         }
+        self.may_have_rims.store(true, SeqCst);
         account.add(Counter::FilesCreated, 1);
         account.add(Counter::BytesWritten, bytes.len() as u64);
     }
@@ -206,6 +209,21 @@ impl Store {
         drop(self.platform.disk.link(&format!("{from}/{RIM_PREFIX}{id}"), &path(to, id)));
     }
 
+    /// Removes every rim, if the disk is nearly full.
+    pub fn shed_rims(&self) -> Result<()> {
+        let disk = &self.platform.disk;
+        if has_room(disk.space()?) || !self.may_have_rims.swap(false, SeqCst) {
+            return Ok(());
+        }
+        for folder in self.shards()?.into_iter().map(folder) {
+            let names = disk.list(&folder).unwrap_or_default();
+            for name in names.iter().filter(|name| name.starts_with(RIM_PREFIX)) {
+                drop(disk.remove_file(&format!("{folder}/{name}")));
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the rim of a brick's own file.
     pub(crate) fn remove_rim(&self, shard: ShardId, brick: &Brick) {
         brick
@@ -213,6 +231,10 @@ impl Store {
             .take(1)
             .for_each(|id| drop(self.platform.disk.remove_file(&path(shard, id))));
     }
+}
+
+fn has_room(space: Space) -> bool {
+    space.free > FREE_BYTES.min(space.total / FREE_PARTS)
 }
 
 fn path(shard: ShardId, id: Digest) -> String {

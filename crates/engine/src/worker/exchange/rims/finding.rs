@@ -14,6 +14,7 @@ use crate::{
     source::OpenBrick,
     wire::{EncodedCells, Fingerprints, HaloTimes, StoredTile, Subject, Vote},
     worker::{
+        context::StoredBrick,
         exchange::{Exchange, HaloFetch, summaries::summarise},
         inputs::{Opened, Supplied},
     },
@@ -84,7 +85,7 @@ impl ArrayRims {
     pub(super) async fn survey(&self, id: RimId) -> Result<Survey> {
         let (exchange, rim, read) = (self.exchange.clone(), self.rim.clone(), self.read);
         let inputs = exchange.inputs(id.brick, &[read], HaloFetch::Later).boxed().await?;
-        let (&Supplied::Stored(found), Some(cells)) =
+        let (&Supplied::Stored(StoredBrick { shard, entry }), Some(cells)) =
             (&inputs.part(read).supplied, self.cells(id)?)
         else {
             return Err(error!(Internal, "operator {read} reads no such rim"));
@@ -94,19 +95,11 @@ impl ArrayRims {
             let brick = opened.bricks.remove(&read).expect("it is open");
             let is_trusted = |job| !exchange.crosscheck.is_suspect() && !exchange.reuse.doubts(job);
             // A brick that has been loaded has no file open.
-            let reopened = (brick.own().is_none() && store.has(found.shard, found.entry))
-                .then(|| {
-                    store
-                        .brick(
-                            found.shard,
-                            found.entry,
-                            exchange.context.resources.exchange_account(),
-                        )
-                        .ok()
-                })
-                .flatten();
+            let reopened = (brick.own().is_none() && store.has(shard, entry))
+                .then(|| store.brick(shard, entry, exchange.context.resources.exchange_account()));
+            let reopened = reopened.and_then(Result::ok);
             let own = brick.own().or(reopened.as_ref());
-            let stored = own.map(|own| store.rim(found.shard, own, is_trusted));
+            let stored = own.map(|own| store.rim(shard, own, is_trusted));
             let (tiling, mut names) = (&brick.contents().tiling, Vec::new());
             for side in rim.sides_at(&tiling.region, &cells) {
                 names.extend(tiling.touching(&side.of(&cells)).points().map(|tile| (side, tile)));

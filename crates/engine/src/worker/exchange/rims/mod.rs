@@ -62,9 +62,10 @@ impl ArrayRims {
         Ok(rims.found(id, want, None).await?.vote)
     }
 
-    /// The side of a brick's rim on which all of some cells lie.
+    /// The side of a brick's rim on which all of some cells lie, if the operator reads them.
     pub fn side_with(&self, brick: BrickId, cells: &Region) -> Option<RimSide> {
         let plan = &self.exchange.plan;
+        plan.cells_made(self.read, brick).ok().filter(|read| read.contains(cells))?;
         self.rim.side_with(&plan.layout().clip(brick, &plan.operator(self.read).domain)?, cells)
     }
 
