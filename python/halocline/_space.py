@@ -21,6 +21,11 @@ def ttl_text(ttl: Ttl | None) -> str | None:
     return ttl if ttl is None or isinstance(ttl, str) else f"{ttl:.3f}s"
 
 
+def trusting(period: Ttl | None) -> dict[str, Any]:
+    """A request's `trust_checks_within`, if it is given."""
+    return {} if period is None else {"trust_checks_within": ttl_text(period)}
+
+
 class Space(Strict):
     """The part of a client that docs/space.md describes. Sizes are of one copy, compressed."""
 

@@ -15,7 +15,7 @@ from ._append import Key, Region, aligned, edit, key_labels, placing
 from ._builder import names
 from ._files import start_import
 from ._session import Json, Session, request_id, route
-from ._space import Space, Ttl, ttl_text
+from ._space import Space, Ttl, trusting, ttl_text
 from ._upload import Chunks, Source, chunk_lengths, note_outcome, upload
 from .array import Array
 from .errors import Gone, HaloclineError, Invalid, NotFound, Unauthenticated
@@ -114,6 +114,7 @@ class Client(AccessCalls, Space):
         assume_same: bool = False,
         key: Key = None,
         overwrite: bool = False,
+        trust_checks_within: Ttl | None = None,
     ) -> Array:
         """Stores `values` as the next version of `name`.
 
@@ -137,6 +138,8 @@ class Client(AccessCalls, Space):
             key: The coordinates in which no two steps may all agree, such as
                 `["time", "station"]`, or `"none"`. The array remembers them. Else its only time.
             overwrite: Needed to replace an array that was imported or uploaded.
+            trust_checks_within: Lets an append or a region write share tiles unread if they were
+                written or checked so lately, as in `"7d"`.
         """
         if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
             raise Invalid("a set has no order; give dims and chunks in the order of the axes")
@@ -160,6 +163,7 @@ class Client(AccessCalls, Space):
             source = Source.of(values, dims if base is None else dims or base.dims)
         source.ttl = ttl_text(ttl)
         source.placing = {"overwrite": bool(overwrite), "key": key_labels(key)}
+        source.placing |= trusting(trust_checks_within)
         if base is None:
             source.chunks = source.chunks if chunks is None else chunks
             return self._store(upload, name, source)
@@ -195,6 +199,7 @@ class Client(AccessCalls, Space):
         assume_same: bool = False,
         key: Key = None,
         overwrite: bool = False,
+        trust_checks_within: Ttl | None = None,
         allow_unwritten: bool = False,
         unverified: bool = False,
     ) -> Job:
@@ -214,6 +219,7 @@ class Client(AccessCalls, Space):
             assume_same: As for `put`, and among the files too.
             key: As for `put`.
             overwrite: As for `put`.
+            trust_checks_within: As for `put`.
             allow_unwritten: Takes files whose last steps were never written.
             unverified: Restores an export that has no hashes.
         """
@@ -226,6 +232,7 @@ class Client(AccessCalls, Space):
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         options |= {"allow_unwritten": bool(allow_unwritten), "unverified": bool(unverified)}
+        options |= trusting(trust_checks_within)
         options |= {"overwrite": bool(overwrite), "key": key_labels(key)}
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None

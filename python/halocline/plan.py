@@ -31,7 +31,7 @@ from ._reductions import Dims, GroupBy, Reductions, listed
 from ._saving import check_versions, replace_file
 from ._scans import Scans
 from ._session import Json, _encode, request_id, route
-from ._space import Ttl, ttl_text
+from ._space import Ttl, trusting, ttl_text
 from ._strict import INSTEAD
 from ._weighted import Weighted
 from ._windows import Windows
@@ -204,19 +204,30 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         return function(self, *args, **named)
 
     def submit(
-        self, output: str, reuse: bool = True, *, ttl: Ttl | None = None, overwrite: bool = False
+        self,
+        output: str,
+        reuse: bool = True,
+        *,
+        ttl: Ttl | None = None,
+        trust_checks_within: Ttl | None = None,
+        overwrite: bool = False,
     ) -> Job:
         """Starts a job that commits the result as the next version of `output`.
 
         Returns once the cluster has recorded the job. With `reuse=False`, it ignores all
         earlier work, for measuring. With a `ttl` such as `"7d"`, the result is removed that long
         after its commit. Without `overwrite`, it refuses to replace an imported or uploaded array,
-        even one that it reads.
+        even one that it reads. With `trust_checks_within="7d"`, it shares earlier tiles unread if
+        they were written or checked so lately.
         """
         if not isinstance(output, str):
             raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
         return self._submit(
-            output=output, reuse=reuse, ttl=ttl_text(ttl), overwrite=bool(overwrite)
+            output=output,
+            reuse=reuse,
+            ttl=ttl_text(ttl),
+            overwrite=bool(overwrite),
+            **trusting(trust_checks_within),
         )
 
     def compute(self) -> xr.DataArray:

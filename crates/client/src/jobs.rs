@@ -25,6 +25,7 @@ impl Client {
             steps,
             output: Some(output.into()),
             reuse: true,
+            trust_checks_within: None,
             ttl: None,
             overwrite: false,
         }

@@ -76,6 +76,7 @@ impl Client {
             dtype: schema.dtype,
             labels: labels.into(),
             ttl: None,
+            trust_checks_within: None,
             append_dim: placing.append_dim.clone(),
             region: placing.region.clone(),
             variable: None,

@@ -99,6 +99,7 @@ impl<'a> Client<'a> {
         };
         let request = Request {
             body: None,
+            trust_checks_within: None,
             request_id: id.clone(),
             user: USER.into(),
             is_admin: false,

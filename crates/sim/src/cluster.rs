@@ -93,6 +93,7 @@ impl Setup {
                 brick_bytes: Some(pick(&[128, 256, 1024])),
                 compress: pick(&[0, 1]) == 1,
                 scrub_interval: Duration::from_secs(pick(&[60, 1 << 20])),
+                trust_checks_within: Duration::ZERO,
                 lines: pick(&[1, 2, 32, 32]) as usize,
                 sharing,
                 rims: if is_for_rims { Rims::Always } else { Settings::default().rims },

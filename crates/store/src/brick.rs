@@ -160,6 +160,16 @@ impl Brick {
         self.tiles_where(|extent| extent.file == 0)
     }
 
+    /// When its own file was written or last checked, by the wall clock.
+    pub fn checked_ms(&self) -> u64 {
+        self.parts[0].stat.modified_ms
+    }
+
+    /// As [`Brick::tiles`], for those whose files were written or last checked at such a time.
+    pub fn tiles_checked(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<Vec<u64>> {
+        self.tiles_where(|extent| is_wanted(self.parts[extent.file].stat.modified_ms))
+    }
+
     fn tiles_where(&self, is_wanted: impl Fn(&Extent) -> bool) -> Vec<Vec<u64>> {
         let mut tiles: Vec<_> = (0..).zip(&self.index.extents).collect();
         tiles.retain(|(_, extent)| is_wanted(extent));

@@ -11,7 +11,7 @@ use super::{
     dates, edit,
     jobs::Wait,
     space::ttl_if_given,
-    submit::{Order, check_output},
+    submit::{Order, check_output, trust_if_given},
     witness::hash_as_json,
 };
 use crate::{
@@ -45,10 +45,12 @@ pub async fn import(
         Invalid,
         "the name of a variable or a dimension in a file has at most {most} bytes"
     );
+    let trust_checks_within = trust_if_given(request.trust_checks_within.as_deref())?;
     let ttl = ttl_if_given(request.ttl.clone())?;
     let (body, overwrite) = (hash_as_json(&request), Overwrite::asked(request.overwrite));
     let prepared = prepare(&api, &user, request).await;
-    let order = Order { user, request_id, body, output, reuse: true, ttl, overwrite };
+    let order =
+        Order { user, request_id, body, output, reuse: true, trust_checks_within, ttl, overwrite };
     let job = order.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }

@@ -1,5 +1,7 @@
 //! Starting jobs.
 
+use std::time::Duration;
+
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
 use halocline_catalog::{self as catalog, Overwrite, Ttl, User};
@@ -33,6 +35,7 @@ pub struct Order {
     pub body: Digest,
     pub output: String,
     pub reuse: bool,
+    pub trust_checks_within: Option<Duration>,
     pub ttl: Option<Ttl>,
     pub overwrite: Overwrite,
 }
@@ -52,7 +55,8 @@ impl Order {
     }
 
     async fn record(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { user, request_id, body, output, reuse, ttl, overwrite } = self;
+        let Self { trust_checks_within, user, request_id, body, output, reuse, ttl, overwrite } =
+            self;
         check_request_id(&request_id)?;
         check_name(&output)?;
         let (User { name: user, admin: is_admin }, body) = (user, Some(body));
@@ -69,6 +73,7 @@ impl Order {
             output,
             description,
             reuse,
+            trust_checks_within,
             ttl,
             overwrite,
             work,
@@ -81,6 +86,19 @@ impl Order {
 pub fn check_output(name: &str) -> Result<()> {
     ensure!(!is_unnamed(name), Invalid, "name {name:?} may not start with .");
     check_name(name)
+}
+
+/// A request's `trust_checks_within`.
+pub fn trust_if_given(text: Option<&str>) -> Result<Option<Duration>> {
+    let parse = |text| {
+        catalog::parse_period(text).ok_or_else(|| {
+            error!(
+                Invalid,
+                "trust_checks_within is a time with its unit, as in 7d or 0s; not {text:?}"
+            )
+        })
+    };
+    text.map(parse).transpose()
 }
 
 pub fn check_request_id(id: &str) -> Result<()> {
@@ -162,14 +180,26 @@ pub async fn submit(
 ) -> Reply<Json<Job>> {
     check_sender(&headers, &submit.request_id, &submit.steps)?;
     let body = hash_as_json(&submit);
-    let Submit { request_id, source, version, steps, output, reuse, ttl, overwrite } = submit;
+    let trust_checks_within = trust_if_given(submit.trust_checks_within.as_deref())?;
+    let Submit {
+        trust_checks_within: _,
+        request_id,
+        source,
+        version,
+        steps,
+        output,
+        reuse,
+        ttl,
+        overwrite,
+    } = submit;
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
     let prepared =
         derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let overwrite = Overwrite::asked(overwrite);
-    let order = Order { user, request_id, body, output, reuse, ttl, overwrite };
+    let order =
+        Order { user, request_id, body, output, reuse, trust_checks_within, ttl, overwrite };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
@@ -193,7 +223,16 @@ pub async fn generate(
     ensure!(dtype == DType::Float32, Invalid, "generate makes only float32, not {dtype}");
     let prepared = generated(&api, new_schema(dims, dtype, &shape, chunks)?, field, seed).await;
     let overwrite = Overwrite::asked(overwrite);
-    let order = Order { user, request_id, body, output, reuse: true, ttl, overwrite };
+    let order = Order {
+        user,
+        request_id,
+        body,
+        output,
+        reuse: true,
+        trust_checks_within: None,
+        ttl,
+        overwrite,
+    };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
@@ -235,7 +274,9 @@ pub async fn resubmit(
     };
     let body = Digest::of_value(&(id, reuse));
     let (output, ttl, overwrite) = (first.output, first.ttl, Overwrite::repeating(&earlier));
-    let order = Order { user, request_id, body, output, reuse, ttl, overwrite };
+    let trust_checks_within = first.trust_checks_within;
+    let order =
+        Order { user, request_id, body, output, reuse, trust_checks_within, ttl, overwrite };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await

@@ -15,7 +15,7 @@ use super::{
     edit,
     jobs::Wait,
     space::ttl_if_given,
-    submit::{Order, check_output, new_schema},
+    submit::{Order, check_output, new_schema, trust_if_given},
     witness::{Task, hash_as_json},
 };
 use crate::{
@@ -50,8 +50,10 @@ pub async fn create_upload(
         key,
         overwrite,
         ttl,
+        trust_checks_within,
     } = upload;
     check_output(&output)?;
+    let trust_checks_within = trust_if_given(trust_checks_within.as_deref())?;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let (texts, hash, labels) = blocking(move || -> Result<_> {
@@ -66,7 +68,8 @@ pub async fn create_upload(
     let aim = edit::Aim { append_dim, region, variable, assume_same, key, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
     let overwrite = Overwrite::asked(overwrite);
-    let order = Order { user, request_id, body, output, reuse: false, ttl, overwrite };
+    let order =
+        Order { user, request_id, body, output, reuse: false, trust_checks_within, ttl, overwrite };
     let job = order.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.ingest().upload_parts(job.id).await?,

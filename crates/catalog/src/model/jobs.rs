@@ -1,6 +1,6 @@
 //! Jobs: what is submitted, what is recorded, and how a job ends.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use halocline_core::{
     Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage,
@@ -111,6 +111,9 @@ pub struct Submission {
     /// A hash of the request as its user sent it, which tells a repeat from another with its id.
     #[serde(default)]
     pub body: Option<Digest>,
+    /// How lately a file must have been checked to be shared unread, unless that is left to each node.
+    #[serde(default)]
+    pub trust_checks_within: Option<Duration>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.

@@ -34,6 +34,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         overwrite: Some(Overwrite::Always),
         replacing: None,
         body: None,
+        trust_checks_within: None,
     }
 }
 

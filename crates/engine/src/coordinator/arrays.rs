@@ -136,6 +136,7 @@ impl Arrays {
         let spec = Spec {
             user: user_number(&submission.user),
             reuse: submission.reuse,
+            trust_checks_within: submission.trust_checks_within,
             epoch: job.scrutiny.epoch,
             policy: Policy::new(&job.scrutiny),
             lineage: submission.lineage(stage_index),

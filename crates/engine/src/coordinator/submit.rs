@@ -1,5 +1,7 @@
 //! Recording a job.
 
+use std::time::Duration;
+
 use halocline_catalog::{Input, Job, LabelsRef, Overwrite, Source, Submission, Ttl, Version};
 use halocline_core::{
     Digest, Error, ErrorKind, Labels, Op, Program, Result, Schema, Stage, check_name,
@@ -25,6 +27,8 @@ pub struct Request {
     pub description: String,
     /// Whether earlier work may be used.
     pub reuse: bool,
+    /// See [`Submission::trust_checks_within`].
+    pub trust_checks_within: Option<Duration>,
     /// How long the output is to stay, unless that is left to the policy.
     pub ttl: Option<Ttl>,
     /// The archives that it may replace.
@@ -99,6 +103,7 @@ impl Coordinator {
             reuse,
             ttl,
             overwrite,
+            trust_checks_within,
             work,
         } = request;
         check_name(&output)?;
@@ -139,6 +144,7 @@ impl Coordinator {
             ttl,
             overwrite: Some(overwrite),
             replacing: None,
+            trust_checks_within,
             body,
         };
         let (job, located) = match submission.input.sources().first() {

@@ -3,6 +3,7 @@
 use std::{
     future::poll_fn,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
@@ -207,11 +208,38 @@ impl LocalNode {
         entry: Entry,
         account: &Account,
     ) -> Result<Brick> {
+        Ok(self.check_stale_files(shard, entry, Duration::ZERO, account).await?.0)
+    }
+
+    /// The same, but for the tiles in files that were written or checked less than `trusted` ago.
+    /// It also gives the bytes that it read, and spares the scrub a file that it has read through.
+    pub(crate) async fn check_stale_files(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        trusted: Duration,
+        account: &Account,
+    ) -> Result<(Brick, u64)> {
         let reader = account.clone();
         let brick =
             self.store.blocking(move |store| store.brick_uncached(shard, entry, &reader)).await?;
-        let tiles = brick.tiles();
-        self.check_tiles(brick, tiles, account).await
+        let now_ms = self.platform.host.now_ms();
+        // The true age of a file that is dated in the future is unknown.
+        let is_stale = |checked_ms| {
+            now_ms.checked_sub(checked_ms).is_none_or(|age| Duration::from_millis(age) >= trusted)
+        };
+        let (tiles, reads_own_file) = (brick.tiles_checked(is_stale), is_stale(brick.checked_ms()));
+        if tiles.is_empty() {
+            return Ok((brick, 0));
+        }
+        let bytes = tiles.iter().map(|position| brick.stored_len(position) as u64).sum();
+        let brick = self.check_tiles(brick, tiles, account).await?;
+        let recording = self.store.blocking(move |store| {
+            // A check that cannot be recorded is only made again sooner.
+            drop(reads_own_file.then(|| store.end_check(&brick)));
+            Ok((brick, bytes))
+        });
+        recording.await
     }
 
     /// Reads and checks some of a brick's tiles.

@@ -15,6 +15,8 @@ pub struct Settings {
     pub compress: bool,
     /// How long the scrub takes to read everything once.
     pub scrub_interval: Duration,
+    /// How lately a file must have been checked for a job to share it unread, unless the job says.
+    pub trust_checks_within: Duration,
     /// How many nodes a coordinator speaks to itself. They pass its assignments on to any others.
     pub lines: usize,
     /// When a brick's voters share the reading of it.
@@ -63,6 +65,10 @@ impl Default for Settings {
             brick_bytes: None,
             compress: true,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
+            // With a week here, an append and its reruns read only what has changed. It is zero because
+            // a commit could then cite a copy that has rotted since its last check. An operator turns
+            // it on for an archive too large to read each night: see journal/trusted-checks.md.
+            trust_checks_within: Duration::ZERO,
             lines: 32,
             rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,

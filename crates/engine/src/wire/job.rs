@@ -33,6 +33,8 @@ pub struct RunId {
 pub struct Spec {
     pub user: u64,
     pub reuse: bool,
+    /// See [`halocline_catalog::Submission::trust_checks_within`].
+    pub trust_checks_within: Option<Duration>,
     /// See [`halocline_catalog::Scrutiny::epoch`].
     pub epoch: u32,
     pub policy: Policy,

@@ -66,6 +66,8 @@ pub struct Arguments {
     placing: placing::Arguments,
     #[command(flatten)]
     life: Life,
+    #[command(flatten)]
+    trust: super::jobs::Trust,
 }
 
 impl Arguments {
@@ -145,6 +147,7 @@ impl Arguments {
             unverified: self.unverified,
             overwrite: self.overwrite,
             ttl: self.life.ttl,
+            trust_checks_within: self.trust.trust_checks_within,
         };
         let hash = Digest::of(&serde_json::to_vec(&request)?);
         let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(hash));
@@ -218,6 +221,7 @@ impl Arguments {
         let variable = source.series().variable.clone();
         let request = NewUpload {
             ttl: life.ttl,
+            trust_checks_within: self.trust.trust_checks_within,
             variable,
             assume_same,
             key: self.key,
@@ -227,7 +231,8 @@ impl Arguments {
         let files = source.series().fingerprint(&schema.region);
         let import = (
             &name,
-            format!("{placing:?} {:?} {} {:?}", request.ttl, request.overwrite, request.key),
+            format!("{placing:?} {:?} {} {:?}", request.ttl, request.overwrite, request.key)
+                + request.trust_checks_within.as_deref().unwrap_or_default(),
             &schema,
             &source.labels,
             files,

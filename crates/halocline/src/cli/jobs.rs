@@ -61,6 +61,13 @@ pub struct Running {
     pub no_reuse: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Trust {
+    /// Share earlier tiles unread if they were written or checked so lately, as in 7d [default: the nodes' setting]
+    #[arg(long, value_name = "TIME")]
+    pub trust_checks_within: Option<String>,
+}
+
 impl Running {
     /// A small job ends within this wait, and so takes one round trip.
     pub fn first_wait(&self) -> Duration {

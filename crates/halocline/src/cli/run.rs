@@ -49,6 +49,8 @@ struct Target {
     running: Running,
     #[command(flatten)]
     life: Life,
+    #[command(flatten)]
+    trust: super::jobs::Trust,
 }
 
 impl Saved {
@@ -94,7 +96,7 @@ impl Derive {
 
 impl Target {
     async fn run(self, plan: Plan, client: &Client, out: Output) -> Result<()> {
-        let Self { output, explain, overwrite, running, life: Life { ttl } } = self;
+        let Self { output, explain, overwrite, running, trust, life: Life { ttl } } = self;
         if explain {
             let planned = client.explain(&plan).await?;
             out.show(&planned, explanation(&planned));
@@ -108,6 +110,7 @@ impl Target {
             steps,
             output,
             reuse,
+            trust_checks_within: trust.trust_checks_within,
             ttl,
             overwrite,
         };

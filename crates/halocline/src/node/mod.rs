@@ -167,6 +167,9 @@ impl Options {
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),
+            trust_checks_within: settings
+                .trust_checks_within
+                .unwrap_or(default.trust_checks_within),
             sharing: match settings.sharing.as_deref() {
                 Some("never") => Sharing::Never,
                 Some("always") => Sharing::Always,

@@ -46,6 +46,9 @@ pub struct Settings {
     /// How often each node reads and checks all that it keeps [default: 7days]
     #[arg(long, value_name = "TIME", value_parser = pause)]
     pub scrub_interval: Option<Duration>,
+    /// Let appends and reruns share tiles unread if they were written or checked so lately [default: 0]
+    #[arg(long, value_name = "TIME", value_parser = period)]
+    pub trust_checks_within: Option<Duration>,
     /// Requests a second that one user may put to one node. A change counts as ten [default: 10000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub request_rate: Option<u32>,
@@ -110,6 +113,7 @@ impl Settings {
             plain_http: self.plain_http.or(earlier.plain_http),
             locations: self.locations.clone().or_else(|| earlier.locations.clone()),
             scrub_interval: self.scrub_interval.or(earlier.scrub_interval),
+            trust_checks_within: self.trust_checks_within.or(earlier.trust_checks_within),
         }
     }
 
@@ -131,6 +135,7 @@ impl Settings {
             flag("retention", time(self.retention)),
             flag("dead-after", time(self.dead_after)),
             flag("scrub-interval", time(self.scrub_interval)),
+            flag("trust-checks-within", time(self.trust_checks_within)),
             flag("request-rate", self.request_rate),
             flag("tls-cert", self.tls_cert.as_ref().map(|path| path.display())),
             flag("tls-key", self.tls_key.as_ref().map(|path| path.display())),

@@ -50,6 +50,9 @@ pub struct NewImport {
     pub overwrite: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
+    /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust_checks_within: Option<String>,
 }
 
 /// Has the nodes write a version as a Zarr v3 store.

@@ -43,6 +43,9 @@ pub struct Submit {
     /// Whether earlier work may be used. True unless given.
     #[serde(default = "yes")]
     pub reuse: bool,
+    /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust_checks_within: Option<String>,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
     /// Replaces the output although it was imported or uploaded.
@@ -201,6 +204,9 @@ pub struct NewUpload {
     /// The coordinates in which no two steps may all agree, or `[]` for none. The array remembers them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<Vec<String>>,
+    /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust_checks_within: Option<String>,
     /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,

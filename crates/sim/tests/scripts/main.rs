@@ -25,6 +25,7 @@ mod sharing;
 mod space;
 mod stages;
 mod stalls;
+mod trust;
 mod unexcused;
 
 use std::time::Duration;

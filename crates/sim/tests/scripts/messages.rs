@@ -157,6 +157,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
         let submit = async |request_id: &str| {
             let request = Request {
                 body: None,
+                trust_checks_within: None,
                 request_id: request_id.into(),
                 user: "analyst".into(),
                 is_admin: false,

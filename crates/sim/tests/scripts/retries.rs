@@ -21,6 +21,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
     let (op, schema) = (program.stages[0].op.clone(), program.output);
     let request = Request {
         body: None,
+        trust_checks_within: None,
         request_id: "again".into(),
         user: job.submission.user.clone(),
         is_admin: false,

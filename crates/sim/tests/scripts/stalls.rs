@@ -24,6 +24,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
     let program = Program { stages, output: planned.output };
     let request = Request {
         body: None,
+        trust_checks_within: None,
         request_id: id.into(),
         user: "other".into(),
         is_admin: true,

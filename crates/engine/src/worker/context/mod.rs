@@ -6,9 +6,12 @@ mod resources;
 mod routes;
 mod sources;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -46,6 +49,7 @@ pub struct Context {
     pub stop: CancellationToken,
     /// Its [`Spec`], as it was sent.
     sent_spec: Bytes,
+    trust_checks_within: Duration,
     /// Whether it has taken up a stored checkpoint, or a stored total that no witness has checked.
     has_resumed: AtomicBool,
 }
@@ -69,6 +73,9 @@ impl Context {
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),
             sent_spec,
+            trust_checks_within: spec
+                .trust_checks_within
+                .unwrap_or(local.settings.trust_checks_within),
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
@@ -103,11 +110,13 @@ impl Context {
 
     /// Reads all of an earlier brick from the disk, before the run shares any of it. A receipt says
     /// that a copy is sound, and rot that nobody has noticed shows only when the tiles are read.
+    /// It passes over the files whose last check the run has been told to trust.
     pub async fn check(&self, StoredBrick { shard, entry }: StoredBrick) -> Result<()> {
         let _turn = self.resources.output_turn().await;
         let account = self.resources.output_account();
-        let brick = self.local.check_brick(shard, entry, account).await?;
-        let bytes = brick.tiles().iter().map(|position| brick.stored_len(position) as u64).sum();
+        let checking =
+            self.local.check_stale_files(shard, entry, self.trust_checks_within, account);
+        let (brick, bytes) = checking.await?;
         account.add(Counter::BytesChecked, bytes);
         ensure!(!brick.is_damaged(), Unavailable, "a replica's copy is damaged");
         Ok(())
