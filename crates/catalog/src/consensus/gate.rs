@@ -36,7 +36,10 @@ impl Gate {
     pub fn admit(&self, message: &Message) -> Result<(), Refusal> {
         let admitted = match message {
             Message::Survey { .. } => true,
-            Message::Append(_) | Message::Snapshot(_) | Message::MakeRoom { .. } => self.is_open(),
+            Message::Append(_)
+            | Message::Snapshot(_)
+            | Message::Misses(_)
+            | Message::MakeRoom { .. } => self.is_open(),
             Message::PreVote(ask) | Message::Vote(ask) => self.is_reached_by(ask.last_log_id),
             // The successor campaigns only once its own log has reached that position.
             Message::Transfer(ask) => self.is_reached_by(ask.last_log_id().copied()),

@@ -18,6 +18,7 @@ mod snapshot_file;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod vigil;
 mod voter;
 
 pub(crate) use machine::Metadata;

@@ -26,6 +26,7 @@ use super::{
     log::Log,
     machine::{Machine, Snapshot},
     network::Connector,
+    vigil::Vigil,
 };
 use crate::{
     Trouble,
@@ -75,6 +76,7 @@ pub(crate) struct Voter {
     pub(super) opened_in: u64,
     /// Why this node cannot serve, if it cannot.
     pub trouble: watch::Sender<Option<Trouble>>,
+    pub(super) vigil: Mutex<Vigil>,
     /// The snapshot that is being received.
     incoming: Mutex<Incoming>,
 }
@@ -153,6 +155,7 @@ impl Voter {
                 generation,
                 opened_in,
                 trouble,
+                vigil: Mutex::default(),
                 incoming,
             },
             files,
@@ -210,6 +213,7 @@ impl Voter {
                 biased;
                 changed = leaders.changed() => changed.expect("the link holds the sender"),
                 _ = trouble.changed() => continue,
+                never = self.keep_vigil(), if is_callable => match never {},
             }
             if !had_one {
                 continue;
@@ -257,8 +261,14 @@ impl Voter {
         self.check_generation(generation).map_err(Refusal::retry)?;
         *self.caller.lock() = Some(from);
         self.gate.admit(&message)?;
+        if let Message::Append(append) = &message {
+            self.vigil.lock().hear(append.vote);
+        }
         let raft = &self.raft;
         Ok(match message {
+            Message::Misses(leader) => {
+                encode(&self.log.last().filter(|_| self.vigil.lock().misses(leader)))
+            }
             Message::Append(append) => encode(
                 &raft.append_entries(append).await.map_err(Refusal::retry)?.map_err(Rejected::from),
             ),

@@ -27,6 +27,8 @@ pub(crate) enum Message {
     MakeRoom {
         bytes: u64,
     },
+    /// Asks whether a voter has lost this leader too. If so, the reply is the end of its log.
+    Misses(Vote),
 }
 
 impl Message {
@@ -37,6 +39,7 @@ impl Message {
             Self::PreVote(ask) | Self::Vote(ask) => ask.vote.leader_id.term,
             Self::Snapshot(part) => part.vote.leader_id.term,
             Self::Transfer(ask) => ask.from_leader().leader_id.term,
+            Self::Misses(leader) => leader.leader_id.term,
             Self::Survey { fence } => (*fence)?,
             Self::MakeRoom { .. } => return None,
         };

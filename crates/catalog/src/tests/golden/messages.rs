@@ -144,6 +144,7 @@ fn voter_messages() -> Vec<Message> {
         Message::Transfer(TransferLeaderRequest::new(vote, 2, last)),
         Message::Survey { fence: Some(3) },
         Message::MakeRoom { bytes: 4096 },
+        Message::Misses(vote),
     ]
 }
 
