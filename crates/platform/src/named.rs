@@ -7,7 +7,7 @@ use std::{fmt, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Access, Disk, DiskMeter, File, Space, Stat};
+use crate::{Access, Disk, DiskMeter, File, Space, Stat, real::pieces::in_pieces};
 
 /// The failure of one operation on one path.
 #[derive(Debug)]
@@ -107,13 +107,21 @@ impl File for NamedFile {
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let _call = self.meter.call((range.end - range.start) as usize);
-        named("read", &self.path, self.file.read_range(range))
+        let mut parts = Vec::new();
+        in_pieces((range.end - range.start) as usize, |piece| {
+            let _call = self.meter.call(piece.len());
+            let piece = range.start + piece.start as u64..range.start + piece.end as u64;
+            parts.push(named("read", &self.path, self.file.read_range(piece))?);
+            Ok(())
+        })?;
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let _call = self.meter.call(bytes.len());
-        named("write", &self.path, self.file.write_at(bytes, offset))
+        in_pieces(bytes.len(), |piece| {
+            let (_call, offset) = (self.meter.call(piece.len()), offset + piece.start as u64);
+            named("write", &self.path, self.file.write_at(&bytes[piece], offset))
+        })
     }
 
     fn sync(&self) -> io::Result<()> {

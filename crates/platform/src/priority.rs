@@ -4,11 +4,13 @@
 //! Time is shared evenly between users, and then between each user's jobs. The priority decides the
 //! rest:
 //!
-//! | | A large job, or background work | A small job |
-//! |---|---|---|
-//! | Cores | Threads that the kernel lets others interrupt | Threads of its own |
-//! | Disk | Queues fairly, and pauses during a priority window | Starts at once |
-//! | Network | Copies are [throttled](Throttle) around a priority window | Starts at once |
+//! | | A large job, or background work | A medium job | A small job |
+//! |---|---|---|---|
+//! | Cores | Threads that the kernel lets others interrupt | The same, with sixteen shares | Threads of its own |
+//! | Disk | Pauses for a medium job, and during a priority window | Pauses during a window | Starts at once |
+//! | Network | Copies are [throttled](Throttle) while either is about | Pauses during a window | Starts at once |
+//!
+//! No size makes a job medium. It is one that has far less to do on a node than another has left.
 //!
 //! A *priority window* is open while a small job or the catalog is using the disk. A disk serves
 //! requests in order, and a small job makes about twenty, one after another. If large work pauses,
@@ -31,13 +33,39 @@ pub enum Priority {
     Large,
     /// A large job's work that other nodes are waiting for. It goes ahead of the rest of its job.
     LargeAwaited,
+    /// The work of a job that has far less to do on this node than another has left.
+    Medium,
+    /// A medium job's work that other nodes are waiting for.
+    MediumAwaited,
     /// The work of a job that is so small that it need not wait for large ones.
     Small,
     /// A small job's work that other nodes are waiting for. It goes ahead of the rest of its job.
     SmallAwaited,
 }
 
+/// A job that reads and writes no more than this on a node is done in a few turns.
+const SMALL_BYTES: u64 = 16 << 20;
+/// A job is medium if another has this many times its work left.
+const FAR_MORE: u64 = 8;
+/// A medium job gets this many times a large one's time on the cores.
+pub(crate) const MEDIUM_SHARES: u32 = 16;
+
 impl Priority {
+    /// The class of a job that goes through so many `bytes` on a node. `most_left` gives the most
+    /// that any other job has left there.
+    pub fn of_job(bytes: u64, most_left: impl FnOnce() -> u64) -> Self {
+        match bytes {
+            ..=SMALL_BYTES => Self::Small,
+            _ if bytes <= most_left() / FAR_MORE => Self::Medium,
+            _ => Self::Large,
+        }
+    }
+
+    /// Whether the work belongs to a medium job.
+    pub fn is_medium(self) -> bool {
+        matches!(self, Self::Medium | Self::MediumAwaited)
+    }
+
     /// Whether the work belongs to a small job.
     pub fn is_small(self) -> bool {
         matches!(self, Self::Small | Self::SmallAwaited)
@@ -45,12 +73,16 @@ impl Priority {
 
     /// Whether other nodes are waiting for the work.
     pub fn is_awaited(self) -> bool {
-        matches!(self, Self::LargeAwaited | Self::SmallAwaited)
+        matches!(self, Self::LargeAwaited | Self::MediumAwaited | Self::SmallAwaited)
     }
 
     /// The class of the same job's work that other nodes are waiting for.
     pub fn awaited(self) -> Self {
-        if self.is_small() { Self::SmallAwaited } else { Self::LargeAwaited }
+        match self {
+            Self::Large | Self::LargeAwaited => Self::LargeAwaited,
+            Self::Medium | Self::MediumAwaited => Self::MediumAwaited,
+            Self::Small | Self::SmallAwaited => Self::SmallAwaited,
+        }
     }
 }
 
@@ -84,16 +116,18 @@ pub type PriorityWindow = Box<dyn Send + Sync>;
 pub(crate) const LONGEST_WINDOW: Duration = Duration::from_millis(250);
 /// Work at the disk may pause for this many times the usual length of a large disk task, so a disk
 /// that is quick anyway hardly pauses.
-const DISK_PAUSE_FACTOR: u32 = 6;
+pub(crate) const DISK_PAUSE_FACTOR: u32 = 6;
 /// Holding reads back idles the cores too. That is not worth it on a disk whose tasks are this quick.
-const QUICK_DISK_TASK: Duration = Duration::from_millis(8);
+pub(crate) const QUICK_DISK_TASK: Duration = Duration::from_millis(8);
 /// Disk tasks stay paused this long after a window, to bridge the gaps between a small job's
 /// submission, its bricks and its commit.
 const DISK_LINGER: Duration = Duration::from_micros(1500);
 /// The longest that one request of a copy pauses.
 const COPY_PAUSE: Duration = Duration::from_millis(20);
+/// Large work at a slow disk goes in short pieces until no window has opened for this long.
+pub(crate) const WARY: Duration = Duration::from_secs(3);
 /// Copies go at full speed once no window has opened for this long.
-const CALM: Duration = Duration::from_secs(1);
+pub(crate) const CALM: Duration = Duration::from_secs(1);
 /// The longest that a copy waits for its turn, which a request to a stalled peer may be holding.
 const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Other processes open windows too and cannot wake this one, so a paused task looks this often.
@@ -163,9 +197,12 @@ impl Throttle {
             return None;
         }
         let turns = self.turns.get_or_init(|| Semaphore::new(workers.cores() + 1));
-        let turn = timeout(TURN_TIMEOUT, turns.acquire()).await;
+        let turn = match priority.is_medium() {
+            true => turns.try_acquire().ok(),
+            false => timeout(TURN_TIMEOUT, turns.acquire()).await.ok().and_then(Result::ok),
+        };
         workers.give_way(priority, Before::Copying).await;
-        turn.ok()?.ok()
+        turn
     }
 }
 

@@ -217,7 +217,9 @@ impl Brick {
         let (own, is_own) = (&self.parts[0], |extent: &Extent| extent.file == 0);
         let wanted = self.upcoming.iter().filter(|it| is_own(it));
         let bytes: u64 = wanted.map(|it| it.bytes.end - it.bytes.start).sum();
+        // A preload is large work, and would pause for the more urgent job that had asked for it.
         if !self.account.priority().is_small()
+            && !self.account.priority().is_medium()
             && bytes >= PRELOAD_BYTES.max(own.stat.size / 2)
             && own.file.preload()
         {

@@ -42,11 +42,17 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(services: &Services, id: RunId, sent_spec: Bytes) -> Result<Self> {
+    /// `most_left` gives the most [bytes](Self::bytes_left) that another run has left on this node.
+    pub fn new(
+        services: &Services,
+        id: RunId,
+        sent_spec: Bytes,
+        most_left: impl FnOnce() -> u64,
+    ) -> Result<Self> {
         let mut spec: Spec = postcard::from_bytes(&sent_spec)?;
         let placement = std::mem::take(&mut spec.placement);
         let local = services.local.clone();
-        let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement));
+        let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement, most_left));
         Ok(Self {
             maker: Maker::new(services, context.clone(), spec)?,
             receipts: Receipts::new(),
@@ -55,6 +61,10 @@ impl Run {
             assigned: Notify::new(),
             is_set_up: false.into(),
         })
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        self.context.bytes_left()
     }
 
     pub fn maker(&self) -> &Maker {

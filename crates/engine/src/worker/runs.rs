@@ -58,7 +58,9 @@ impl Runs {
             run.add_sources(setup);
             return Ok(run);
         }
-        let new = Arc::new(Run::new(&self.services, id, setup.spec.clone())?);
+        let most_left =
+            || self.table.borrow().values().map(|it| it.bytes_left()).max().unwrap_or(0);
+        let new = Arc::new(Run::new(&self.services, id, setup.spec.clone(), most_left)?);
         let mut run = new.clone();
         self.table.send_modify(|table| {
             run = table.entry(id).or_insert_with(|| new.clone()).clone();

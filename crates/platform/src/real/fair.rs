@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::Share;
+use crate::{Share, priority::MEDIUM_SHARES};
 
 /// The tasks that wait for a core.
 pub(super) struct FairQueue<T>(Level<Level<Tasks<T>>>);
@@ -32,6 +32,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn charge(&mut self, share: Share, time: Duration) {
+        let time = if share.priority.is_medium() { time / MEDIUM_SHARES } else { time };
         self.0.charge(share.user, time, |jobs| jobs.charge(share.job, time, |_| {}));
     }
 }
@@ -110,7 +111,7 @@ impl<Q: Default> Level<Q> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Priority::{Large, LargeAwaited};
+    use crate::Priority::{Large, LargeAwaited, Medium};
 
     /// Each task is a name and its length in milliseconds.
     type Queue = FairQueue<(char, u64)>;
@@ -136,6 +137,16 @@ mod tests {
         add(&mut queue, 2, 3, ('c', 4), 500);
         let order = run(&mut queue, 250);
         assert_eq!(['a', 'b', 'c'].map(|name| order.matches(name).count()), [100, 100, 50]);
+    }
+
+    #[test]
+    fn a_medium_job_gets_nearly_all_the_time_whoever_runs_the_large_one() {
+        for user in [1, 2] {
+            let mut queue = Queue::new();
+            add(&mut queue, 1, 1, ('a', 16), 500);
+            (0..500).for_each(|_| queue.push(Share { user, job: 2, priority: Medium }, ('m', 16)));
+            assert_eq!(run(&mut queue, 170).matches('a').count(), 10);
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod aborts;
 mod cached;
 mod disk;
 mod fair;
+pub(crate) mod pieces;
 mod stream;
 mod windows;
 mod workers;

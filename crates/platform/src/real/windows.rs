@@ -10,6 +10,10 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -20,11 +24,14 @@ use nix::{
 };
 use parking_lot::Mutex;
 
-use super::now_ms;
+use super::{now_ms, pieces::Lanes};
 use crate::{
-    Before,
-    priority::{LONGEST_WINDOW, pauses},
+    Before, Priority,
+    priority::{DISK_PAUSE_FACTOR, LONGEST_WINDOW, QUICK_DISK_TASK, WARY, pauses},
 };
+
+/// About how many large tasks share a busy disk, and so how much quicker one is in a lane.
+const TASKS_AT_ONCE: u32 = 4;
 
 pub(super) struct Windows {
     folder: PathBuf,
@@ -32,8 +39,10 @@ pub(super) struct Windows {
     handle: File,
     /// A moving average of how long large work's disk tasks take.
     usual: Mutex<Duration>,
-    /// When this node last opened a window.
+    /// When this node last opened a window, or had a medium job at the disk.
     opened: Mutex<Option<Instant>>,
+    /// The medium jobs' disk tasks that have not ended.
+    medium_tasks: AtomicUsize,
 }
 
 impl Windows {
@@ -44,8 +53,8 @@ impl Windows {
             File::open(parent).and_then(|it| it.metadata()).is_ok_and(|it| it.dev() == device)
         };
         let folder = root.parent().filter(is_shared).unwrap_or(root).to_owned();
-        let (usual, opened) = Default::default();
-        Ok(Self { handle: File::open(&folder)?, folder, usual, opened })
+        let (usual, opened, medium_tasks) = Default::default();
+        Ok(Self { handle: File::open(&folder)?, folder, usual, opened, medium_tasks })
     }
 
     /// Opens a window, which lasts until the file is closed. A failure costs only speed.
@@ -78,13 +87,32 @@ impl Windows {
         *self.usual.lock()
     }
 
-    /// Gives way to any window, runs a large job's disk task, and notes how long that took.
-    pub fn run_disk_task(&self, work: impl FnOnce()) {
-        pauses(Before::DiskTask, self.disk_task_time(), || self.is_open()).for_each(thread::sleep);
-        let start = Instant::now();
-        work();
+    /// Counts a medium job's disk task as waiting, until it has been [run](Self::run_disk_task).
+    pub fn expect_medium_task(&self) {
+        *self.opened.lock() = Some(Instant::now());
+        self.medium_tasks.fetch_add(1, Relaxed);
+    }
+
+    /// Gives way to more urgent work, runs a disk task, and notes how long that took.
+    pub fn run_disk_task(self: &Arc<Self>, priority: Priority, lanes: &Lanes, work: impl FnOnce()) {
+        let (windows, usual) = (self.clone(), self.disk_task_time());
+        let give_way = move |limit: Duration| {
+            let has_medium = || !priority.is_medium() && windows.medium_tasks.load(Relaxed) > 0;
+            let is_wanted = || has_medium() || windows.is_open();
+            pauses(Before::DiskTask, limit / DISK_PAUSE_FACTOR, is_wanted).for_each(thread::sleep);
+        };
+        let patience = usual * DISK_PAUSE_FACTOR;
+        let time = if usual > QUICK_DISK_TASK && self.since_last() < WARY {
+            TASKS_AT_ONCE * lanes.run(patience.min(LONGEST_WINDOW), give_way, work)
+        } else {
+            give_way(patience);
+            let start = Instant::now();
+            work();
+            start.elapsed()
+        };
+        self.medium_tasks.fetch_sub(priority.is_medium().into(), Relaxed);
         let mut usual = self.usual.lock();
-        *usual = (*usual * 31 + start.elapsed()) / 32;
+        *usual = (*usual * 31 + time) / 32;
     }
 }
 
@@ -124,12 +152,12 @@ mod tests {
     #[test]
     fn large_work_goes_on_under_an_endless_window() {
         let dir = tempfile::tempdir().unwrap();
-        let windows = node(dir.path(), "a");
+        let windows = Arc::new(node(dir.path(), "a"));
         let endless = File::open(dir.path()).unwrap();
         fcntl(&endless, FcntlArg::F_OFD_SETLK(&from_now(libc::F_RDLCK, 1 << 40))).unwrap();
         let mut done = 0;
         for _ in 0..10 {
-            windows.run_disk_task(|| {
+            windows.run_disk_task(Priority::Large, &Lanes::new(1), || {
                 thread::sleep(Duration::from_micros(500));
                 done += 1;
             });

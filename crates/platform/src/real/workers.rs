@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{fair::FairQueue, windows::Windows};
+use super::{fair::FairQueue, pieces::Lanes, windows::Windows};
 use crate::{DiskMeter, Priority, PriorityWindow, Share, Task, Workers};
 
 const IDLE: Duration = Duration::from_secs(10);
@@ -33,6 +33,10 @@ pub(super) struct Threads {
     bulk: Arc<Pool>,
     /// Reads ahead for large work.
     ahead: Arc<Pool>,
+    /// Reads and writes for medium jobs, whose tasks must not queue behind paused ones.
+    medium: Arc<Pool>,
+    /// For large work, and for medium jobs.
+    lanes: [Arc<Lanes>; 2],
     windows: Arc<Windows>,
     pub meter: DiskMeter,
 }
@@ -51,6 +55,8 @@ impl Threads {
             io: Pool::new("io", (8 * cores).clamp(12, 128), None),
             bulk: Pool::new("bulk", writes, None),
             ahead: Pool::new("ahead", 3 * writes, None),
+            medium: Pool::new("medium", 4 * writes, None),
+            lanes: [(); 2].map(|()| Arc::new(Lanes::new(writes / 2))),
             windows: Arc::new(windows),
             meter: DiskMeter::default(),
         }
@@ -72,8 +78,13 @@ impl Threads {
         if share.priority.is_small() {
             return self.spawn_io(task);
         }
-        let windows = self.windows.clone();
-        pool.spawn(share, Box::new(move || windows.run_disk_task(task)));
+        let (windows, is_medium) = (self.windows.clone(), share.priority.is_medium());
+        if is_medium {
+            windows.expect_medium_task();
+        }
+        let lanes = self.lanes[usize::from(is_medium)].clone();
+        let pool = if is_medium { &self.medium } else { pool };
+        pool.spawn(share, Box::new(move || windows.run_disk_task(share.priority, &lanes, task)));
     }
 
     /// Lets another task have the core while a computing one waits.

@@ -208,6 +208,7 @@ impl State {
         }
     }
 
+    /// Starts just one job, since a leader that does not answer may be overloaded.
     fn start_unasked(&mut self) {
         let mut running = BTreeMap::<_, usize>::new();
         for claim in self.claims().filter(|claim| claim.is_running) {
@@ -216,8 +217,9 @@ impl State {
         for Entry { claim, place, .. } in self.jobs.values_mut() {
             let count = running.entry((claim.user, claim.line)).or_default();
             if !claim.is_running && *count < UNASKED {
-                (claim.is_running, *count) = (true, *count + 1);
+                claim.is_running = true;
                 place.send_replace(0);
+                return;
             }
         }
     }

@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{BrickId, Choice, Counter, Digest, Placement, Result, ensure};
-use halocline_platform::{Account, Stopwatch};
+use halocline_platform::{Account, Priority, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
@@ -32,7 +32,7 @@ use crate::{
     local::LocalNode,
     replicator::Restorer,
     sharing::{Scheduler, Voters},
-    wire::{RunId, Setup, Spec, Subject, Vote},
+    wire::{RunId, Setup, Spec, Subject, Vote, stage_bytes},
 };
 
 pub struct Context {
@@ -52,6 +52,9 @@ pub struct Context {
     trust_checks_within: Duration,
     /// Whether it has taken up a stored checkpoint, or a stored total that no witness has checked.
     has_resumed: AtomicBool,
+    /// The bytes that it goes through on the average node, and the bricks that it makes there.
+    bytes: u64,
+    bricks: u64,
 }
 
 impl Context {
@@ -60,11 +63,17 @@ impl Context {
         id: RunId,
         (spec, sent_spec): (&Spec, Bytes),
         placement: Placement,
+        most_left: impl FnOnce() -> u64,
     ) -> Self {
         let plan =
             StagePlan::new(spec.stage.clone(), spec.layout.clone(), spec.lineage, spec.epoch);
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
-        let resources = Resources::new(local.clone(), id, spec, nodes, &stopwatch);
+        let part = f64::from(local.catalog.copies()) / nodes.max(1) as f64;
+        let bytes = (stage_bytes(&spec.stage) as f64 * part) as u64;
+        let bricks =
+            (spec.layout.positions(&spec.stage.output).cells() as f64 * part).ceil() as u64;
+        let priority = Priority::of_job(bytes, most_left);
+        let resources = Resources::new(local.clone(), id, spec, priority, &stopwatch);
         let account = resources.output_account();
         Self {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
@@ -73,6 +82,8 @@ impl Context {
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),
             sent_spec,
+            bytes,
+            bricks,
             trust_checks_within: spec
                 .trust_checks_within
                 .unwrap_or(local.settings.trust_checks_within),
@@ -83,6 +94,15 @@ impl Context {
             local,
             id,
         }
+    }
+
+    /// About how many bytes it has yet to go through on this node.
+    pub fn bytes_left(&self) -> u64 {
+        if self.resources.output_account().priority().is_small() || !self.progress.is_busy() {
+            return 0;
+        }
+        let bricks_left = self.bricks.saturating_sub(self.progress.report().bricks_done);
+        self.bytes / self.bricks.max(1) * bricks_left
     }
 
     /// Notes that the run's votes [rest on kept work](Vote::rests_on_kept_work) from now on.

@@ -11,11 +11,8 @@ use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
     local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
-    wire::{RunId, Spec, stage_bytes},
+    wire::{RunId, Spec},
 };
-
-/// A stage that reads and writes no more than this on the average node goes ahead of others.
-const SMALL_BYTES: u64 = 16 << 20;
 
 pub struct Resources {
     local: LocalNode,
@@ -32,11 +29,13 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// The resources of a stage that runs on this many `nodes`.
-    pub fn new(local: LocalNode, id: RunId, spec: &Spec, nodes: usize, timer: &Stopwatch) -> Self {
-        let bytes = stage_bytes(&spec.stage).saturating_mul(local.catalog.copies().into());
-        let is_small = bytes <= SMALL_BYTES * nodes as u64;
-        let priority = if is_small { Priority::Small } else { Priority::Large };
+    pub fn new(
+        local: LocalNode,
+        id: RunId,
+        spec: &Spec,
+        priority: Priority,
+        timer: &Stopwatch,
+    ) -> Self {
         let account =
             |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
