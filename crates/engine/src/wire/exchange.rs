@@ -105,6 +105,20 @@ impl Partial {
         Self { hash: hash_lanes(&lanes), lanes, proof: 0, rounds: 0 }
     }
 
+    /// All of it but its lanes, which is enough to find an earlier brick and to draw the balance.
+    pub fn outline(&self) -> Self {
+        Self { lanes: Vec::new(), ..*self }
+    }
+
+    pub fn is_outline(&self) -> bool {
+        self.lanes.is_empty()
+    }
+
+    /// What stands for it in cache keys. That is the hash of the very lanes that a pass will get.
+    pub fn key(&self) -> Digest {
+        if self.is_outline() { self.hash } else { hash_lanes(&self.lanes) }
+    }
+
     /// Whether its lanes are still as they were made.
     pub fn is_intact(&self) -> bool {
         hash_lanes(&self.lanes) == self.hash
@@ -129,6 +143,10 @@ impl PackedPartial {
         };
         let lanes = partial.lanes.iter().map(pack).collect();
         Self(Partial { lanes, ..*partial }, partial.lanes.iter().map(Bytes::len).collect())
+    }
+
+    pub fn outline(&self) -> Partial {
+        self.0.outline()
     }
 
     pub fn unpack(self, dtype: DType) -> Result<Partial> {

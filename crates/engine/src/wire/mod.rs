@@ -109,8 +109,8 @@ calls! {
     /// Asks a job's coordinator how its stage stands.
     Control Inspect { job: JobId, wants_chart: bool } -> Inspection;
 
-    /// Asks for a total, a carry, or a reduction's results.
-    Bulk GetPartial { run: RunId, tree: Tree, term: Term } -> (PackedPartial, Counters), CarryBytesSent;
+    /// Asks for a total, a carry, or a reduction's results. An outline has no lanes.
+    Bulk GetPartial { run: RunId, tree: Tree, term: Term, is_outline: bool } -> (PackedPartial, Counters), CarryBytesSent;
 
     /// Asks for cells at the edge of a brick of a stencil's input: the fingerprints of all of
     /// them, and the cells themselves at some `times`. If the `operator` is a read, the cells are its own.

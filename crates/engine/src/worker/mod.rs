@@ -113,7 +113,7 @@ impl Worker {
         call: GetPartial,
     ) -> Result<(PackedPartial, Counters)> {
         let run = self.runs.wait_for(call.run).await?;
-        let partial = run.maker().exchange()?.serve_partial(call.tree, call.term).await?;
+        let partial = run.maker().exchange()?.serve_partial(call).await?;
         Ok((partial, run.take_exchange_counts()))
     }
 

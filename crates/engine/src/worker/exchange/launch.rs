@@ -10,6 +10,7 @@ use super::{
     boundary::assemble,
     checkpoints::{self, Outlook},
     reductions::ReduceOperator,
+    scans::ScanOperator,
     stencils::StencilOperator,
 };
 use crate::{
@@ -85,6 +86,7 @@ impl Exchange {
                 }
                 (Action::Map(_) | Action::Lines(_), _) => Input::Nothing,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
+                    let carry = ScanOperator::new(self, operator).fill_in(brick, carry).await?;
                     Input::Scan(launch.scan(operator, *scan, carry, &cells, &demand).await)
                 }
                 (Action::Stencil(_), Supplied::Halos(halos)) => {

@@ -70,7 +70,7 @@ use super::{
 use crate::{
     crosscheck::{Author, CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, HaloReply, HaloTimes, PackedPartial, Subject, Term, Tree, Vote},
+    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, PackedPartial, Subject, Term, Vote},
 };
 
 /// One run's exchange.
@@ -87,7 +87,7 @@ pub struct Exchange {
     queue: Option<BrickQueue>,
 }
 
-/// When the cells of a brick's halos are fetched. Their fingerprints always come at once.
+/// When the cells of a brick's halos, and of its carries along time, are fetched. Their hashes always come at once.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum HaloFetch {
     /// With the fingerprints, which saves a round trip if the whole brick will be computed.
@@ -158,7 +158,7 @@ impl Exchange {
             }
             Action::Map(_) | Action::Lines(_) => Supplied::Nothing,
             Action::Scan(_) => {
-                Supplied::Carry(ScanOperator::new(self, operator).carry(brick).await?)
+                Supplied::Carry(ScanOperator::new(self, operator).carry(brick, halos).await?)
             }
             Action::Stencil(_) => {
                 let times = match halos {
@@ -254,8 +254,10 @@ impl Exchange {
     }
 
     /// Answers another node's request for a total, a carry or a reduction's results.
-    pub async fn serve_partial(self: &Arc<Self>, tree: Tree, term: Term) -> Result<PackedPartial> {
+    pub async fn serve_partial(self: &Arc<Self>, call: GetPartial) -> Result<PackedPartial> {
+        let GetPartial { tree, term, is_outline, .. } = call;
         let partial = ColumnTree::new(self, tree)?.give_out(term).await?;
+        let partial = if is_outline { partial.outline() } else { partial };
         let local = &self.context.local;
         let (dtype, compress) =
             (partials::dtype(&self.plan, tree.operator, term), local.settings.compress);

@@ -34,7 +34,7 @@ impl<'a> ScanOperator<'a> {
 
     /// All that the scan met before a brick. This is the only source of carries: it takes one that
     /// this node has made locally if there is one, and otherwise asks the tree. Both have the same bits.
-    pub async fn carry(&self, brick: BrickId) -> Result<Carry> {
+    pub async fn carry(&self, brick: BrickId, fetch: HaloFetch) -> Result<Carry> {
         let (Exchange { context, plan, local_carries, .. }, operator) =
             (&**self.exchange, self.operator);
         let column = plan.column(operator, brick)?;
@@ -42,8 +42,10 @@ impl<'a> ScanOperator<'a> {
         let must_ask = local.is_none() && column.has_carry(column.leaf());
         let terms = [must_ask.then(|| Term::Carry(column.leaf())), column.seed().map(Term::Brick)];
         let tree = Tree { operator, column: column.id(), portion: Portion::All };
-        let [asked, seed] =
-            ColumnTree::new(self.exchange, tree)?.ask_both(terms, Asker::Inputs).await?;
+        let may_wait = self.axis == plan.time_axis() && column.seed().is_none();
+        let asker =
+            if may_wait && fetch == HaloFetch::Later { Asker::Rerun } else { Asker::Inputs };
+        let [asked, seed] = ColumnTree::new(self.exchange, tree)?.ask_both(terms, asker).await?;
         let carry = asked.or(local);
         assert_eq!(carry.is_some(), column.has_carry(column.leaf()));
         if carry.is_some() {
@@ -53,6 +55,21 @@ impl<'a> ScanOperator<'a> {
         let is_first = carry.is_none() && seed.is_none();
         let is_isolated = self.axis != plan.time_axis() && is_first && dependants == 0;
         Ok(Carry { carry, seed, dependants, is_isolated })
+    }
+
+    /// Fetches the lanes of a carry that came as an outline. The brick's key was made from that.
+    pub async fn fill_in(&self, brick: BrickId, carry: Carry) -> Result<Carry> {
+        let Some(outline) = carry.carry.as_ref().filter(|it| it.is_outline()) else {
+            return Ok(carry);
+        };
+        let whole = self.carry(brick, HaloFetch::Now).await?;
+        let is_same = |it: &Partial| (it.key(), it.proof) == (outline.hash, outline.proof);
+        match whole.carry.as_ref().is_some_and(is_same) {
+            true => Ok(whole),
+            false => {
+                Err(error!(Unavailable, "a carry differs from the hash that was given for it"))
+            }
+        }
     }
 
     /// A brick's total, from this node's stored totals or from a pass.

@@ -26,6 +26,8 @@ const SPARE_WITNESSES: usize = 3;
 pub enum Asker {
     /// A brick that is gathering its inputs.
     Inputs,
+    /// A brick of a rerun, which is likely to need only the [outline](Partial::outline).
+    Rerun,
     /// The summary of a piece of a chunk, which needs the total of the piece before it.
     Summary,
     /// This node, while it evaluates the block with this top. It evaluates that block's other terms too.
@@ -67,7 +69,7 @@ impl<'a> ColumnTree<'a> {
     fn account(&self, asker: Asker) -> &Account {
         let resources = &self.exchange.context.resources;
         match asker {
-            Asker::Inputs => resources.output_account(),
+            Asker::Inputs | Asker::Rerun => resources.output_account(),
             Asker::Summary | Asker::Block { .. } => resources.exchange_account(),
         }
     }
@@ -107,7 +109,7 @@ impl<'a> ColumnTree<'a> {
             }
             nodes.rotate_left(1);
         }
-        let mut partial = self.fetch(term, nodes, max_wait, account).await?;
+        let mut partial = self.fetch(term, nodes, max_wait, asker).await?;
         partial.rounds += 1;
         account.add(Counter::MostRounds, partial.rounds);
         Ok(partial)
@@ -119,10 +121,11 @@ impl<'a> ColumnTree<'a> {
         term: Term,
         mut nodes: Vec<Peer>,
         max_wait: Duration,
-        account: &Account,
+        asker: Asker,
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
-        let call = GetPartial { run: context.id, tree: self.tree, term };
+        let (account, is_outline) = (self.account(asker), matches!(asker, Asker::Rerun));
+        let call = GetPartial { run: context.id, tree: self.tree, term, is_outline };
         let dtype = partials::dtype(plan, self.tree.operator, term);
         let (peers, grace) = (&context.local.peers, || context.progress.standstill());
         let mut retries = 1..nodes.len();
@@ -130,6 +133,9 @@ impl<'a> ColumnTree<'a> {
             let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);
             let (packed, counts) = asking.await?;
             account.merge(&counts);
+            if is_outline {
+                return Ok(packed.outline());
+            }
             match context.compute_for_exchange(move || packed.unpack(dtype)).await {
                 Err(_) if retries.next().is_some() => nodes.rotate_left(1),
                 unpacked => return unpacked,

@@ -121,7 +121,7 @@ impl BrickFingerprints {
             prefix = Digest::of_value(&(prefix, times, slab));
             prefixes.push(prefix);
         }
-        let carry = carry.carry.as_ref().map(|carry| hash_lanes(&carry.lanes));
+        let carry = carry.carry.as_ref().map(|carry| carry.key());
         let mut hashes: Vec<_> = prefixes.iter().map(|it| Digest::of_value(&(it, carry))).collect();
         if scan.reverse {
             hashes.reverse();

@@ -15,7 +15,7 @@ use halocline_store::Buffer;
 
 pub use self::{fingerprints::BrickFingerprints, opened::Opened};
 use super::{context::StoredBrick, plan::FormulaPlan};
-use crate::wire::{Fingerprints, Partial, StoredTile, hash_lanes};
+use crate::wire::{Fingerprints, Partial, StoredTile};
 
 /// One brick of some of a formula's operators.
 pub struct BrickInputs {
@@ -135,7 +135,7 @@ impl BrickInputs {
             (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hash)) => *hash,
             (Action::Map(_) | Action::Lines(_), Supplied::Nothing) => Digest::default(),
             (Action::Scan(_), Supplied::Carry(Carry { carry, seed, is_isolated, .. })) => {
-                let hashes = [carry, seed].map(|it| it.as_ref().map(|it| hash_lanes(&it.lanes)));
+                let hashes = [carry, seed].map(|it| it.as_ref().map(Partial::key));
                 Digest::of_value(&(hashes, is_isolated))
             }
             (Action::Stencil(stencil), Supplied::Halos(halos)) => {
