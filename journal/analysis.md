@@ -38,3 +38,43 @@ bricks alone would fetch each tile dozens of times.
 
 New steps in `draw::plan` would have changed the workload of every seed in the fault tests, so they are in `draw::analysis`. A sweep of 120 further seeds on a real cluster found one
 fault, twice: beyond an infinite end cell, `interp` gave that infinity. It had relied on a NaN position to spoil the result, but the line's formula has a case for infinities that ignores the position.
+After the fix, another 130 seeds found nothing.
+
+## Speed
+
+Seconds from `benchmarks/analysis.py` at 5ace9b9, with three runs of each side in turn. Halocline had four nodes of two threads and one copy. Dask had eight threads, SciPy, flox and numbagg, and
+raw chunks that spanned time. Both sources were cached, and the machine's load was about 140 on 32 cores, so single figures are rough.
+
+| | Halocline, 6 MB | Dask | Halocline, 479 MB | Dask |
+|---|---|---|---|---|
+| `exp` | 0.09 0.10 0.10 | 0.04 0.01 0.02 | 0.53 0.45 0.34 | 0.54 0.45 0.43 |
+| `log` | 0.09 0.07 0.08 | 0.02 0.01 0.01 | 0.27 0.37 0.33 | 0.50 0.70 0.41 |
+| `sigma0` | 0.07 0.07 0.08 | 0.02 0.03 0.02 | 0.52 0.95 0.54 | 2.59 2.15 1.71 |
+| `transpose` | 0.07 0.05 0.04 | 0.02 0.01 0.01 | 0.46 0.38 0.31 | 1.51 1.31 1.01 |
+| `mask` | 0.06 0.05 0.05 | 0.01 0.01 0.01 | 0.13 0.09 0.10 | 0.66 1.22 0.76 |
+| `points` | 0.08 0.08 0.07 | 0.02 0.01 0.01 | 0.25 0.11 1.88 | 0.07 0.06 0.22 |
+| `coarsen` | 0.15 0.16 0.15 | 0.58 0.29 0.25 | 5.74 1.54 1.68 | 1.89 1.55 1.61 |
+| `interp` | 0.30 0.10 0.10 | 0.39 0.05 0.04 | 0.53 0.49 0.60 | 1.94 1.16 2.52 |
+| `quantile` | 0.06 0.07 0.06 | 0.03 0.05 0.02 | 1.09 0.25 0.39 | 6.23 6.14 5.17 |
+| `pooled` | 0.22 0.21 0.29 | 1.88 1.02 1.53 | 0.79 0.72 0.75 | 19.66 13.36 12.12 |
+| `idxmax` | 0.12 0.10 0.07 | 0.07 0.05 0.05 | 0.19 0.25 0.22 | 1.21 1.12 1.53 |
+| `polyfit` | 0.16 0.12 0.14 | 0.17 0.18 0.21 | 0.28 0.30 0.49 | 12.09 11.07 11.03 |
+| `regions` | 0.11 0.87 0.13 | 1.07 0.11 0.06 | 0.60 0.61 0.55 | 1.93 0.89 0.52 |
+
+A small job's time is mostly its commit. `exp` and `log` have since gained the estimate in vectors that powers use, with the same bits. Summing either over 131 MB on one thread of a debug build
+took 0.45 to 0.49 and 0.37 to 0.40 seconds of CPU, and now takes 0.17 to 0.19 and 0.13 to 0.17. With `abs` it takes 0.10 to 0.13.
+
+## Next
+
+`docs/recipes.md` has the main calculation of 14 more of the workflows, which makes 24. The other six need a t distribution, the atlas of `SA_from_SP`, staggered differences, an SVD, run
+statistics, and plans of over 256 steps.
+
+1. **`coarsen` is no faster than Dask.** A mean by groups reads its source twice, for sums and for counts. One accumulator with both would mend that. With keys from another array, it would also keep
+   `bins` on the source's bricks, and let `var`, `std` and `weighted` leave Python.
+2. **Regridding by ESMF weights** is not built. Its lists must be stored arrays, and its result needs one axis to be split in two.
+3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
+4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
+5. Nothing here has been timed cold or on thin links, or run with a node that miscalculates.
+6. `cumprod`, `rolling_exp`, the time of a running record, and Datasets are not begun.
+7. In a notebook, a misspelt dimension still fails late, a plan's text has no shape, `compute` shows no progress, and `to_netcdf` needs `compute` first.
+8. The dashboard still stays green once a node is given up for dead, cannot find jobs by output, shows no progress for an upload, and draws a history's gaps as one step. A user with only removed arrays leads to an empty list.
