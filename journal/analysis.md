@@ -74,7 +74,7 @@ statistics, and plans of over 256 steps.
 2. **Regridding by ESMF weights** is not built. Its lists must be stored arrays, and its result needs one axis to be split in two.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
 4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
-5. Nothing here has been timed cold or on thin links, or run with a node that miscalculates.
+5. Nothing here has been timed cold or on thin links.
 6. `cumprod`, `rolling_exp`, the time of a running record, and Datasets are not begun.
 7. In a notebook, a misspelt dimension still fails late, a plan's text has no shape, `compute` shows no progress, and `to_netcdf` needs `compute` first.
 8. The dashboard still stays green once a node is given up for dead, cannot find jobs by output, shows no progress for an upload, and draws a history's gaps as one step. A user with only removed arrays leads to an empty list.

@@ -36,7 +36,7 @@ use futures::{
     FutureExt,
     future::{join, join3, select},
 };
-pub use miscalculation::{miscalculate, run_flawed, suspects};
+pub use miscalculation::{miscalculate, run_flawed, run_flawed_analyses, suspects};
 use nemesis::Nemesis;
 
 /// What a run came to. Two runs of one seed give the same.

@@ -51,9 +51,19 @@ pub async fn suspects(client: &Client<'_>) -> BTreeMap<usize, Sanction> {
 ///
 /// In half the runs it errs always, and in the others only now and then.
 pub fn run_flawed(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::plan)
+}
+
+/// The same, with the plans of [`run_analyses`](crate::run_analyses).
+pub fn run_flawed_analyses(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::analysis)
+}
+
+fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let cluster = Cluster::new(Setup::draw(&mut rng));
-    let client = Client::new(&cluster, rng.fork());
+    let mut client = Client::new(&cluster, rng.fork());
+    client.draw = draw;
     let (flawed, choice) = (rng.usize(..cluster.machines.len()), rng.u8(1..1 << FLAWS.len()));
     let chosen = FLAWS.iter().enumerate().filter(|(place, _)| choice >> place & 1 == 1);
     let kinds: Vec<_> = chosen.flat_map(|(_, kinds)| kinds.iter().copied()).collect();

@@ -1,6 +1,6 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
-use halocline_sim::{run, run_analyses, run_flawed};
+use halocline_sim::{run, run_analyses, run_flawed, run_flawed_analyses};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -23,6 +23,14 @@ fn the_first_seeds_keep_them_in_analyses() {
     for seed in 0..16 {
         println!("seed {seed}");
         assert!(run_analyses(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_them_in_analyses_while_a_node_miscalculates() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        assert!(run_flawed_analyses(seed).commits > 0);
     }
 }
 
