@@ -16,7 +16,9 @@ the one with the longest log campaigns as in a transfer of leadership, which ove
 |---|---|---|---|
 | Killed, before | 827 | 1,237 | 2,010 |
 | Killed, after, two runs | 127, 73 | 331, 262 | 630, 361 |
-| Paused, after | 1,510 | 2,597 | 2,654 |
+| Paused, first build | 1,510 | 2,597 | 2,654 |
+| Paused, as it is now, two runs at a load of 180 | 530, 417 | 2,260, 651 | 2,587, 2,610 |
 
-In the paused run the early election did not happen. That build counted the usual gap after a write as a delay, and multiplied delays by four. Both were changed.
+In the first build the early election did not happen. That build counted the usual gap after a write as a delay, and multiplied delays by four. Both were changed, and it then happened in both runs.
+No election came in three minutes without a fault at loads of 235 to 440.
 The election is not the whole tail of a pause: a client leaves a silent node only after 2.5 s, and a coordinator waits for a silent worker.

@@ -30,7 +30,8 @@ the evidence. The rate is all jobs over the time until the last ended. All sampl
 | Before | 73, 67, 59 | 77 | 4 | 63, 75, 64 |
 
 These runs at 600 include the first burst, and about 120 new connections on each node. They also had a mistake: a coordinator whose leader was silent for 3 s started two jobs of every user, which among
-60 users is all of them. It now starts one job for each unanswered call.
+60 users is all of them. It now starts one job for each unanswered call. A later comparison, at loads of 235 to 440, ran out of time before 600 clients. In its first burst of 300, on new connections,
+the queue did no better: 143 messages a job against 165, and 233 substitutes against 261.
 
 **Memory.** Sixty jobs of 200 steps with an operand of 1 MB, on five nodes with `--memory` 512 MiB, peaked at 931 to 1,061 MiB before and 472 to 762 after. Three such jobs take 201 to 249.
 Two other shapes gave largest peaks of 965 and 903 before, and 919 and 722 after. The reported 3 GiB did not come back with any of the three. My guess that running jobs held nearly all of it was wrong:

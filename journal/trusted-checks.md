@@ -29,6 +29,7 @@ Without the switch, 985bb77 took 0.6 to 0.7 s and 156 MB for an append at 1,000 
 ## Carries
 
 The bytes sent still grew sixteenfold, since a brick's key needs its carry. But the key needs only the carry's hash, and the balance only its proof. A rerun now asks for that *outline*, and fetches
-the lanes if a pass starts, holding them against it. The table was measured before that change.
+the lanes if a pass starts, holding them against it. The table was measured before that change. With it, a rerun on 4,000 days sent 7.1 and 7.4 MB, where 985bb77 sent 9.9.
+I had expected to save three fifths.
 
 Totals still go up the tree, and each job stores them again, so both grow with the archive. The next step is to store each block's total and its carries' outlines under a key made from the bricks' keys below it.
