@@ -47,3 +47,4 @@ async def read_all(lab: Lab, nodes: int) -> None:
     with meter.costs(f"a reader on each of {nodes} nodes", leader):
         await asyncio.gather(*(read(caller, SECONDS) for caller in callers))
     print(f"all readers: {spread(waits)}")
+    print(f"the leader has {meter.catalog_connections(leader)} connections for the catalog")

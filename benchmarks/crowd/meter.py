@@ -40,6 +40,12 @@ def connections(pid: int) -> dict[str, Counter[str]]:
     }
 
 
+def catalog_connections(pid: int) -> int:
+    """Those of its connections that have the catalog's class of service."""
+    lines = subprocess.check_output(["ss", "-tnpHO", "--tos"], text=True).splitlines()
+    return sum(f"pid={pid}," in line and "tos:0x48" in line for line in lines)
+
+
 def report(what: str, cpu: float, counts: Counter[str], more: str = "") -> None:
     megabytes = (counts["bytes_sent"] + counts["bytes_received"]) / 1e6
     packets = counts["segs_out"] + counts["segs_in"]

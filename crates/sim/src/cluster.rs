@@ -6,6 +6,7 @@
 use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
+    ops::Range,
     pin::pin,
     sync::Arc,
     task::Poll,
@@ -14,7 +15,7 @@ use std::{
 
 use fastrand::Rng;
 use futures::FutureExt;
-use halocline_catalog::Config;
+use halocline_catalog::{Config, RELAYS};
 use halocline_core::{Digest, Result, error};
 use halocline_engine::{Engine, Rims, Settings, Sharing};
 use halocline_platform::{
@@ -39,6 +40,9 @@ pub const SHARING_SEEDS: u64 = 1_000_000_000;
 /// From this seed on, every brick has a stored rim too.
 pub const RIM_SEEDS: u64 = 1_500_000_000;
 
+/// The seeds whose clusters call the catalog's leader through two relays, however small they are.
+pub const RELAY_SEEDS: Range<u64> = 500_000_000..600_000_000;
+
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -52,6 +56,8 @@ pub struct Setup {
     pub retention: Duration,
     /// See [`Config::dead_after`].
     pub dead_after: Duration,
+    /// See [`Config::relays`].
+    pub relays: usize,
     /// The longest that a worker's task waits.
     pub work_delay: Duration,
     /// How long a disk takes over each large read or write, besides. It does one at a time.
@@ -71,6 +77,7 @@ impl Setup {
             settings: Settings { brick_bytes: Some(256), ..Settings::default() },
             retention: Duration::from_secs(24 * 3600),
             dead_after: Duration::from_secs(20),
+            relays: RELAYS,
             work_delay: Duration::from_millis(2),
             disk_time: Duration::ZERO,
             long_labels: false,
@@ -85,9 +92,11 @@ impl Setup {
             Sharing::Always
         };
         let is_for_rims = rng.get_seed() >= RIM_SEEDS;
+        let has_relays = RELAY_SEEDS.contains(&rng.get_seed());
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
-            nodes: pick(&[5, 6, 7, 7, 7, 9]) as usize,
+            nodes: pick(&[5, 6, 7, 7, 7, 9]) as usize + if has_relays { 4 } else { 0 },
+            relays: if has_relays { 2 } else { RELAYS },
             settings: Settings {
                 memory_bytes: pick(&[16, 512]) << 20,
                 brick_bytes: Some(pick(&[128, 256, 1024])),
@@ -201,7 +210,7 @@ impl Cluster {
         let files = Files { is_stalled: self.setup.stalled_mount == Some(node) };
         let config = Config::new(machine.addr().to_owned(), seeds, Digest::of(b"admin"));
         let config = Config { retention, work_retention: retention, dead_after, ..config };
-        let config = Config { checks_invariants: true, ..config };
+        let config = Config { checks_invariants: true, relays: self.setup.relays, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
             let engine = Engine::start(platform, Arc::new(files), config, settings).await;

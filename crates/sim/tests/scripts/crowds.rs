@@ -8,7 +8,7 @@ use halocline_core::{NodeId, Region};
 use halocline_engine::Engine;
 use halocline_platform::{Channel, Handler};
 use halocline_reference::Array;
-use halocline_sim::{Cluster, Setup};
+use halocline_sim::{Cluster, RELAY_SEEDS, Setup};
 use parking_lot::Mutex;
 use serde_json::json;
 
@@ -138,6 +138,7 @@ fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
             }
         };
         futures::future::join(join_all((0..cluster.machines.len()).map(crowd)), watch).await;
+        cluster.net.slow_links().limit(u64::MAX);
         // The audit removes the other three.
         client.remove("d", true).await;
     });
@@ -177,4 +178,12 @@ fn paused_relays_make_no_other_node_look_dead_and_give_no_old_version_when_they_
             cluster.sleep(2 * SECOND).await;
         }
     });
+}
+
+#[test]
+fn the_first_seeds_with_relays_keep_every_promise() {
+    for seed in RELAY_SEEDS.take(4) {
+        println!("seed {seed}");
+        assert!(halocline_sim::run(seed).commits > 0);
+    }
 }
