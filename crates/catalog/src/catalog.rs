@@ -132,8 +132,7 @@ impl Catalog {
         let members = members.list();
         let pace = |peer: &Peer| paces.get(&peer.id).copied().unwrap_or(USUAL_PACE);
         let willing = members.iter().filter(|member| member.takes_data());
-        let racks = willing.clone().map(|member| member.rack.as_deref()).enumerate();
-        let racks = Racks::for_replicas(racks, self.copies() as usize);
+        let racks = Racks::for_replicas(willing.clone().enumerate(), self.copies() as usize);
         let (nodes, paces) = willing.map(|it| (it.peer.clone(), pace(&it.peer))).unzip();
         Ok(Sites { nodes, paces, racks, last_try })
     }

@@ -63,13 +63,14 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         true => api.catalog().status_by_roll_call().await?,
         false => api.catalog().status().await?,
     };
-    let survives_loss = status.survives_rack_loss;
-    let racks = status.spread.map(|Spread { racks, most_copies, most_voters }| Racks {
-        count: racks,
+    let present = |Spread { racks: count, most_copies, most_voters }, survives_loss| Racks {
+        count,
         most_copies,
         most_voters,
         survives_loss,
-    });
+    };
+    let racks = status.spread.map(|spread| present(spread, status.survives_rack_loss));
+    let hosts = status.hosts.map(|spread| present(spread, status.survives_host_loss));
     let losses_tolerable = status.data_losses_tolerable.min(status.catalog_losses_tolerable);
     let healthy = status.ready
         && status.nodes.iter().all(|node| node.alive)
@@ -124,6 +125,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         jobs_running: status.jobs_running,
         catalog_writes: status.catalog_writes,
         racks,
+        hosts,
         nodes: nodes.collect(),
         dead_nodes: dead_nodes.collect(),
     }))

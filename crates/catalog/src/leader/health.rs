@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use halocline_core::NodeId;
 
 use super::{margins::Margins, service::Service};
-use crate::{DeadNode, DesiredState, Disks, NodeStatus, Status, consensus::Metadata, state::State};
+use crate::{
+    DeadNode, DesiredState, Disks, Domain, NodeStatus, Status, consensus::Metadata, state::State,
+};
 
 /// The disks that new data can go to.
 pub(super) struct MeasuredDisks {
@@ -70,7 +72,7 @@ impl Service {
         };
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();
         let (backlog, safe_copies) = state.backlog(&margins.down);
-        let spread = state.rack_spread(&voters);
+        let spread = state.spread_over(Domain::Rack, &voters);
         let dead = |id| DeadNode {
             peer: state.peer(id),
             info: state.node_info(id).clone(),
@@ -83,8 +85,10 @@ impl Service {
             ready,
             data_losses_tolerable: safe_copies.saturating_sub(1),
             catalog_losses_tolerable: margins.spare_voters().max(0) as u32,
-            survives_rack_loss: spread.is_some() && margins.survives_rack_loss(),
+            survives_rack_loss: spread.is_some() && margins.survives_loss_of(Domain::Rack),
             spread,
+            hosts: state.spread_over(Domain::Host, &voters),
+            survives_host_loss: margins.survives_loss_of(Domain::Host),
             groups: state.replica_set_count() as u64,
             backlog,
             arrays: state.array_count() as u64,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halocline_core::NodeId;
 
 use super::liveness::Liveness;
-use crate::consensus::Metadata;
+use crate::{Domain, consensus::Metadata};
 
 /// The cluster as it would be without some nodes, besides those that are silent.
 pub(super) struct Margins<'a> {
@@ -47,11 +47,12 @@ impl<'a> Margins<'a> {
         spare.min().unwrap_or(0)
     }
 
-    /// Whether the catalog and all data would outlast the loss of any one rack. A node that has no
-    /// rack is alone in one.
-    pub fn survives_rack_loss(&self) -> bool {
+    /// Whether the catalog and all data would outlast the loss of any one rack or host. A node that
+    /// has no rack is alone in one.
+    pub fn survives_loss_of(&self, domain: Domain) -> bool {
         let (state, voters) = (&self.metadata.state, self.metadata.membership.voter_ids());
-        let is_spared = |lost| self.spare_voters_among(|id| !state.fail_together(id, lost)) >= 0;
-        voters.map(NodeId).all(is_spared) && state.has_copies_in_two_racks(&self.down)
+        let is_spared =
+            |lost| self.spare_voters_among(|id| !state.fail_together(domain, id, lost)) >= 0;
+        voters.map(NodeId).all(is_spared) && state.outlasts_any(domain, &self.down)
     }
 }

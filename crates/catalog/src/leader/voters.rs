@@ -1,5 +1,5 @@
 //! Keeps the catalog at five voters. When a voter is lost, is draining, or is one too many for its
-//! rack, a live node becomes a learner, catches up, and takes that voter's seat.
+//! rack or host, a live node becomes a learner, catches up, and takes that voter's seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,7 +60,7 @@ impl Service {
             .filter_map(|(id, _)| liveness.live(id).is_some_and(has_room).then_some(id.0))
             .collect();
         let willing = sound.iter().chain(&learners).chain(&candidates);
-        let racks = Racks::for_voters(willing.map(|&id| (id, state.rack(NodeId(id)))), VOTERS);
+        let racks = Racks::for_voters(willing.map(|&id| (id, state.spot(NodeId(id)))), VOTERS);
         // If the leader's rack has too many voters, the others in that rack are replaced first.
         sound.sort_by_key(|&id| id != self.link.me.id.0);
         lost.extend(racks.thin(&mut sound));

@@ -29,6 +29,10 @@ pub struct Status {
     pub spread: Option<Spread>,
     /// Whether every array would be readable if any one rack were lost now.
     pub survives_rack_loss: bool,
+    /// The same for hosts.
+    pub hosts: Option<Spread>,
+    /// Whether every array would be readable if any one host were lost now.
+    pub survives_host_loss: bool,
     /// The number of replica sets.
     pub groups: u64,
     /// The repair and moving that is left.
@@ -48,7 +52,7 @@ impl Status {
     }
 }
 
-/// How much of the data and of the catalog is in any one rack.
+/// How much of the data and of the catalog is in any one rack, or on any one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     /// The number of racks.

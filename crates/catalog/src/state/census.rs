@@ -42,7 +42,8 @@ impl Census {
             records += 1;
         }
         let small = (state.names.len() + state.access.record_count()) as u64;
-        self.bytes = by_user.values().sum::<u64>() + small * SMALL_RECORD_BYTES;
+        let shards: u64 = state.versions.values().map(|it| it.shards.packed_bytes()).sum();
+        self.bytes = by_user.values().sum::<u64>() + shards + small * SMALL_RECORD_BYTES;
         self.by_user = by_user.into_iter().map(|(user, bytes)| (user.into(), bytes)).collect();
         self.running = running;
         records

@@ -1,27 +1,28 @@
-//! How the replica sets lie across racks.
+//! How the replica sets lie across racks and hosts.
 
 use std::collections::BTreeSet;
 
 use halocline_core::NodeId;
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{Racks, ReplicaSetId, Spread};
+use crate::{Domain, Racks, ReplicaSetId, Spot, Spread};
 
 impl State {
-    pub fn rack(&self, id: NodeId) -> Option<&str> {
-        self.nodes.get(&id)?.info.rack.as_deref()
+    pub fn spot(&self, id: NodeId) -> Spot<'_> {
+        let node = self.nodes.get(&id);
+        node.map_or(None.into(), |node| Spot::new(node.info.rack.as_deref(), &node.addr))
     }
 
     /// The racks of all active nodes, with the limit of those that take data.
     pub(super) fn racks(&self) -> Racks {
-        let (racked, copies) = (|id| (id, self.rack(id)), self.copies as usize);
+        let (racked, copies) = (|id| (id, self.spot(id)), self.copies as usize);
         let staying = Racks::for_replicas(self.staying().map(racked), copies);
         Racks::for_replicas(self.active_nodes().map(|(id, _)| racked(id)), copies)
             .with_limit_of(&staying)
     }
 
-    /// The target sets that will have more members in one rack than they need, once their moves are
-    /// over. This reads every replica set, but only where there are racks.
+    /// The target sets that will have more members in one rack or host than they need, once their
+    /// moves are over. This reads every replica set, but only where nodes are to be kept apart.
     pub(super) fn crowded<'a>(
         &'a self,
         racks: &'a Racks,
@@ -38,34 +39,35 @@ impl State {
         })
     }
 
-    /// Whether these are one node, or in one rack.
-    pub fn fail_together(&self, a: NodeId, b: NodeId) -> bool {
-        a == b || self.rack(a).is_some_and(|rack| self.rack(b) == Some(rack))
+    /// Whether these are one node, or in one rack or host.
+    pub fn fail_together(&self, domain: Domain, a: NodeId, b: NodeId) -> bool {
+        a == b || self.most_together(domain, &[a, b]) == 2
     }
 
     /// Whether all data has safe copies that do not all fail together, while these nodes are down.
-    pub fn has_copies_in_two_racks(&self, down: &BTreeSet<NodeId>) -> bool {
+    pub fn outlasts_any(&self, domain: Domain, down: &BTreeSet<NodeId>) -> bool {
         let lost = self.as_good_as_lost(down);
         self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
             let safe = Vec::from_iter(self.settled(set).filter(|node| !lost.contains(node)));
-            safe.len() >= self.most_together(&safe) + set.enough()
+            safe.len() >= self.most_together(domain, &safe) + set.enough()
         })
     }
 
     /// The most of these nodes that fail together.
-    fn most_together(&self, nodes: &[NodeId]) -> usize {
-        let racks: Vec<_> = nodes.iter().filter_map(|&id| self.rack(id)).collect();
+    fn most_together(&self, domain: Domain, nodes: &[NodeId]) -> usize {
+        let racks: Vec<_> = nodes.iter().filter_map(|&id| self.spot(id).name(domain)).collect();
         let counts = racks.iter().map(|rack| racks.iter().filter(|it| *it == rack).count());
         counts.max().unwrap_or(1)
     }
 
-    /// The most that any one rack has, unless no node has a rack.
-    pub fn rack_spread(&self, voters: &BTreeSet<NodeId>) -> Option<Spread> {
-        let racks: BTreeSet<_> = self.active_nodes().filter_map(|(id, _)| self.rack(id)).collect();
+    /// The most that any one rack or host has, unless no node has one.
+    pub fn spread_over(&self, domain: Domain, voters: &BTreeSet<NodeId>) -> Option<Spread> {
+        let racks: BTreeSet<_> =
+            self.active_nodes().filter_map(|(id, _)| self.spot(id).name(domain)).collect();
         if racks.is_empty() {
             return None;
         }
-        let most_together = |nodes: Vec<NodeId>| self.most_together(&nodes) as u32;
+        let most_together = |nodes: Vec<NodeId>| self.most_together(domain, &nodes) as u32;
         let members = |set| self.places(set).flat_map(ReplicaSetRecord::members).collect();
         let sets = self.sets.values().filter(|set| !set.shards.is_empty());
         let copies = sets.map(|set| most_together(members(set)));

@@ -51,6 +51,10 @@ impl ShardTable {
         Self { rows: rows.into(), ..empty }
     }
 
+    pub fn packed_bytes(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Shard> {
         (0..self.len()).map(|row| self.row(row))
     }

@@ -61,3 +61,25 @@ async fn voters_spread_over_racks_and_then_stay() {
         settle(&rig, 2).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn voters_spread_over_hosts_unasked_and_the_catalog_then_outlasts_one() {
+    let mut rig = Rig::new(1, 9);
+    let addr = |at: usize| format!("{}:{at}", &"aaaaabbcc"[at..=at]);
+    let machine = |at| halocline_platform::sim::Machine::new(&rig.net, &addr(at));
+    rig.machines = (0..9).map(machine).collect();
+    rig.config.seeds = vec![addr(0)];
+    rig.start_all(0..5).await;
+    let alone = rig.healthy().await;
+    assert_eq!((alone.hosts.unwrap().racks, alone.survives_host_loss), (1, false));
+
+    rig.start_all(5..9).await;
+    let is_safe = async || Some(rig.healthy().await).filter(|status| status.survives_host_loss);
+    assert_eq!(until("the voters are apart", is_safe).await.hosts.unwrap().most_voters, 2);
+    let sites = rig.node(8).sites(None).await.unwrap();
+    let mut chosen = Vec::from_iter(0..9);
+    sites.racks.thin(&mut chosen);
+    assert_eq!(chosen.len(), 3, "a new shard may have one copy on each host");
+    rig.cut_power(0..5);
+    until("the catalog answers", async || rig.node(8).status().await.ok()).await;
+}

@@ -145,10 +145,11 @@ fn summary(status: &Status) -> String {
         format!("\nThe oldest check of a stored file was at most {age} ago.")
     });
     let racks = status.racks.map(|it| racks(status, it)).unwrap_or_default();
+    let hosts = status.hosts.and_then(|it| hosts(status, it)).unwrap_or_default();
     let notes = status.nodes.iter().flat_map(|node| [suspected(node), held_up(node)]).flatten();
     let notes: String = notes.chain(troubles(status)).map(|it| format!("\n{it}")).collect();
     format!(
-        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{notes}",
+        "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{hosts}{notes}",
         counted(status.nodes.len(), "node")
     )
 }
@@ -172,4 +173,25 @@ fn racks(status: &Status, racks: Racks) -> String {
          {most_voters}.{advice}",
         counted(count, "rack")
     )
+}
+
+/// What it means that some nodes share a host, if any do.
+fn hosts(status: &Status, hosts: Racks) -> Option<String> {
+    let Racks { count, most_copies, most_voters, survives_loss } = hosts;
+    let verdict = match (count, survives_loss) {
+        _ if count as usize == status.nodes.len() => return None,
+        (1, _) => "one machine, so it would not survive the loss of that machine, or of a disk \
+                   that they share"
+            .into(),
+        (_, true) if most_copies <= 1 => {
+            format!("{count} hosts, and it survives the loss of any one")
+        }
+        _ => format!(
+            "{count} hosts, and it {} the loss of any one. The most copies on one host is \
+             {most_copies}, and the most voters {most_voters}. Keeping them apart takes three \
+             live hosts of about equal size",
+            if survives_loss { "survives" } else { "would not survive" }
+        ),
+    };
+    Some(format!("\nIts nodes are on {verdict}."))
 }

@@ -49,11 +49,17 @@ async fn racks_that_are_named_later_are_used_and_too_few_are_reported() {
     let mut lab = Lab::start(&format!("--nodes 6 {SMALL_BRICKS}")).await;
     let sea = lab.put("sea", sea(1)).await;
     assert_eq!(lab.status().await.racks, None);
+    let said = lab.command("status").await.unwrap();
+    assert!(said.contains("Its nodes are on one machine"), "{said}");
 
     lab.command("down").await.unwrap();
     lab.up("--racks 2").await;
     let said = lab.command("status --wait --wait-healthy").await.unwrap();
-    assert!(said.contains("would not survive") && said.contains("takes three racks"), "{said}");
+    assert!(
+        said.contains("would not survive the loss of any one")
+            && said.contains("takes three racks"),
+        "{said}"
+    );
     assert_eq!(lab.status().await.racks.unwrap().most_copies, 2);
 
     lab.command("down").await.unwrap();

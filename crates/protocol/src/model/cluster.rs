@@ -49,6 +49,9 @@ pub struct Status {
     pub catalog_writes: u64,
     /// How it lies across racks, if any node has one.
     pub racks: Option<Racks>,
+    /// The same for hosts. Nodes that advertise one host are on one machine.
+    #[serde(default)]
+    pub hosts: Option<Racks>,
     /// Its nodes.
     pub nodes: Vec<Node>,
     /// The nodes that were silent for `--dead-after`, until they return or are removed.
@@ -56,7 +59,7 @@ pub struct Status {
     pub dead_nodes: Vec<DeadNode>,
 }
 
-/// How a cluster lies across racks. A node with no rack counts as being alone in one.
+/// How a cluster lies across racks, or hosts. A node with no rack counts as being alone in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Racks {
     /// The racks that nodes name.

@@ -117,10 +117,10 @@ fn a_third_place_leaves_its_rack() {
     let mut state = cluster(9);
     state.stripe("a", &[1, 4, 7, 2, 5, 3]);
     (1..=9).for_each(|id| state.node_mut(NodeId(id)).info.rack = Some((id % 3).to_string()));
-    assert!(!state.has_copies_in_two_racks(&ids(&[])));
+    assert!(!state.outlasts_any(crate::Domain::Rack, &ids(&[])));
     assert_eq!(state.settle(&[]).len(), 1);
-    assert!(state.has_copies_in_two_racks(&ids(&[])));
-    assert!(!state.has_copies_in_two_racks(&ids(&[2])));
+    assert!(state.outlasts_any(crate::Domain::Rack, &ids(&[])));
+    assert!(!state.outlasts_any(crate::Domain::Rack, &ids(&[2])));
 }
 
 #[test]

@@ -1,11 +1,11 @@
-//! Repair and moves keep a replica set's members in different racks.
+//! Repair and moves keep a replica set's members in different racks, and on different hosts.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use halocline_core::NodeId;
 
 use super::{State, plans::cluster};
-use crate::DesiredState;
+use crate::{DesiredState, Domain};
 
 impl State {
     fn put_in_racks(&mut self, nodes: RangeInclusive<u64>, rack: impl Fn(u64) -> u64) {
@@ -13,7 +13,7 @@ impl State {
     }
 
     fn most_copies(&self) -> u32 {
-        self.rack_spread(&BTreeSet::new()).unwrap().most_copies
+        self.spread_over(Domain::Rack, &BTreeSet::new()).unwrap().most_copies
     }
 
     /// The least and the most that these nodes keep, as shares of what is fair.
@@ -95,5 +95,24 @@ fn drains_in_both_racks_never_put_all_copies_in_one() {
             state.order((first + turn * step) % 10 + 1, DesiredState::Drain, &[]).unwrap();
         }
         state.settle_watching(&[], |state| assert_eq!(state.most_copies(), 2));
+    }
+}
+
+#[test]
+fn copies_move_to_different_hosts_with_no_rack_one_or_two_and_repair_keeps_them_so() {
+    for racks in 0..=2 {
+        let mut state = cluster(16);
+        state.spread("a", 1);
+        (1..=16).for_each(|id| state.node_mut(NodeId(id)).addr = format!("h{}:{id}", id % 4));
+        if racks > 0 {
+            state.put_in_racks(1..=16, |id| id % racks);
+        }
+        let most = |it: &State| it.spread_over(Domain::Host, &BTreeSet::new()).unwrap().most_copies;
+        assert!(most(&state) > 1);
+        state.settle(&[]);
+        assert_eq!((most(&state), state.settle(&[])), (1, vec![]), "{racks} racks");
+        state.lose(4);
+        state.settle(&[]);
+        assert_eq!(most(&state), 1, "{racks} racks");
     }
 }
