@@ -27,4 +27,4 @@ set every node searching eight times a second. Backing off, halving the rounds, 
 
 **Cost.** A read may wait five minutes at a leader that is serving others. A leader whose own link stays slow is replaced after about 9 s, where it was 2.
 Cells are not paced, so their readers can still make the leader's link slow for that long, and depose it.
-The simulator's `open_readers_of_cells_on_slow_links_leave_the_leader_in_place` shows that. Pacing them was tried, and failed.
+Pacing them was tried, and failed. The catalog's messages [now go first](../relays.md#cells-and-raft), where the queues allow it.
