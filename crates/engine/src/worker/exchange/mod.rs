@@ -239,6 +239,16 @@ impl Exchange {
         Ok((Opened::for_summary(inputs, &self.context).await?, overtaking))
     }
 
+    /// Waits for a turn at fetching a brick's halos, unless it has none or the queue orders them.
+    /// If all bricks asked at once, the first would get its halos no sooner than the last.
+    pub async fn halo_turn(&self, brick: BrickId) -> Option<impl Send + use<'_>> {
+        let is_stencil = |it: &Operator| matches!(it.action, Action::Stencil(_));
+        if self.queue.is_some() || !self.plan.formula().operators.iter().any(is_stencil) {
+            return None;
+        }
+        self.context.resources.halo_turn(brick).await
+    }
+
     /// Waits for the brick before this one in its column, if this node makes its own carries.
     pub async fn column_turn(&self, brick: BrickId) -> Option<ColumnTurn<'_>> {
         self.local_carries.as_ref()?.turn(brick).await

@@ -1,12 +1,12 @@
 //! Making a brick of a formula: gather its inputs, decide on a plan, and carry that plan out.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use futures::future::{OptionFuture, join};
 use halocline_core::{BrickId, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::{Inheritance, Key};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{
     brick_plan::{BrickPlan, Work},
@@ -14,7 +14,7 @@ use super::{
     write::write,
 };
 use crate::{
-    Phase,
+    Phase, timeouts,
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -63,12 +63,14 @@ impl FormulaMaker {
             None => (self.take_place(brick).await, HaloFetch::Now),
         };
 
+        let halo_turn = self.exchange.halo_turn(brick).await;
         let waiting = resources.output_account().lap(Activity::Reserve);
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
         let _memory = resources.reserve_inputs(bytes).await;
         drop(waiting);
         let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
-        let inputs = join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
+        let gathering = in_turn(halo_turn, self.gather_inputs(brick, halos));
+        let inputs = join(gathering, OptionFuture::from(total)).await.0?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
@@ -128,4 +130,16 @@ impl FormulaMaker {
         let output = Output::new(launched, totals, slab_keys, kept, local.platform.host.clone());
         write(&self.context, shard, key, output, turn).await
     }
+}
+
+/// Holds a turn while it waits, but not for so long that one slow neighbour holds up other bricks.
+async fn in_turn<T>(turn: Option<impl Send>, gathering: impl Future<Output = T>) -> T {
+    let mut gathering = pin!(gathering);
+    if turn.is_some()
+        && let Ok(inputs) = timeout(timeouts::HALO_TURN, &mut gathering).await
+    {
+        return inputs;
+    }
+    drop(turn);
+    gathering.await
 }
