@@ -20,6 +20,7 @@ mod answers;
 mod boundary;
 mod checkpoints;
 mod estimate;
+mod holding;
 mod launch;
 mod local_carries;
 mod memo;
@@ -82,6 +83,7 @@ pub struct Exchange {
     crosscheck: CrossCheck,
     answers: Answers,
     overflow: Overflow,
+    pub holding: Option<holding::Holding>,
     tables: Tables,
     local_carries: Option<LocalCarries>,
     queue: Option<BrickQueue>,
@@ -111,6 +113,7 @@ impl Exchange {
             queue: BrickQueue::of(&context, &plan).filter(|_| local_carries.is_none()),
             tables,
             local_carries,
+            holding: holding::Holding::of(&context, &plan),
             overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,

@@ -64,13 +64,16 @@ impl FormulaMaker {
         };
 
         let halo_turn = self.exchange.halo_turn(brick).await;
+        let holding = self.exchange.holding.as_ref();
+        let _admitted = OptionFuture::from(holding.map(|it| it.admit())).await;
         let waiting = resources.output_account().lap(Activity::Reserve);
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
         let _memory = resources.reserve_inputs(bytes).await;
         drop(waiting);
         let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
         let gathering = in_turn(halo_turn, self.gather_inputs(brick, halos));
-        let inputs = join(gathering, OptionFuture::from(total)).await.0?;
+        let held = OptionFuture::from(holding.map(|it| it.hold(brick)));
+        let inputs = join(gathering, join(held, OptionFuture::from(total))).await.0?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
@@ -87,6 +90,7 @@ impl FormulaMaker {
                 (self.compute(shard, key, work, purpose, None, place).await?, Origin::New)
             }
         };
+        OptionFuture::from(holding.map(|it| it.release(brick))).await;
         let balance = term.complete(&placed.total_hashes);
         Ok(Made { balance, ..placed.into_made(origin) })
     }
