@@ -48,8 +48,6 @@ pub const STANDSTILL: Duration = seconds(2);
 pub const SLOW_READ: Duration = seconds(3);
 /// For a total or a halo. It is multiplied by the number of exchanges that the value waits for.
 pub const SLOW_SUMMARY: Duration = seconds(3);
-/// How long a brick that is waiting for its halos keeps later ones from asking for theirs.
-pub const HALO_TURN: Duration = Duration::from_secs(1);
 /// For a shard. Four times what the other nodes took is added to it.
 pub const SLOW_TASK: Duration = seconds(3);
 /// For tiles of an import. Their reader may have many files to read first, and a second reader would

@@ -44,7 +44,7 @@ impl LocalNode {
     fn rim_allowance(&self, is_keeper: bool) -> f64 {
         let copies = f64::from(self.catalog.copies());
         match self.settings.rims {
-            Rims::Never | Rims::HoldBricks => 0.0,
+            Rims::Never => 0.0,
             Rims::WhenThin if is_keeper => MOST_SHARE * copies - HASHES_SHARE * (copies - 1.0),
             Rims::WhenThin => HASHES_SHARE,
             Rims::Always => f64::INFINITY,

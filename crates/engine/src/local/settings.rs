@@ -34,9 +34,6 @@ pub enum Rims {
     WhenThin,
     /// All, so that the simulator's tiny ones have rims too.
     Always,
-    /// None, and a brick waits in memory between its boundary and its output. That saves the rims'
-    /// space. It is off because it needs room for a row of bricks: see journal/rims.md.
-    HoldBricks,
 }
 
 /// When one voter reads tiles, and the others take them from its memory.

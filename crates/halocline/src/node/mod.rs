@@ -179,7 +179,6 @@ impl Options {
             rims: match settings.rims.as_deref() {
                 Some("never") => Rims::Never,
                 Some("always") => Rims::Always,
-                Some("hold-bricks") => Rims::HoldBricks,
                 _ => default.rims,
             },
             ..default

@@ -35,7 +35,7 @@ pub struct Settings {
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
     pub sharing: Option<String>,
     /// Which bricks get a stored rim, for benchmarks and fault tests
-    #[arg(long, hide = true, value_parser = ["never", "when-thin", "always", "hold-bricks"])]
+    #[arg(long, hide = true, value_parser = ["never", "when-thin", "always"])]
     pub rims: Option<String>,
     /// How long a replaced or removed version stays readable, such as 30m [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = period)]

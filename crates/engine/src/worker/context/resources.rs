@@ -20,8 +20,6 @@ pub struct Resources {
     exchange_account: Account,
     output_turns: Semaphore,
     lineup: Lineup,
-    halo_turns: Semaphore,
-    halo_lineup: Lineup,
     summary_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
     summary_lineup: Lineup,
@@ -47,8 +45,6 @@ impl Resources {
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2),
             lineup: Lineup::default(),
-            halo_turns: Semaphore::new(cores + 1),
-            halo_lineup: Lineup::default(),
             summary_turns: Semaphore::new(2 * cores + 1),
             summary_lineup: Lineup::default(),
             inputs: half(&local.memory.inputs),
@@ -82,7 +78,6 @@ impl Resources {
     pub fn line_up(&self, shard: u32, bricks: &[BrickId]) {
         if self.local.settings.sharing.covers(self.output_account.priority()) {
             self.lineup.add(shard, bricks);
-            self.halo_lineup.add(shard, bricks);
         }
     }
 
@@ -94,12 +89,6 @@ impl Resources {
     /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`].
     pub async fn brick_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
         self.lineup.in_order(brick, || self.output_turn()).await
-    }
-
-    /// Waits for a turn at fetching a brick's halos, if the brick has a place in the [`Lineup`].
-    pub async fn halo_turn(&self, brick: BrickId) -> Option<SemaphorePermit<'_>> {
-        self.halo_lineup.place(brick)?;
-        self.halo_lineup.in_order(brick, || self.halo_turns.acquire()).await.ok()
     }
 
     /// Waits for a turn at a pass over a brick that other bricks wait for.

@@ -20,7 +20,6 @@ mod answers;
 mod boundary;
 mod checkpoints;
 mod estimate;
-mod holding;
 mod launch;
 mod local_carries;
 mod memo;
@@ -83,7 +82,6 @@ pub struct Exchange {
     crosscheck: CrossCheck,
     answers: Answers,
     overflow: Overflow,
-    pub holding: Option<holding::Holding>,
     tables: Tables,
     local_carries: Option<LocalCarries>,
     queue: Option<BrickQueue>,
@@ -113,7 +111,6 @@ impl Exchange {
             queue: BrickQueue::of(&context, &plan).filter(|_| local_carries.is_none()),
             tables,
             local_carries,
-            holding: holding::Holding::of(&context, &plan),
             overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,
@@ -240,16 +237,6 @@ impl Exchange {
             None => None,
         };
         Ok((Opened::for_summary(inputs, &self.context).await?, overtaking))
-    }
-
-    /// Waits for a turn at fetching a brick's halos, unless it has none or the queue orders them.
-    /// If all bricks asked at once, the first would get its halos no sooner than the last.
-    pub async fn halo_turn(&self, brick: BrickId) -> Option<impl Send + use<'_>> {
-        let is_stencil = |it: &Operator| matches!(it.action, Action::Stencil(_));
-        if self.queue.is_some() || !self.plan.formula().operators.iter().any(is_stencil) {
-            return None;
-        }
-        self.context.resources.halo_turn(brick).await
     }
 
     /// Waits for the brick before this one in its column, if this node makes its own carries.

@@ -299,9 +299,6 @@ impl<'a> StencilOperator<'a> {
             + on_rims.as_ref().map_or(0, RimPasses::input_bytes);
         let _room = context.resources.reserve_summary(plan.depth(operator), bytes, role).await;
         let halos = if times == HaloTimes::All { HaloFetch::Now } else { HaloFetch::Later };
-        if let Some(holding) = exchange.holding.as_ref().filter(|_| times == HaloTimes::All) {
-            holding.hold(brick).await;
-        }
         let inputs = exchange.summary_inputs(operator, brick, halos).await?;
         let opened = Opened::for_summary(inputs, context).await?;
         let fingerprints = opened.fingerprints.of(input).clone();

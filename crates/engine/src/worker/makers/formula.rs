@@ -1,12 +1,12 @@
 //! Making a brick of a formula: gather its inputs, decide on a plan, and carry that plan out.
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
 use halocline_core::{BrickId, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::{Inheritance, Key};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{
     brick_plan::{BrickPlan, Work},
@@ -14,7 +14,7 @@ use super::{
     write::write,
 };
 use crate::{
-    Phase, timeouts,
+    Phase,
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -63,17 +63,12 @@ impl FormulaMaker {
             None => (self.take_place(brick).await, HaloFetch::Now),
         };
 
-        let halo_turn = self.exchange.halo_turn(brick).await;
-        let holding = self.exchange.holding.as_ref();
-        let _admitted = OptionFuture::from(holding.map(|it| it.admit())).await;
         let waiting = resources.output_account().lap(Activity::Reserve);
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
         let _memory = resources.reserve_inputs(bytes).await;
         drop(waiting);
         let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
-        let gathering = in_turn(halo_turn, self.gather_inputs(brick, halos));
-        let held = OptionFuture::from(holding.map(|it| it.hold(brick)));
-        let inputs = join(gathering, join(held, OptionFuture::from(total))).await.0?;
+        let inputs = join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
@@ -90,7 +85,6 @@ impl FormulaMaker {
                 (self.compute(shard, key, work, purpose, None, place).await?, Origin::New)
             }
         };
-        OptionFuture::from(holding.map(|it| it.release(brick))).await;
         let balance = term.complete(&placed.total_hashes);
         Ok(Made { balance, ..placed.into_made(origin) })
     }
@@ -134,16 +128,4 @@ impl FormulaMaker {
         let output = Output::new(launched, totals, slab_keys, kept, local.platform.host.clone());
         write(&self.context, shard, key, output, turn).await
     }
-}
-
-/// Holds a turn while it waits, but not for so long that one slow neighbour holds up other bricks.
-async fn in_turn<T>(turn: Option<impl Send>, gathering: impl Future<Output = T>) -> T {
-    let mut gathering = pin!(gathering);
-    if turn.is_some()
-        && let Ok(inputs) = timeout(timeouts::HALO_TURN, &mut gathering).await
-    {
-        return inputs;
-    }
-    drop(turn);
-    gathering.await
 }
