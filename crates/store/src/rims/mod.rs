@@ -24,7 +24,7 @@ use halocline_platform::{Access, Account, DIRECT_ALIGN, Space};
 
 pub use self::cutter::RimCutter;
 use self::file::{Listing, Place};
-use crate::{Brick, Store, shards::folder};
+use crate::{Brick, Store, Stretch, index::Extent, shards::folder};
 
 pub(crate) const RIM_PREFIX: &str = "rim-";
 /// No rim is kept unless more than one part in this many of the disk is free, or else this many bytes.
@@ -94,25 +94,23 @@ impl StoredRim {
         self.files.iter().any(|file| file.listing.counts().0 > 0)
     }
 
-    /// Reads the stored forms of slices, without checking them. It blocks.
-    pub fn read(
-        &self,
-        store: &Store,
-        names: &[SliceName],
-        account: &Account,
-    ) -> Result<Vec<Bytes>> {
-        let locate = |name| self.find(name).and_then(|(file, it)| Some((file, it.bytes.clone()?)));
-        let places: Option<Vec<_>> = names.iter().map(locate).collect();
-        let places = places.ok_or_else(|| error!(Unavailable, "a rim lacks some cells"))?;
-        let mut slices = Vec::new();
-        for run in places.chunk_by(|(a, left), (b, right)| (a.id, left.end) == (b.id, right.start))
-        {
-            let (from, bytes) = (run[0].0, run[0].1.start..run[run.len() - 1].1.end);
-            let file = store.platform.disk.open(&path(from.shard, from.id), Access::Read)?;
-            let mut all = Bytes::from(file::read_range(&*file, bytes, account)?);
-            slices.extend(run.iter().map(|(_, it)| all.split_to((it.end - it.start) as usize)));
+    /// Opens the files that have the cells of some slices, for [`Store::read_stretch`]. It blocks.
+    pub fn stretch(&self, store: &Store, names: &[SliceName], account: Account) -> Result<Stretch> {
+        let mut stretch = Stretch { files: Vec::new(), account, tiles: Vec::new(), bytes: 0 };
+        let mut opened = BTreeMap::new();
+        for name in names {
+            let Some((from, Place { bytes: Some(bytes), .. })) = self.find(name) else {
+                return Err(error!(Unavailable, "a rim lacks some cells"));
+            };
+            let file = *opened.entry(from.id).or_insert(stretch.files.len());
+            if file == stretch.files.len() {
+                let path = path(from.shard, from.id);
+                stretch.files.push(store.platform.disk.open(&path, Access::Read)?);
+            }
+            stretch.bytes += bytes.end - bytes.start;
+            stretch.tiles.push(Extent { file, bytes: bytes.clone() });
         }
-        Ok(slices)
+        Ok(stretch)
     }
 
     /// All of some slices that belong in the same file as one of them that `is_lacking`.

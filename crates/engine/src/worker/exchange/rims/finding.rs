@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{BrickId, Digest, Region, Result, Tiling, error};
 use halocline_pass::TileSource;
-use halocline_store::{Buffer, RimCutter, SliceName, Slices, StoredRim};
+use halocline_store::{Buffer, Reach, RimCutter, SliceName, Slices, StoredRim};
 
 use super::ArrayRims;
 use crate::{
@@ -225,10 +225,11 @@ impl ArrayRims {
         let mut read = Vec::new().into_iter();
         if bytes > 0 {
             let _room = context.local.memory.replies.reserve(bytes).await;
-            let (store, rim) = (context.local.store.clone(), stored.clone());
+            let (store, rim) = (&context.local.store, stored.clone());
             let account = context.resources.exchange_account().clone();
-            let (share, reading) = (account.share, move || rim.read(&store, &on_disk, &account));
-            read = context.local.store.at_disk(share, bytes, reading).await.ok()?.into_iter();
+            let opening = store.blocking(move |store| rim.stretch(store, &on_disk, account));
+            let reading = store.read_stretch(opening.await.ok()?.into(), Reach::Exact);
+            read = reading.await.ok()?.into_iter();
         }
         let slice = |name: &SliceName| {
             let (hash, encoded) = match fresh.get(name) {
