@@ -1,7 +1,8 @@
 //! One call, moved from node to node until one answers.
 //!
 //! No fixed timeout suits both a small job and a `verify`. So while a call waits, its node is
-//! pinged, and the call moves on only when the pings go unanswered too.
+//! pinged, and the call moves on only when the pings go unanswered too. A small call does not wait for
+//! that, if another node has shown itself to be far quicker.
 
 use std::{
     error::Error as _,
@@ -20,6 +21,8 @@ use crate::model::{Contacts, Health};
 
 /// The time between pings, and half the time that the first may take.
 const PING: Duration = Duration::from_secs(1);
+/// How long a small call waits before its node is pinged, and that ping before another node is.
+const PROMPT: Duration = Duration::from_millis(100);
 /// The longest that any call may take.
 const LONGEST: Duration = Duration::from_hours(24);
 
@@ -99,6 +102,13 @@ impl Call {
             ["nodes", ..] => Some("status"),
             _ => None,
         }
+    }
+
+    /// Whether it costs little, and does no harm, if two nodes work on it at once.
+    fn may_be_hedged(&self) -> bool {
+        let is_light =
+            self.method == Method::GET && self.preferred.is_empty() && self.limit < LONGEST;
+        is_light || self.target.path() == "/v1/jobs"
     }
 
     fn url(&self, node: &Url) -> Url {
@@ -192,7 +202,12 @@ impl Client {
             let node = self.nodes.pick(&call.preferred);
             let failing = first_failure.map_or(Duration::ZERO, |at: Instant| at.elapsed());
             // If every node seems stalled, they may just be busy, so allow each one longer.
-            let silence = match self.attempt(&node, call, 2 * PING + failing / 4).await {
+            let answer = tokio::select! {
+                biased;
+                answer = self.attempt(&node, call, 2 * PING + failing / 4) => answer,
+                Some(body) = self.hedge(&node, call), if call.may_be_hedged() => Ok(body),
+            };
+            let silence = match answer {
                 Ok(body) => return Ok(body),
                 // The node is well, and moving to another would only spread the flood.
                 Err(Miss::Limited(cause, wait)) => {
@@ -239,6 +254,29 @@ impl Client {
                 pause = PING.min(pause * 2);
             }
         }
+    }
+
+    /// Puts a call to a second node too, if the first leaves a ping unanswered for far longer than
+    /// that one takes. When all are busy, or the link is slow, nothing is sent twice.
+    async fn hedge(&self, first: &Url, call: &Call) -> Option<Bytes> {
+        sleep(PROMPT).await;
+        let second = self.nodes.besides(first)?;
+        let http = self.connections.to(&second, PING).await.ok()?;
+        let outrun = async {
+            sleep(PROMPT).await;
+            let sent = Instant::now();
+            ping(&http, &second, PING).await.ok()?;
+            sleep(3 * sent.elapsed()).await;
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            _ = ping(&http, first, 2 * PING) => return None,
+            outrun = outrun => outrun?,
+        }
+        let body = Box::pin(self.attempt(&second, call, 2 * PING)).await.ok()?;
+        self.nodes.failed(first, Instant::now());
+        Some(body)
     }
 
     async fn attempt(&self, node: &Url, call: &Call, ping_limit: Duration) -> Result<Bytes, Miss> {
@@ -302,13 +340,15 @@ async fn stall(http: &trust::Pool, node: &Url, limit: Duration) -> reqwest::Erro
     // With the first ping's limit, this leaves time to commit elsewhere within three seconds.
     sleep(PING / 2).await;
     loop {
-        let request = http.request(Method::GET, trust::ca_url(node)).timeout(limit);
-        let ping = async { request.send().await?.bytes().await };
-        if let Err(cause) = ping.await {
+        if let Err(cause) = ping(http, node, limit).await {
             return cause;
         }
         sleep(PING).await;
     }
+}
+
+async fn ping(http: &trust::Pool, node: &Url, limit: Duration) -> reqwest::Result<Bytes> {
+    http.request(Method::GET, trust::ca_url(node)).timeout(limit).send().await?.bytes().await
 }
 
 fn refusal(node: &Url, status: StatusCode, body: &[u8]) -> Error {

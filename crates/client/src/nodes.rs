@@ -49,6 +49,13 @@ impl Nodes {
         best.expect("there is always a given node").clone()
     }
 
+    /// The next node to try that has not failed lately, if there is another.
+    pub fn besides(&self, node: &Url) -> Option<Url> {
+        let state = self.state.lock();
+        let has_failed = |url| state.failed.get(url).is_some_and(|at| at.elapsed() < MEMORY);
+        self.in_order(&state).find(|&url| url != node && !has_failed(url)).cloned()
+    }
+
     /// Notes a failure, and says whether every known node has failed since `start`.
     pub fn failed(&self, url: &Url, start: Instant) -> bool {
         let mut state = self.state.lock();
