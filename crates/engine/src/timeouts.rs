@@ -24,6 +24,8 @@ pub const PING_AGAIN_AFTER: Duration = seconds(1);
 pub const PING: Duration = seconds(15);
 /// The silence after which another replica is asked as well.
 pub const HEDGE_SILENCE: Duration = millis(300);
+/// The same for a large job's work, whose cells may hold a first ping up. The second passes them.
+pub const LONG_HEDGE_SILENCE: Duration = millis(1400);
 /// The silence after which a call fails.
 pub const CALL_SILENCE: Duration = seconds(5);
 
@@ -112,6 +114,7 @@ const _: () = {
     assert!(is_shorter(PING_AFTER, HEDGE_SILENCE));
     assert!(is_shorter(HEDGE_SILENCE, worker_silence(0)));
     assert!(is_shorter(worker_silence(1000), CALL_SILENCE));
+    assert!(is_shorter(PING_AGAIN_AFTER.saturating_add(HEDGE_SILENCE), LONG_HEDGE_SILENCE));
     assert!(is_shorter(CALL_SILENCE, PING));
     // A slow peer's work goes to another before the same peer is asked again.
     assert!(is_shorter(SLOW_READ, RESEND_AFTER) && is_shorter(SLOW_SUMMARY, RESEND_AFTER));

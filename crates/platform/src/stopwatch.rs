@@ -27,6 +27,8 @@ pub enum Activity {
     /// Waiting for memory. If the stage waits for nothing else, then other jobs are holding the
     /// memory, so the time counts as `Queue`.
     Reserve,
+    /// Waiting for the disk without a turn on a core. The time counts as `Read`.
+    ReadAhead,
 }
 
 /// The time for each [`Activity`] before `Reserve`, in their order.
@@ -39,7 +41,7 @@ pub struct Stopwatch(Arc<Mutex<Dial>>);
 #[derive(Debug)]
 struct Dial {
     cores: u32,
-    under_way: [u32; Activity::Reserve as usize + 1],
+    under_way: [u32; Activity::ReadAhead as usize + 1],
     since: Instant,
     seconds: [f64; Activity::Reserve as usize],
     core_seconds: f64,
@@ -102,7 +104,9 @@ impl Dial {
         let tasks = count(Summarise) + count(Compute);
         // A task that waits to read lends its core to another.
         let working = tasks.saturating_sub(count(Read));
-        let holdup = [Read, Queue, Write, Exchange, Reserve].into_iter().find(|&it| count(it) > 0);
+        let holdup = [Read, Queue, ReadAhead, Write, Exchange, Reserve]
+            .into_iter()
+            .find(|&it| count(it) > 0);
         // If no work is held up, idle cores delay nothing, so the busy ones get all of the time.
         let parts = if holdup.is_some() { self.cores.max(working) } else { working.max(1) };
         let busy = passed * f64::from(working) / f64::from(parts);
@@ -111,7 +115,11 @@ impl Dial {
             self.seconds[activity as usize] += busy * share;
         }
         if let Some(holdup) = holdup {
-            let blamed = if holdup == Reserve { Queue } else { holdup };
+            let blamed = match holdup {
+                Reserve => Queue,
+                ReadAhead => Read,
+                other => other,
+            };
             self.seconds[blamed as usize] += (passed - busy).max(0.0);
         }
         self.core_seconds += passed * f64::from(working) / f64::from(self.cores.max(working));

@@ -33,7 +33,7 @@ impl Stretch {
 
     /// Reads the tiles' stored forms without checking them. It blocks.
     pub(crate) fn read(&self, reach: Reach) -> Result<Vec<Bytes>> {
-        let (_reading, mut tiles) = (self.account.lap(Activity::Read), Vec::new());
+        let (_reading, mut tiles) = (self.account.lap(Activity::ReadAhead), Vec::new());
         let length = |range: &Range<u64>| (range.end - range.start) as usize;
         self.account.add(Counter::BytesRead, self.bytes);
         let side_by_side = |left: &Extent, right: &Extent| {

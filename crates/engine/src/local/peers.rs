@@ -175,6 +175,11 @@ impl Peers {
             let is_doubted = self.catalog.doubts(peer.id) || !self.catalog.hears(peer.id);
             (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.is_slow(peer.id))
         });
+        let awaits_work = Into::<Message>::into(call.clone()).awaits_work();
+        let silence = match awaits_work && !account.priority().is_small() {
+            true => timeouts::LONG_HEDGE_SILENCE,
+            false => timeouts::HEDGE_SILENCE,
+        };
         let mut waiting = peers.iter();
         let mut asked = FuturesUnordered::new();
         let (mut failure, mut late) = (None, None);
@@ -186,7 +191,7 @@ impl Peers {
                 match latest.filter(|_| waiting.len() > 0) {
                     Some(peer) => tokio::select! {
                         biased;
-                        () = self.lone_silence(C::CHANNEL, peer) => None,
+                        () = self.lone_silence(C::CHANNEL, peer, silence) => None,
                         () = self.slowness(peer.id) => None,
                         () = self.impatience(max_wait, &grace) => Some(peer.id),
                     },
@@ -286,9 +291,9 @@ impl Peers {
     }
 
     /// Ends once the peer is silent while most others answer.
-    async fn lone_silence(&self, channel: Channel, peer: &Peer) {
+    async fn lone_silence(&self, channel: Channel, peer: &Peer, long: Duration) {
         loop {
-            self.silence_on(channel, peer, timeouts::HEDGE_SILENCE).await;
+            self.silence_on(channel, peer, long).await;
             if !self.health.lock().are_many_silent() {
                 return;
             }

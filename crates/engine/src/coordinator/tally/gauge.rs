@@ -26,7 +26,15 @@ impl Resource {
     pub fn slow_pace(self) -> f64 {
         match self {
             Self::Disk => 0.6,
-            Self::Cores => 0.4,
+            Self::Cores => 0.35,
+        }
+    }
+
+    /// How many times longer than a disk it is watched. Other programs borrow cores in bursts.
+    pub fn caution(self) -> f64 {
+        match self {
+            Self::Disk => 1.0,
+            Self::Cores => 2.5,
         }
     }
 
@@ -37,7 +45,7 @@ impl Resource {
 }
 
 /// Sums in which old work fades as new work is done. So an idle node keeps its last rate.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Gauge {
     bytes: f64,
     seconds: f64,

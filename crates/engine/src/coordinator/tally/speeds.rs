@@ -29,7 +29,7 @@ const LEAST_HEADWAY: u64 = 3;
 const LEAST_BYTES: u64 = 8 << 20;
 /// A wait is too long once it is this many times what the median node has had, plus a hiccup.
 const LONGER_WAIT: f64 = 3.0;
-/// Half of a node's work counts as such a wait, up to this many seconds. A node that is mostly busy
+/// Half of a node's work counts as such a wait, up to this many seconds. A node that is busy
 /// counts all of these, since only idle nodes can repeat another's work for nothing.
 const MOST_WORK_COUNTED: f64 = 0.5;
 /// A rate is taken over these seconds, or this part of the stage so far, or a few calls to a disk,
@@ -59,6 +59,8 @@ struct Track {
     /// When its next report should come.
     due: Option<Instant>,
     is_late: bool,
+    /// Whether its last report showed work, with more to come.
+    is_busy: bool,
     lag: Option<Lag>,
 }
 
@@ -118,7 +120,11 @@ impl Speeds {
         let (before, heard) =
             track.load.replace((load, now)).unwrap_or((Load::default(), self.started));
         for (gauge, resource) in track.gauges.iter_mut().zip(Resource::ALL) {
-            gauge.add([before, load].map(|it| resource.usage(&it)), now - heard, self.memory);
+            gauge.add(
+                [before, load].map(|it| resource.usage(&it)),
+                now - heard,
+                resource.caution() * self.memory,
+            );
         }
         let busy = load.disk.busy.saturating_sub(before.disk.busy).as_secs_f64();
         let faded = track.long_call * (-busy / self.memory).exp();
@@ -126,6 +132,7 @@ impl Speeds {
         let is_held_up = load.own_time() > before.own_time() + (now - heard) / 2;
         let has_worked = (report.headway, load.cores.bytes) != (track.headway, before.cores.bytes)
             || is_held_up && load.longest_disk_call < timeouts::STANDSTILL;
+        track.is_busy = has_worked && report.finished_after.is_none();
         if has_worked && track.lag.is_none() {
             self.stirred = now;
         }
@@ -155,7 +162,7 @@ impl Speeds {
             });
             match track.lag {
                 Some(Lag { pace, .. }) if !was_slow => {
-                    tracing::info!(%node, pace, "a node is slow")
+                    tracing::info!(%node, pace, gauges = ?track.gauges, usual = ?usual.rates, "a node is slow")
                 }
                 None if was_slow => tracing::info!(%node, "a node is no longer slow"),
                 _ => {}
@@ -170,9 +177,8 @@ impl Speeds {
         }
         let heard = || self.tracks.values().filter_map(|track| Some((track, track.load?.0)));
         let wait = |(track, load): (&Track, Load)| {
-            let is_busy = 2 * load.own_time() > self.judged - self.started;
             let work =
-                if is_busy { MOST_WORK_COUNTED } else { load.own_time().as_secs_f64() / 2.0 };
+                if track.is_busy { MOST_WORK_COUNTED } else { load.own_time().as_secs_f64() / 2.0 };
             work.min(MOST_WORK_COUNTED).max(track.long_call)
         };
         let longest_wait =
@@ -269,7 +275,8 @@ impl Track {
             return Some(0.0);
         }
         let pace = |((gauge, rate), resource): ((&Gauge, Option<f64>), Resource)| {
-            let pace = gauge.rate_over(LEAST_MEMORY.max(usual.longest_wait) / 2.0)? / rate?;
+            let evidence = (resource.caution() * LEAST_MEMORY).max(usual.longest_wait) / 2.0;
+            let pace = gauge.rate_over(evidence)? / rate?;
             // A slow node is given little to do, so it must show that it has recovered.
             let is_slow = match self.lag {
                 Some(_) => pace < resource.recovered_pace(),
