@@ -75,7 +75,7 @@ def parse() -> Options:
     add("--chunks", help="other chunks, as DIM=N,...")
     add("--seed", type=int, default=random.randrange(1 << 31), help="of the first repeat's data")
     add("--computed-source", action="store_true", help="read a job's output")
-    add("--warm", action="store_true", help="run each job once beforehand, and evict nothing")
+    add("--warm", action="store_true", help="fill the page cache beforehand, and evict nothing")
     add("--fault", choices=FAULTS, help="what goes wrong in each run")
     add("--fault-after", type=float, default=0, metavar="SECONDS", help="when it does")
     add("--parts", type=int, default=8, help="check one part in so many of a main job's output")

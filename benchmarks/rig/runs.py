@@ -61,7 +61,9 @@ def _conditions(cluster: Cluster, options: Options) -> Iterator[None]:
 
 def _time_job(cluster: Cluster, source: Json, job: Job, options: Options) -> tuple[Figures, Json]:
     if options.warm:
-        job.run(cluster, source, "warming", options.job_flags)
+        # A job that shares its reading caches only a part of the source on each node.
+        for number, warming in enumerate([JOBS["cummax"]] * 3 + [job]):
+            warming.run(cluster, source, f"warming{number}", options.job_flags)
     else:
         cluster.call("POST", f"arrays/{source['name']}/evict")
     before = usage.so_far(cluster)

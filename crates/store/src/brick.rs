@@ -214,17 +214,23 @@ impl Brick {
     pub fn read_ahead(&mut self, positions: impl Iterator<Item = Vec<u64>>) {
         self.upcoming = positions.map(|position| self.extent(&position).clone()).collect();
         self.tiles_ahead = 0;
-        let (own, is_own) = (&self.parts[0], |extent: &Extent| extent.file == 0);
-        let wanted = self.upcoming.iter().filter(|it| is_own(it));
-        let bytes: u64 = wanted.map(|it| it.bytes.end - it.bytes.start).sum();
-        // A preload is large work, and would pause for the more urgent job that had asked for it.
-        if !self.account.priority().is_small()
-            && !self.account.priority().is_medium()
-            && bytes >= PRELOAD_BYTES.max(own.stat.size / 2)
-            && own.file.preload()
-        {
-            self.upcoming.retain(|extent| !is_own(extent));
+        if self.is_most(self.upcoming.iter()) && self.own_file().preload() {
+            self.upcoming.retain(|extent| extent.file != 0);
         }
+    }
+
+    /// Whether whoever reads all the tiles with these numbers had best load its whole file.
+    pub fn is_worth_preloading(&self, numbers: &[u64]) -> bool {
+        self.is_most(numbers.iter().map(|&it| &self.index.extents[it as usize]))
+    }
+
+    fn is_most<'a>(&self, wanted: impl Iterator<Item = &'a Extent>) -> bool {
+        let own = wanted.filter(|extent| extent.file == 0);
+        let bytes: u64 = own.map(|it| it.bytes.end - it.bytes.start).sum();
+        // A preload is large work, and would pause for the more urgent job that had asked for it.
+        !self.account.priority().is_small()
+            && !self.account.priority().is_medium()
+            && bytes >= PRELOAD_BYTES.max(self.parts[0].stat.size / 2)
     }
 
     /// Whether all of its own file seems to be in the page cache.

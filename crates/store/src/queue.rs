@@ -19,6 +19,10 @@ const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 4;
 const MEMORY: Duration = Duration::from_millis(200);
 /// Cores that are this busy, as a share of how busy the disk is, have no time for sparing it.
 const BUSY_CORES: f64 = 0.9;
+/// A lower share than this says nothing of the work that is about to begin.
+const RESTING: f64 = 0.05;
+/// Bytes a second.
+const FAST_RATE: f64 = 100e6;
 
 /// The work that the disk and the cores have now, and have lately had.
 pub struct Load {
@@ -42,15 +46,23 @@ impl Load {
 
     /// A job's work for the disk, as a multiple of what keeps that busy.
     pub fn backlog(&self, job: u64) -> f64 {
-        let busy_rate = self.rate / self.disk_busy.max(0.1);
-        let enough = (busy_rate * BUSY_TIME.as_secs_f64()).max(BUSY_BYTES as f64);
+        let enough = (self.busy_rate() * BUSY_TIME.as_secs_f64()).max(BUSY_BYTES as f64);
         self.waiting.get(&job).map_or(0.0, |&bytes| bytes as f64 / enough)
     }
 
     /// Whether it is the disk that holds work up, and not the cores.
     pub fn is_disk_bound(&self) -> bool {
         let [disk_busy, cores_busy, _] = self.averages();
-        cores_busy <= BUSY_CORES * disk_busy
+        cores_busy <= BUSY_CORES * disk_busy.max(RESTING)
+    }
+
+    /// Whether it costs the disk little to read more than a pass turns out to need.
+    pub fn is_disk_fast(&self) -> bool {
+        self.busy_rate() >= FAST_RATE
+    }
+
+    fn busy_rate(&self) -> f64 {
+        self.rate / self.disk_busy.max(RESTING)
     }
 
     fn averages(&self) -> [f64; 3] {

@@ -72,6 +72,10 @@ impl Budget {
         u64::from(self.units) * UNIT_BYTES
     }
 
+    fn reserved(&self) -> u64 {
+        self.bytes() - self.free.available_permits() as u64 * UNIT_BYTES
+    }
+
     /// Waits for room. A request for more than there is gets all of it.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         let units = bytes.div_ceil(UNIT_BYTES).min(self.units.into()) as u32;
@@ -133,6 +137,10 @@ pub struct Memory {
     pub kept_tiles: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,
+    /// Stored tiles that have been read, or taken from another voter, before their pass has room for them.
+    pub read_early: Budget,
+    pub taken_early: Budget,
+    bytes: u64,
 }
 
 impl Memory {
@@ -147,7 +155,20 @@ impl Memory {
             replies: Budget::new(sixteenths(1)),
             kept_tiles: Budget::new(sixteenths(4)),
             memo_bytes: bytes / 16 * 3,
+            read_early: Budget::new(sixteenths(1) / 2),
+            taken_early: Budget::new(sixteenths(1)),
+            bytes,
         }
+    }
+
+    /// What nothing has reserved. It may be used for what can be dropped at any time.
+    pub fn unreserved(&self) -> u64 {
+        let shared = self.summary_inputs.iter().chain(&self.witness_inputs);
+        let shared = shared.chain([&self.inputs, &self.buffers]).map(|it| &it.all);
+        let plain =
+            [&self.clients, &self.replies, &self.kept_tiles, &self.read_early, &self.taken_early];
+        let reserved: u64 = shared.chain(plain).map(Budget::reserved).sum();
+        self.bytes.saturating_sub(reserved + self.memo_bytes)
     }
 
     /// The most that large jobs may hold for reading and writing bricks.
@@ -177,6 +198,17 @@ mod tests {
             assert!(timeout(Duration::from_secs(1), waiting).await.is_err());
         }
         assert!(timeout(Duration::from_secs(1), memory.inputs.reserve(16 << 20)).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn reservations_of_any_kind_leave_less_unreserved() {
+        let memory = Memory::divide(16 << 20);
+        assert_eq!(memory.unreserved(), 13 << 20);
+        let inputs = memory.summary_inputs[3].reserve_for(Priority::Large, 1 << 20).await;
+        let held = inputs.and(memory.clients.reserve(6 << 20).await);
+        assert_eq!(memory.unreserved(), 6 << 20);
+        drop(held);
+        assert_eq!(memory.unreserved(), 13 << 20);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,8 @@
 //! What one run's passes need, and the rules that keep both the disk and the link busy with it.
 //!
 //! A stretch is *due* once its pass has begun and is within a [window](WINDOW_BYTES) of it. The link
-//! takes due stretches that another voter has read. The disk reads, in this order:
+//! takes stretches that another voter has read: the due ones, and then the next while memory lasts.
+//! The disk reads, in this order:
 //!
 //! 1. At once, the due stretches that were dealt to this node, and any that a pass has waited too
 //!    long for. While the cores are the limit it reads all due ones, and nothing is shared.
@@ -35,6 +36,16 @@ const WINDOW_BYTES: u64 = 6 << 20;
 const WINDOW_STRETCHES: usize = 24;
 /// It is handed stretches until they reach so many bytes, so that a turn on a core is seldom cut short.
 const HANDFUL_BYTES: u64 = 3 << 19;
+/// It waits for another voter for this many times the length of a task at its own disk.
+const PATIENCE: u32 = 30;
+/// A claim takes a round trip, so it is made while the job's [backlog](Load::backlog) is still this long.
+const CLAIMING_BACKLOG: f64 = 3.0;
+/// The link looks for work among so many later stretches of each of so many passes.
+const NEAR_STRETCHES: usize = 4;
+const NEAR_PASSES: usize = 16;
+
+/// A need, with what it takes to start its next step.
+type Step<'a> = (&'a mut Need, Reporter<'a>);
 
 /// Passes are served in this order, which is much the same on all voters.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,11 +63,14 @@ pub struct Pass {
     due: usize,
     /// Where to send the next ones, and since when it has waited.
     waiting: Option<(oneshot::Sender<Tiles>, Instant)>,
+    may_preload: bool,
+    /// Whether its brick is coming into the page cache, so that nothing of it is worth taking.
+    is_preloaded: bool,
 }
 
 impl Pass {
-    pub fn new(needs: VecDeque<Need>) -> Self {
-        Self { needs, handed: 0, due: 0, waiting: None }
+    pub fn new(needs: VecDeque<Need>, may_preload: bool) -> Self {
+        Self { needs, handed: 0, due: 0, waiting: None, may_preload, is_preloaded: false }
     }
 
     /// The most that its due stretches and those in its hands can take.
@@ -70,6 +84,18 @@ impl Pass {
         self.needs.iter().take(WINDOW_STRETCHES).scan(0, move |before, need| {
             (std::mem::replace(before, *before + need.bytes()) < bytes).then_some(need)
         })
+    }
+
+    fn due<'a>(&'a mut self, rank: Rank, reports: &'a Reports) -> impl Iterator<Item = Step<'a>> {
+        let numbered = self.needs.range_mut(..self.due).zip(self.handed..);
+        numbered.map(move |(need, number)| (need, reports.of(rank, number)))
+    }
+
+    /// The stretches after those, unless they have arrived or are being read here.
+    fn later<'a>(&'a mut self, rank: Rank, reports: &'a Reports) -> impl Iterator<Item = Step<'a>> {
+        let numbered = self.needs.range_mut(self.due..).zip(self.handed + self.due..);
+        let open = numbered.filter(|(need, _)| need.open().is_some());
+        open.map(move |(need, number)| (need, reports.of(rank, number)))
     }
 
     fn hand_over(&mut self) {
@@ -142,8 +168,12 @@ impl Agenda {
         let shares =
             self.local.settings.sharing == Sharing::Always || self.load.borrow().is_disk_bound();
         let next_overdue = self.read_overdue();
-        self.read_own(shares);
+        if !shares && self.load.borrow().is_disk_fast() {
+            self.preload();
+        }
+        self.read_alone(shares);
         if shares {
+            self.claim_own();
             self.use_link();
             self.claim_others();
             while self.has_spare_time(1.0) && self.read_early() {}
@@ -154,23 +184,18 @@ impl Agenda {
         next_overdue
     }
 
-    /// The due stretches, the most urgent first.
-    fn due(&mut self) -> impl DoubleEndedIterator<Item = (&mut Need, Reporter<'_>)> {
-        let reports = &self.reports;
-        self.passes.iter_mut().flat_map(move |(&rank, Pass { needs, handed, due, .. })| {
-            let numbered = needs.range_mut(..*due).zip(*handed..*handed + *due);
-            numbered.map(move |(need, number)| (need, reports.of(rank, number)))
-        })
+    /// The due stretches that may be shared, the most urgent first.
+    fn due(&mut self) -> impl Iterator<Item = Step<'_>> {
+        let shared = self.passes.iter_mut().filter(|(_, pass)| !pass.is_preloaded);
+        shared.flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
     }
 
-    /// For the first few passes, the next few stretches after those that are due.
-    fn near(&mut self) -> impl Iterator<Item = (&mut Need, Reporter<'_>)> {
-        let (reports, passes) = (&self.reports, self.passes.iter_mut().take(16));
-        passes.flat_map(move |(&rank, Pass { needs, handed, due, .. })| {
-            let later = needs.range_mut(*due..).zip(*handed + *due..);
-            let open = later.filter(|(need, _)| need.open().is_some()).take(4);
-            open.map(move |(need, number)| (need, reports.of(rank, number)))
-        })
+    /// Those that the link may take before they are due.
+    fn near(&mut self) -> impl Iterator<Item = Step<'_>> {
+        let shared = self.passes.iter_mut().filter(|(_, pass)| !pass.is_preloaded);
+        shared
+            .take(NEAR_PASSES)
+            .flat_map(|(&rank, pass)| pass.later(rank, &self.reports).take(NEAR_STRETCHES))
     }
 
     fn count(&mut self, state: Elsewhere) -> usize {
@@ -182,14 +207,21 @@ impl Agenda {
         self.local.workers().reads().saturating_sub(self.reports.reads())
     }
 
-    /// Whether the job's [backlog](Load::backlog) is under this, and another read may start.
+    /// Whether the job's [backlog](Load::backlog) is under this, and another read may start. Many disks
+    /// can read while their writes wait, so two reads may also run whenever every pass is waiting.
     fn has_spare_time(&self, backlog: f64) -> bool {
-        self.free_reads() > 0 && self.load.borrow().backlog(self.job.0) < backlog
+        let all_wait = || self.passes.values().all(|pass| pass.due == 0 || pass.waiting.is_some());
+        (self.free_reads() > 0 && self.backlog() < backlog)
+            || (self.reports.reads() < 2 && all_wait())
     }
 
-    /// A slow reader or link holds a pass up for only a few times as long as this node's disk would.
+    fn backlog(&self) -> f64 {
+        self.load.borrow().backlog(self.job.0)
+    }
+
+    /// A slow reader holds a pass up for only so long, even if the disk never has spare time.
     fn read_overdue(&mut self) -> Option<Instant> {
-        let patience = 8 * self.local.workers().disk_task_time();
+        let patience = PATIENCE * self.local.workers().disk_task_time();
         let patience = patience.clamp(timeouts::HEDGE_SILENCE, timeouts::SLOW_READ);
         let deadlines = self.passes.iter_mut().filter_map(|(&rank, pass)| {
             let deadline = pass.waiting.as_ref()?.1 + patience;
@@ -207,25 +239,41 @@ impl Agenda {
         deadlines.min()
     }
 
-    fn read_own(&mut self, shares: bool) {
-        let mut free = self.free_reads().saturating_sub(self.count(Claiming));
-        for (need, reporter) in self.due() {
-            let Some(state) = need.open().filter(|_| free > 0) else { continue };
-            if !shares || !need.has_company() {
-                need.read(Reach::Onward, &reporter);
-            } else if state == Unclaimed && (need.is_own() || !reporter.rank.is_output) {
-                need.claim(&reporter);
-            } else {
-                continue;
+    /// Loading whole files is the cheapest way into the page cache, and later out of it.
+    fn preload(&mut self) {
+        for pass in self.passes.values_mut().take(2 * self.local.workers().cores() + 4) {
+            if std::mem::take(&mut pass.may_preload) {
+                pass.is_preloaded = pass.needs.front().is_some_and(Need::preload_brick);
             }
-            free -= 1;
         }
     }
 
-    /// A claim takes a round trip, so it is made a little before the disk has time for it.
+    fn read_alone(&mut self, shares: bool) {
+        let (free, reports) = (self.free_reads(), &self.reports);
+        let alone = self.passes.iter_mut().filter(|(_, pass)| pass.is_preloaded || !shares);
+        let reads = alone.flat_map(|(&rank, pass)| {
+            let reach = if pass.is_preloaded { Reach::Onward } else { Reach::Exact };
+            pass.due(rank, reports).map(move |(need, reporter)| (need, reporter, reach))
+        });
+        for (need, reporter, reach) in reads.filter(|it| it.0.open().is_some()).take(free) {
+            need.read(reach, &reporter);
+        }
+    }
+
+    fn claim_own(&mut self) {
+        let free = self.free_reads().saturating_sub(self.count(Claiming));
+        let own = self.due().filter(|(need, reporter)| {
+            need.open() == Some(Unclaimed) && (!reporter.rank.is_output || need.is_own())
+        });
+        for (need, reporter) in own.take(free) {
+            need.claim(&reporter);
+        }
+    }
+
     fn claim_others(&mut self) {
-        if self.has_spare_time(3.0) {
-            let free = (self.local.workers().reads() / 3).saturating_sub(self.count(Claiming));
+        if self.has_spare_time(CLAIMING_BACKLOG) && !self.local.peers.is_slow(self.local.me().id) {
+            let free =
+                self.local.workers().reads().div_ceil(3).saturating_sub(self.count(Claiming));
             let unclaimed = self.due().filter(|(need, _)| need.open() == Some(Unclaimed));
             unclaimed.take(free).for_each(|(need, reporter)| need.claim(&reporter));
         }
@@ -233,25 +281,22 @@ impl Agenda {
 
     /// Claims the next of this node's stretches that is not due. False if there is none, or no room.
     fn read_early(&mut self) -> bool {
-        for (&rank, pass) in self.passes.iter_mut().filter(|(rank, _)| rank.is_output) {
-            let mut later = pass.needs.range_mut(pass.due..).zip(pass.handed + pass.due..);
-            let is_wanted = |need: &Need| need.open() == Some(Unclaimed) && need.is_own();
-            if let Some((need, number)) = later.find(|(need, _)| is_wanted(need)) {
-                let has_room =
-                    need.has_company() && need.reserve_early(&self.local.shared_reading.read_early);
-                if has_room {
-                    need.claim(&self.reports.of(rank, number));
-                }
-                return has_room;
-            }
+        let shared =
+            self.passes.iter_mut().filter(|(rank, pass)| rank.is_output && !pass.is_preloaded);
+        let mut later = shared.flat_map(|(&rank, pass)| pass.later(rank, &self.reports));
+        let next = later.find(|(need, _)| need.open() == Some(Unclaimed) && need.is_own());
+        let Some((need, reporter)) = next else { return false };
+        let has_room = need.reserve_early(&self.local.memory.read_early);
+        if has_room {
+            need.claim(&reporter);
         }
-        false
+        has_room
     }
 
     /// Reads what is least likely to come soon in another way. Only an idle disk races the link.
     fn read_again(&mut self) {
         while self.has_spare_time(1.0) {
-            let is_idle = self.has_spare_time(f64::MIN_POSITIVE);
+            let is_idle = self.backlog() == 0.0;
             let ranked = self.due().filter_map(|(need, reporter)| match need.open()? {
                 Claiming => Some((0, need, reporter)),
                 Unclaimed => Some((1, need, reporter)),
@@ -268,21 +313,21 @@ impl Agenda {
         }
     }
 
-    /// No reader gets more than half of the turns, so a slow one leaves room for the other.
+    /// No reader gets more than a quarter of the turns, so a slow one leaves room for others.
     fn use_link(&mut self) {
         let turns = self.local.workers().cores().clamp(2, 4) * 4;
-        let sender = |(need, _): (&mut Need, Reporter)| match need.open() {
+        let sender = |(need, _): Step| match need.open() {
             Some(Coming(reader)) => Some(reader),
             _ => None,
         };
         let mut senders: Vec<NodeId> = self.due().filter_map(sender).collect();
         senders.extend(self.near().filter_map(sender));
         let local = self.local.clone();
-        let mut take = |(need, reporter): (&mut Need, Reporter), is_due: bool| {
+        let mut take = |(need, reporter): Step, is_due: bool| {
             if let Some(Ready(reader)) = need.open()
                 && senders.len() < turns
                 && senders.iter().filter(|&&it| it == reader).count() < turns / 4
-                && (is_due || need.reserve_early(&local.shared_reading.taken_early))
+                && (is_due || need.reserve_early(&local.memory.taken_early))
             {
                 senders.push(reader);
                 need.take(reader, &reporter);

@@ -23,8 +23,9 @@ use halocline_core::StageId;
 
 use self::{claims::Claims, shelf::Shelf};
 pub use self::{scheduler::Scheduler, voters::Voters};
-use crate::local::Budget;
 
+/// The part of a node's memory that its shelf may take, if nothing else has reserved it.
+const SHELF_DIVISOR: u64 = 8;
 /// A referee remembers one reader for so many bytes of shelf, which outlasts what they have read.
 const BYTES_A_CLAIM: u64 = 16 << 10;
 
@@ -32,21 +33,12 @@ const BYTES_A_CLAIM: u64 = 16 << 10;
 pub struct SharedReading {
     shelf: Shelf,
     claims: Claims,
-    /// For stretches that are read before their pass has room for them.
-    read_early: Budget,
-    /// The same for those that are taken.
-    taken_early: Budget,
 }
 
 impl SharedReading {
     pub fn new(memory_bytes: u64) -> Self {
-        let shelf_bytes = memory_bytes / 8;
-        Self {
-            shelf: Shelf::new(shelf_bytes),
-            claims: Claims::new(shelf_bytes / BYTES_A_CLAIM),
-            taken_early: Budget::new(memory_bytes / 16),
-            read_early: Budget::new(memory_bytes / 32),
-        }
+        let shelf_bytes = memory_bytes / SHELF_DIVISOR;
+        Self { shelf: Shelf::new(shelf_bytes), claims: Claims::new(shelf_bytes / BYTES_A_CLAIM) }
     }
 
     /// Drops all that was kept for a stage.

@@ -33,10 +33,10 @@ pub enum Elsewhere {
 pub enum Outcome {
     /// The referee has answered a claim with this reader.
     Settled(NodeId),
-    /// This node is its reader, and may not have read it yet.
+    /// Its reader, which may not have read it yet.
     Found(NodeId),
     Ready(NodeId),
-    /// It is not to be had from this node.
+    /// It is not to be had from this reader.
     Failed(NodeId),
     Arrived(Vec<Bytes>),
 }
@@ -102,13 +102,15 @@ impl Need {
         self.voters.is_own(self.turn)
     }
 
-    pub fn has_company(&self) -> bool {
-        self.voters.others() > 0
+    /// See [`Stretch::preload_brick`].
+    pub fn preload_brick(&self) -> bool {
+        self.stretch.preload_brick()
     }
 
     /// Finds memory for it before its pass has any, if some is free.
     pub fn reserve_early(&mut self, budget: &Budget) -> bool {
         self.early_room = budget.try_reserve(self.bytes());
+        self.early_room.take_if(|_| self.voters.local.memory.unreserved() < budget.bytes());
         self.early_room.is_some()
     }
 
@@ -124,7 +126,7 @@ impl Need {
 
     /// Asks to hear of its reader, unless something is under way already.
     pub fn find(&mut self, reporter: &Reporter) {
-        if self.open() != Some(Elsewhere::Unclaimed) || self.call.is_some() || !self.has_company() {
+        if self.open() != Some(Elsewhere::Unclaimed) || self.call.is_some() {
             return;
         }
         if self.use_own_shelf(reporter) {
@@ -150,6 +152,7 @@ impl Need {
         let (shared, claimant) = (&voters.local.shared_reading, voters.local.me().id);
         // A taker may hear that this node is the reader before this node does.
         self.promise = Some(shared.shelf.promise(name, self.bytes(), voters.others()));
+        shared.shelf.shrink_to(voters.local.memory.unreserved());
         self.elsewhere = Elsewhere::Claiming;
         let claim = ClaimStretch { name, claimant, failed: self.failed };
         if let Some(referee) = voters.referee(self.turn) {

@@ -31,7 +31,12 @@ impl<K: Copy + Ord, V> Recent<K, V> {
         self.entries.insert(key, Entry { value, serial, weight });
         self.by_age.insert(serial, key);
         self.weight += weight;
-        while self.weight > self.capacity
+        self.shrink_to(self.capacity);
+    }
+
+    /// Forgets entries until the rest weigh no more than this.
+    pub fn shrink_to(&mut self, weight: u64) {
+        while self.weight > weight
             && let Some((_, oldest)) = self.by_age.pop_first()
         {
             self.remove(&oldest);

@@ -41,6 +41,10 @@ impl Shelf {
         self.0.lock().get(&name).is_some_and(is_live)
     }
 
+    pub(super) fn shrink_to(&self, bytes: u64) {
+        self.0.lock().shrink_to(bytes);
+    }
+
     pub(super) fn withdraw(&self, name: StretchName) {
         self.0.lock().remove(&name);
     }

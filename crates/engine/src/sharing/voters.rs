@@ -32,16 +32,14 @@ impl Voters {
     /// None if this work reads for itself, without the scheduler.
     pub fn new(
         scheduler: &Scheduler,
-        mut nodes: Vec<Peer>,
+        nodes: Vec<Peer>,
         place: Option<(usize, u32)>,
         account: &Account,
     ) -> Option<Arc<Self>> {
         let (local, scheduler) = (scheduler.local.clone(), scheduler.clone());
-        if !nodes.contains(local.me()) {
-            nodes = vec![local.me().clone()];
-        }
+        let has_company = nodes.len() > 1 && nodes.contains(local.me());
         let is_covered = local.settings.sharing.covers(account.priority());
-        is_covered
+        (has_company && is_covered)
             .then(|| Arc::new(Self { local, scheduler, nodes, place, account: account.clone() }))
     }
 
@@ -65,7 +63,7 @@ impl Voters {
         };
         let turns = hash.number() as usize % self.nodes.len()..;
         let needs = numbers.chunks(stretch_length(brick.contents())).zip(turns).map(need);
-        let pass = Pass::new(needs.collect());
+        let pass = Pass::new(needs.collect(), brick.is_worth_preloading(&numbers));
         let memory = pass.memory_bytes();
         (self.scheduler.announce(&self, pass), memory)
     }
@@ -77,14 +75,19 @@ impl Voters {
 
     /// Whether the stretch with this turn is dealt to this node.
     pub(super) fn is_own(&self, turn: usize) -> bool {
-        self.nodes[turn % self.nodes.len()].id == self.local.me().id
+        self.in_turn(turn).next().is_none_or(|node| node.id == self.local.me().id)
     }
 
     /// The referee of the stretch with this turn. None if that is this node.
     pub(super) fn referee(&self, turn: usize) -> Option<NodeId> {
-        let in_turn = self.nodes.iter().cycle().skip(turn % self.nodes.len());
-        let mut others = in_turn.take_while(|&node| node != self.local.me());
+        let mut others = self.in_turn(turn).take_while(|&node| node != self.local.me());
         others.find(|&node| self.answers(node)).map(|node| node.id)
+    }
+
+    /// Those that are not known to be slow, from the one whose turn it is.
+    fn in_turn(&self, turn: usize) -> impl Iterator<Item = &Peer> {
+        let (before, from) = self.nodes.split_at(turn % self.nodes.len());
+        from.iter().chain(before).filter(|node| !self.local.peers.is_slow(node.id))
     }
 
     pub(super) async fn claim(&self, referee: NodeId, claim: ClaimStretch) -> NodeId {

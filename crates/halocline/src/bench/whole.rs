@@ -21,6 +21,9 @@ use crate::{
     output::{complain, size},
 };
 
+/// A job that shares its reading leaves each node with only a part of the source in its cache.
+const WARMINGS: usize = 3;
+
 /// Small jobs that are timed on the idle cluster, to compare with.
 const IDLE_JOBS: usize = 100;
 const HEADINGS: &str = "JOB     RUN      SECONDS  MB/S A NODE  X LIMIT  COPIES READ     WRITTEN        \
@@ -154,7 +157,7 @@ impl<'a> Timer<'a> {
                  limit nor the nodes' use of disks and CPU is measured.",
             );
         }
-        if options.warm {
+        for _ in 0..if options.warm { WARMINGS } else { 0 } {
             // A maximum reads the whole source, and writes the least.
             let step = Operation::Cummax.step(&Schema::from(&bench.source.schema), true)?;
             let space = Space::now(bench.client).await?;

@@ -3,18 +3,23 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
 use fastrand::Rng;
+use futures::future::BoxFuture;
 use halocline_catalog::Version;
-use halocline_engine::Sharing;
-use halocline_platform::sim::{Machine, Net};
+use halocline_engine::{Engine, Sharing};
+use halocline_platform::{
+    Channel, Handler,
+    sim::{Machine, Net},
+};
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, SHARING_SEEDS, Setup, run, run_flawed, suspects};
+use parking_lot::Mutex;
 use serde_json::json;
 
 use crate::{
@@ -33,9 +38,13 @@ fn slow_disks(sharing: Sharing) -> Setup {
 }
 
 async fn upload(client: &Client<'_>) -> Version {
+    upload_as(client, SHAPE, [16, 16]).await
+}
+
+async fn upload_as(client: &Client<'_>, shape: [u64; 2], chunks: [u64; 2]) -> Version {
     let mut rng = Rng::with_seed(3);
-    let cells = (0..SOURCE_BYTES / 8).flat_map(|_| rng.f64().to_le_bytes()).collect();
-    let array = Array::from_bytes(&["time", "y"], "float64", &SHAPE, &[16, 16], cells).unwrap();
+    let cells = (0..shape[0] * shape[1]).flat_map(|_| rng.f64().to_le_bytes()).collect();
+    let array = Array::from_bytes(&["time", "y"], "float64", &shape, &chunks, cells).unwrap();
     committed(client, client.upload("a", array).await).await.0
 }
 
@@ -62,6 +71,80 @@ fn voters_with_busy_disks_share_their_reading() {
 #[test]
 fn a_small_job_shares_nothing() {
     assert_readings(&Cluster::new(slow_disks(Sharing::WhenUseful)), 3.0, 3.1);
+}
+
+#[test]
+fn disks_make_up_for_slow_links_which_still_carry_their_part() {
+    let cluster = Cluster::new(slow_disks(Sharing::Always));
+    play(&cluster, async |client, _| {
+        let source = upload(client).await;
+        cluster.net.slow_links().limit(20_000);
+        let readings = readings(client, &source).await;
+        assert!((1.8..2.8).contains(&readings), "{readings:.2} readings");
+    });
+}
+
+#[test]
+fn reading_flows_away_from_a_slow_disk() {
+    let cluster = Cluster::new(slow_disks(Sharing::Always));
+    play(&cluster, async |client, _| {
+        let (source, senders) = (upload(client).await, Arc::new(Mutex::new(Vec::new())));
+        let (slow, noted) = (&cluster.machines[3], senders.clone());
+        on_reached(&cluster, move |machine, step| {
+            noted.lock().extend((step == "stretch.before_send").then(|| machine.addr().to_owned()));
+        });
+        slow.set_disk_time(Duration::from_millis(500));
+        readings(client, &source).await;
+        let senders = senders.lock();
+        let (sent, all) = (senders.iter().filter(|&it| it == slow.addr()).count(), senders.len());
+        assert!(all > 100 && 2 * sent < all / cluster.machines.len(), "it sent {sent} of {all}");
+    });
+}
+
+/// The cluster sends so many stretches whole, then half of one, and then never another.
+#[derive(Default)]
+struct Cut {
+    left: AtomicIsize,
+    is_stretch: AtomicBool,
+}
+
+struct Cutting(Engine, Arc<Cut>);
+
+impl Handler for Cutting {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let (reply, cut) = (self.0.handle(channel, request), self.1.clone());
+        Box::pin(async move {
+            let reply = reply.await;
+            match cut.is_stretch.swap(false, Relaxed).then(|| cut.left.fetch_sub(1, Relaxed)) {
+                Some(0) => reply.slice(..reply.len() / 2),
+                Some(..0) => std::future::pending().await,
+                _ => reply,
+            }
+        })
+    }
+}
+
+#[test]
+fn the_stretches_of_a_brick_may_be_cut_off_at_every_point() {
+    let (mut setup, cut) = (slow_disks(Sharing::Always), Arc::new(Cut::default()));
+    setup.settings.brick_bytes = Some(4 << 20);
+    let (cutter, marker) = (cut.clone(), cut.clone());
+    let cluster = Cluster::with_handler(setup, move |it| Arc::new(Cutting(it, cutter.clone())));
+    on_reached(&cluster, move |_, step| {
+        marker.is_stretch.store(step == "stretch.before_send", Relaxed)
+    });
+    play(&cluster, async |client, _| {
+        let source = upload_as(client, [64, 8192], [64, 8192]).await;
+        for whole in 0.. {
+            cut.left.store(whole, Relaxed);
+            let (_, job) = derive(client, &source, &json!([{"op": "add", "other": whole}])).await;
+            assert_eq!(job.stats.counts["disagreements"], 0);
+            if cut.left.load(Relaxed) >= 0 {
+                assert!(whole >= 3, "only {whole} stretches were sent");
+                break;
+            }
+        }
+    });
 }
 
 /// Changes the tiles of a reply.
