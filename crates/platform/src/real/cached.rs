@@ -3,7 +3,9 @@
 //! Linux fills the cache with large pages only for a reader that goes straight through a file. What
 //! `fadvise` loads is in pages of 4 KiB, and costs five times as much to copy out, every time.
 
-use std::{fs, io, ops::Range, path::PathBuf, sync::Arc};
+use std::{fs, io, ops::Range, os::fd::AsRawFd, path::PathBuf, ptr::null_mut, sync::Arc};
+
+use nix::libc;
 
 use super::workers::Threads;
 use crate::{File, Priority, Stat};
@@ -14,14 +16,28 @@ pub(super) struct Cached {
     pub workers: Arc<Threads>,
 }
 
-/// Whether one byte of each MiB is in the cache. It is worth asking, because loading a file that is
-/// already cached still costs half as much as copying it.
+/// One page in so many bytes is looked for in the cache. No page is larger.
+const SAMPLED_BYTES: usize = 256 << 10;
+
+/// Whether a sample of its pages is in the cache. Reading them, even without waiting, would load
+/// those that are missing, and the file would soon seem cached.
 fn seems_cached(file: &fs::File) -> io::Result<bool> {
-    let is_cached = |offset| {
-        let flags = rustix::io::ReadWriteFlags::NOWAIT;
-        rustix::io::preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], offset, flags).is_ok()
-    };
-    Ok((0..file.metadata()?.len()).step_by(1 << 20).all(is_cached))
+    let (len, descriptor) = (file.metadata()?.len() as usize, file.as_raw_fd());
+    // SAFETY: The kernel chooses where the mapping goes, and nothing is ever read through it.
+    let start =
+        unsafe { libc::mmap(null_mut(), len, libc::PROT_NONE, libc::MAP_SHARED, descriptor, 0) };
+    if start == libc::MAP_FAILED {
+        return Err(io::Error::last_os_error());
+    }
+    let is_cached = (0..len).step_by(SAMPLED_BYTES).all(|offset| {
+        let mut state = 0;
+        // SAFETY: The range lies in one page of the mapping, so one byte is written.
+        let outcome = unsafe { libc::mincore(start.byte_add(offset), 1, &raw mut state) };
+        outcome == 0 && state & 1 == 1
+    });
+    // SAFETY: This is the mapping from above, which is not used again.
+    unsafe { libc::munmap(start, len) };
+    Ok(is_cached)
 }
 
 impl File for Cached {
@@ -31,6 +47,7 @@ impl File for Cached {
         // Sending it to the null device loads it into the cache without copying it out.
         let load = move || -> io::Result<()> {
             let file = fs::File::open(path)?;
+            // Loading a file that is cached already still costs half as much as copying it.
             if seems_cached(&file)? {
                 return Ok(());
             }
@@ -60,11 +77,7 @@ impl File for Cached {
     }
 
     fn seems_cached(&self) -> bool {
-        // On an ordinary handle, a miss would make the kernel read ahead.
-        fs::File::open(&self.path).is_ok_and(|file| {
-            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-            seems_cached(&file).unwrap_or(false)
-        })
+        seems_cached(&self.file).unwrap_or(false)
     }
 
     fn evict(&self) -> io::Result<()> {
@@ -97,5 +110,19 @@ impl File for Cached {
 
     fn resize(&self, size: u64) -> io::Result<()> {
         self.file.resize(size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn asking_whether_a_file_is_cached_does_not_make_it_so() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(4 * SAMPLED_BYTES as u64).unwrap();
+        assert!((0..10).all(|_| !seems_cached(&file).unwrap()));
+        file.write_at(&vec![1; 4 * SAMPLED_BYTES], 0).unwrap();
+        assert!(seems_cached(&file).unwrap());
     }
 }
