@@ -196,14 +196,17 @@ fn a_reader_or_a_referee_may_be_lost_at_any_step() {
         let cluster = Cluster::new(slow_disks(Sharing::Always));
         play(&cluster, async |client, _| {
             let (source, count) = (upload(client).await, Arc::new(AtomicUsize::new(0)));
-            let (net, counter) = (cluster.net.clone(), count.clone());
+            let sent_since = Arc::new(AtomicUsize::new(0));
+            let (net, counter, sent) = (cluster.net.clone(), count.clone(), sent_since.clone());
             on_reached(&cluster, move |machine, step| {
                 if step == fatal && counter.fetch_add(1, Relaxed) == 20 {
                     lose(&net, machine);
+                } else if step == "stretch.before_send" && counter.load(Relaxed) > 20 {
+                    sent.fetch_add(1, Relaxed);
                 }
             });
-            readings(client, &source).await;
-            assert!(count.load(Relaxed) > 40, "the others go on sharing");
+            assert!(readings(client, &source).await < 2.0);
+            assert!(sent_since.load(Relaxed) > 20, "the others go on sharing");
             cluster.net.heal();
             for (node, machine) in cluster.machines.iter().enumerate() {
                 machine.set_stalled(false);
