@@ -88,6 +88,7 @@ impl Engine {
                 let tiles = reply(call, |call| sharing::serve::take(&self.local, call));
                 Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
+            Message::GetRelayed(call) => reply(call, |call| self.worker.serve_relayed(call)).await,
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
             Message::GetContents(call) => match self.ingest.arriving_contents(&call) {
                 Some(contents) => reply(call, |_| async { Ok(contents) }).await,

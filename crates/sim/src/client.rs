@@ -12,7 +12,7 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use halocline_catalog::{Job, JobState, Overwrite, User, Version};
 use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Program, Region, Result, Step, ensure};
-use halocline_engine::{Edit, Engine, Part, Request, Work};
+use halocline_engine::{Edit, Engine, Part, Request, Striping, Work};
 use halocline_planner::{Source, needs_labels, plan};
 use halocline_reference::{Array, draw};
 use serde_json::Value;
@@ -92,7 +92,9 @@ impl<'a> Client<'a> {
     }
 
     async fn submit(&self, output: &str, work: Work, expected: Option<Array>) -> Result<Job> {
-        let id = self.ledger.borrow_mut().request(expected);
+        let may_stripe = self.cluster.setup.settings.striping != Striping::Never;
+        let is_archive = !(may_stripe && matches!(work, Work::Derive { .. }));
+        let id = self.ledger.borrow_mut().request(expected, is_archive);
         let (reuse, repeats) = {
             let mut rng = self.rng.borrow_mut();
             (rng.u8(..4) > 0 || self.always_reuses.get(), rng.u8(..8) == 0)

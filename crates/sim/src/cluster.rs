@@ -17,7 +17,7 @@ use fastrand::Rng;
 use futures::FutureExt;
 use halocline_catalog::{Config, RELAYS};
 use halocline_core::{Digest, Result, error};
-use halocline_engine::{Engine, Rims, Settings, Sharing};
+use halocline_engine::{Engine, Rims, Settings, Sharing, Striping};
 use halocline_platform::{
     Handler,
     sim::{Machine, Net},
@@ -39,6 +39,8 @@ const EVENTUALLY: Duration = Duration::from_secs(600);
 pub const SHARING_SEEDS: u64 = 1_000_000_000;
 /// From this seed on, every brick has a stored rim too.
 pub const RIM_SEEDS: u64 = 1_500_000_000;
+/// From this seed on, computed outputs also have parity in place of copies.
+pub const STRIPE_SEEDS: u64 = 3_000_000_000;
 
 /// The seeds whose clusters call the catalog's leader through two relays, however small they are.
 pub const RELAY_SEEDS: Range<u64> = 500_000_000..600_000_000;
@@ -92,10 +94,12 @@ impl Setup {
             Sharing::Always
         };
         let is_for_rims = rng.get_seed() >= RIM_SEEDS;
+        let is_for_stripes = rng.get_seed() >= STRIPE_SEEDS;
+        let sizes: &[u64] = if is_for_stripes { &[6, 7, 9, 12] } else { &[5, 6, 7, 7, 7, 9] };
         let has_relays = RELAY_SEEDS.contains(&rng.get_seed());
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
-            nodes: pick(&[5, 6, 7, 7, 7, 9]) as usize + if has_relays { 4 } else { 0 },
+            nodes: pick(sizes) as usize + if has_relays { 4 } else { 0 },
             relays: if has_relays { 2 } else { RELAYS },
             settings: Settings {
                 memory_bytes: pick(&[16, 512]) << 20,
@@ -105,6 +109,11 @@ impl Setup {
                 trust_checks_within: Duration::ZERO,
                 lines: pick(&[1, 2, 32, 32]) as usize,
                 sharing,
+                striping: if is_for_stripes {
+                    Striping::Always
+                } else {
+                    Settings::default().striping
+                },
                 rims: if is_for_rims { Rims::Always } else { Settings::default().rims },
             },
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),

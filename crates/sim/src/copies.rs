@@ -6,7 +6,7 @@ use std::{
 };
 
 use halocline_catalog::Version;
-use halocline_core::ErrorKind;
+use halocline_core::{ErrorKind, Stripe};
 
 use crate::Client;
 
@@ -16,9 +16,9 @@ const INTERVAL: Duration = Duration::from_millis(200);
 type Folders = BTreeMap<String, (bool, usize)>;
 
 /// Checks that every version is whole on three disks, less those that faults have harmed since the
-/// last repair. It never ends.
+/// last repair. A stripe has three copies less one for each missing place. It never ends.
 pub async fn watch_copies(client: &Client<'_>) {
-    let mut gone = BTreeSet::new();
+    let (mut gone, mut stripes) = (BTreeSet::new(), BTreeMap::new());
     loop {
         client.cluster.sleep(INTERVAL).await;
         let (versions, harmed) = {
@@ -29,15 +29,26 @@ pub async fn watch_copies(client: &Client<'_>) {
         let unharmed = machines.filter(|(node, _)| !harmed.contains(node));
         let disks: Vec<_> = unharmed.map(|(_, it)| folders(it.drive().files())).collect();
         for version in versions {
-            let (cells, fewest) = (version.cells, fewest_copies(&version, &disks));
-            if fewest + harmed.len() < 3 && gone.insert(cells) {
+            let (cells, stripes) =
+                (version.cells, stripes.entry(version.cells).or_insert(Vec::new()));
+            if fewest_copies(&version, stripes, &disks) + harmed.len() < 3 && !gone.contains(&cells)
+            {
                 // A version that is still there now was there when the disks were read.
                 let locate = async move |engine: halocline_engine::Engine| {
                     engine.catalog().locate(cells, None).await
                 };
                 let found = client.insist("a version's replicas", locate).await;
-                let is_gone = found.is_err_and(|cause| cause.kind == ErrorKind::Gone);
-                assert!(is_gone, "{cells:?} was down to {fewest} copies, with {harmed:?} harmed");
+                if found.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Gone) {
+                    gone.insert(cells);
+                    continue;
+                }
+                // Its stripes never change, so they too are as they were then.
+                *stripes = found.map(|located| located.stripes).unwrap_or_default();
+                let fewest = fewest_copies(&version, stripes, &disks);
+                assert!(
+                    fewest + harmed.len() >= 3,
+                    "{cells:?} was down to {fewest} copies, with {harmed:?} harmed"
+                );
             }
         }
     }
@@ -53,17 +64,28 @@ fn folders(files: Vec<(String, u64)>) -> Folders {
     folders
 }
 
-fn fewest_copies(Version { layout, schema, cells, .. }: &Version, disks: &[Folders]) -> usize {
-    let copies = |(index, bricks): (u32, Vec<_>)| {
+fn fewest_copies(
+    Version { layout, schema, cells, .. }: &Version,
+    stripes: &[Stripe],
+    disks: &[Folders],
+) -> usize {
+    let copies = |index: u32, bricks: usize| {
         let folder = format!("shards/{}.{}.{index}", cells.job, cells.index);
         let found = disks.iter().filter_map(|disk| disk.get(&folder));
         // A manifest of one brick is implied by that brick's name.
-        let needs_manifest = bricks.len() > 1;
+        let needs_manifest = bricks > 1;
         found
-            .filter(|&&(has_manifest, count)| {
-                (has_manifest || !needs_manifest) && count >= bricks.len()
-            })
+            .filter(|&&(has_manifest, count)| (has_manifest || !needs_manifest) && count >= bricks)
             .count()
     };
-    layout.deal(&schema.region).into_iter().map(copies).min().expect("a version has shards")
+    let mut shards = layout.deal(&schema.region);
+    let of_stripe = |stripe: &Stripe| {
+        let members = Vec::from_iter(stripe.members.iter().filter_map(|it| shards.remove(it)));
+        let rows = BTreeSet::from_iter(members.iter().flatten().map(|&it| stripe.row_of(it)));
+        let places = stripe.shards().zip(members.iter().map(Vec::len).chain([rows.len(); 2]));
+        3usize.saturating_sub(places.filter(|&(index, bricks)| copies(index, bricks) == 0).count())
+    };
+    let striped = stripes.iter().map(of_stripe).min();
+    let copied = shards.into_iter().map(|(index, bricks)| copies(index, bricks.len()));
+    copied.chain(striped).min().expect("a version has shards")
 }

@@ -80,8 +80,9 @@ impl Ledger {
     }
 
     /// Notes a job that is about to be submitted, and gives its request's id.
-    pub fn request(&mut self, expected: Option<Array>) -> String {
+    pub fn request(&mut self, expected: Option<Array>, is_archive: bool) -> String {
         let (id, at) = (format!("r{}", self.requests.len()), self.now());
+        let id = if is_archive { id } else { format!(r#"{{"kind":"derive","id":"{id}"}}"#) };
         let asked = Asked {
             at,
             expected: expected.map(Rc::new),

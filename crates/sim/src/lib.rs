@@ -29,7 +29,7 @@ use std::cell::Cell;
 
 pub use audit::{audit, repaired, settled};
 pub use client::{Client, user};
-pub use cluster::{Cluster, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, Setup};
+pub use cluster::{Cluster, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup};
 pub use copies::watch_copies;
 use fastrand::Rng;
 use futures::{

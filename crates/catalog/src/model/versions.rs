@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use halocline_core::{Digest, Layout, Placement, Region, Schema, StageId, Stripe};
 use serde::{Deserialize, Serialize};
 
+use crate::{Input, Submission};
+
 /// One version of an array.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
@@ -38,17 +40,28 @@ impl Version {
     /// Whether its cells came from outside the cluster, so that no rerun brings them back. A change
     /// in place keeps that so, since the version that it was made from expires.
     pub fn is_archive(&self) -> bool {
-        // The rest of a description is skipped unread, so voters do no float arithmetic here.
-        #[derive(Deserialize)]
-        struct Made {
-            kind: String,
-            #[serde(default)]
-            changes_archive: bool,
-        }
-        match serde_json::from_str::<Made>(&self.description) {
-            Ok(made) if made.kind == "generate" || made.kind == "derive" => made.changes_archive,
-            _ => true,
-        }
+        describes_archive(&self.description)
+    }
+}
+
+impl Submission {
+    /// Whether its output may have parity in place of copies: it is computed, and is no archive.
+    pub fn may_be_striped(&self) -> bool {
+        matches!(self.input, Input::Versions(_)) && !describes_archive(&self.description)
+    }
+}
+
+fn describes_archive(description: &str) -> bool {
+    // The rest of a description is skipped unread, so voters do no float arithmetic here.
+    #[derive(Deserialize)]
+    struct Made {
+        kind: String,
+        #[serde(default)]
+        changes_archive: bool,
+    }
+    match serde_json::from_str::<Made>(description) {
+        Ok(made) if made.kind == "generate" || made.kind == "derive" => made.changes_archive,
+        _ => true,
     }
 }
 

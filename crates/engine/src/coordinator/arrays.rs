@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use halocline_catalog::{Catalog, Input, Job, Located, Source, Submission};
-use halocline_core::{NodeId, Op, Peer, Placement, Program, Result, StageId, Stored};
+use halocline_catalog::{Catalog, Input, Job, Located, Member, Racks, Source, Submission};
+use halocline_core::{NodeId, Op, Peer, Placement, Program, Result, StageId, Stored, Stripe};
 
 use super::tally::Finished;
 use crate::{
@@ -77,8 +77,10 @@ impl Arrays {
 
     /// Whether some shard has no replica but these nodes.
     pub fn has_shard_only_on(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
-        self.0.values().any(|Kept { located: Located { placement, .. }, .. }| {
-            placement.shards().any(|it| placement.replicas(it).iter().all(|peer| is_among(peer.id)))
+        self.0.values().any(|Kept { located, .. }| {
+            let mut copied =
+                located.placement.shards().filter(|&it| located.stripe_of(it).is_none());
+            copied.any(|it| located.placement.replicas(it).iter().all(|peer| is_among(peer.id)))
         })
     }
 
@@ -103,6 +105,8 @@ impl Arrays {
         let mut placements: Vec<&Placement> = Vec::new();
         let located_base;
         let mut heirs = None;
+        let has_stripes = self.0.values().filter(|kept| !kept.located.stripes.is_empty());
+        let mut striped = BTreeSet::from_iter(has_stripes.map(|kept| kept.cells));
         match (&stage.op, &submission.input) {
             (Op::Formula(formula), _) => {
                 reads = formula.reads();
@@ -115,6 +119,7 @@ impl Arrays {
             (Op::Patch { .. }, Input::Edit { base: version, .. }) => {
                 // The base may have moved since the job was placed.
                 located_base = insist(|| catalog.locate(version.cells, None)).await?;
+                striped.extend(located_base.stripes.first().map(|_| version.cells));
                 base = Some(Base {
                     version: *version.clone(),
                     manifests: located_base.manifests.clone(),
@@ -130,9 +135,13 @@ impl Arrays {
         }
         placements.extend(submission.input.placement());
         let shards = layout.shards(&stage.extent()).into_iter();
-        let placement: Placement = shards.map(|it| (it, replicas_of(&placements, it))).collect();
+        let mut placement: Placement =
+            shards.map(|it| (it, replicas_of(&placements, it))).collect();
+        if !striped.is_empty() {
+            placement = with_all_voters(&placement, catalog);
+        }
 
-        let manifests = self.manifests_by_node(&reads, &placement);
+        let manifests = self.manifests_by_node(&reads, &placement, !striped.is_empty());
         let spec = Spec {
             user: user_number(&submission.user),
             reuse: submission.reuse,
@@ -146,9 +155,16 @@ impl Arrays {
             tables,
             base,
             placement,
+            stripes: Vec::new(),
+            striped,
         };
         let heirs = heirs.filter(|_| index + 1 == submission.program.stages.len());
         Ok(StageSetup { spec, manifests, heirs: heirs.cloned().unwrap_or_default() })
+    }
+
+    /// The size of all that one shard of a stage reads on its own grid.
+    pub fn bytes_read(&self, spec: &Spec, shard: u32) -> u64 {
+        spec.reads.keys().filter_map(|array| self.0[array].located.sizes.get(&shard)).sum()
     }
 
     /// Where any node can borrow what one shard of a stage is made from.
@@ -162,11 +178,12 @@ impl Arrays {
     }
 
     /// A worker that was passed over in an earlier stage is told who has that stage's shard. It
-    /// could not vote in this one otherwise.
+    /// could not vote in this one otherwise. Nor could one that was [added](with_all_voters).
     fn manifests_by_node(
         &self,
         arrays: &BTreeSet<Stored>,
         workers: &Placement,
+        has_stripes: bool,
     ) -> BTreeMap<NodeId, Manifests> {
         let mut by_node = BTreeMap::<NodeId, Manifests>::new();
         for array in arrays {
@@ -177,7 +194,7 @@ impl Arrays {
                     let source = SourceShard { manifest, lenders };
                     by_node.entry(node.id).or_default().insert((*array, shard), source);
                 };
-                if matches!(array, Stored::Stage(_)) {
+                if has_stripes || matches!(array, Stored::Stage(_)) {
                     workers.replicas(shard).iter().for_each(|it| tell(it, holders.clone()));
                 }
                 holders.iter().for_each(|holder| tell(holder, Vec::new()));
@@ -203,6 +220,29 @@ pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
         shards.extend(layout.shards(region).first());
     }
     shards.into_iter().collect()
+}
+
+/// Gives each shard of an array that has stripes as many live nodes as a copied one has. Those that are
+/// added borrow it. They depend only on its holder, so that the replica sets of their output stay few.
+pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
+    let (members, copies) = (catalog.members(), catalog.copies() as usize);
+    let racks = Racks::for_members(&members, copies);
+    let voters = |shard: u32| {
+        let mut nodes = placement.replicas(shard);
+        let after = nodes.first().map_or(0, |it| members.partition_point(|m| m.peer.id <= it.id));
+        nodes.retain(|node| catalog.hears(node.id));
+        while nodes.len() < copies {
+            let ids = || nodes.iter().map(|node| node.id);
+            let ring = members[after..].iter().chain(&members[..after]);
+            let others = ring.filter(|it| ids().all(|id| id != it.peer.id));
+            let cost =
+                |it: &&Member| (!it.alive, !it.takes_data(), racks.crowds(it.peer.id, ids()));
+            let Some(next) = others.min_by_key(cost) else { break };
+            nodes.push(next.peer.clone());
+        }
+        (shard, nodes)
+    };
+    placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(voters).collect()
 }
 
 /// A shard's replicas in the first of these placements that has it.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use halocline_catalog::{
     Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Setback, Stats, Verdict,
 };
-use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, StageId, error};
+use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, StageId, Stripe, error};
 use halocline_platform::{Account, Priority, Share};
 use halocline_store::Manifest;
 use tokio::time::{Instant, sleep};
@@ -19,11 +19,12 @@ use super::{
     roll::Roll,
     shards,
     stage::{StageDriver, StageOutcome},
+    stripes,
     tally::{Finished, Halt, Patience, Prospect, Stuck},
     turns::Turn,
 };
 use crate::{
-    local::{LocalNode, insist, user_number},
+    local::{LocalNode, Striping, insist, user_number},
     timeouts,
     wire::{Policy, Progress, RunId},
 };
@@ -71,6 +72,8 @@ pub struct JobDriver {
     started_over_from: u32,
     /// Why an earlier stage lacks some shards. The job goes on only to finish what does not need them.
     failure: Option<Error>,
+    /// The stripes that were planned for the output. None until its stage has first been tried.
+    stripes: Option<Vec<Stripe>>,
 }
 
 impl JobDriver {
@@ -89,6 +92,7 @@ impl JobDriver {
             turn: None,
             started_over_from: 0,
             failure: None,
+            stripes: None,
         }
     }
 
@@ -179,7 +183,20 @@ impl JobDriver {
         }
     }
 
-    async fn drive(&mut self, run: RunId, setup: StageSetup) -> StageOutcome {
+    /// Whether the output is to be striped. Only a job's very first try at it is, since its workers
+    /// keep the stripes that they were first told of.
+    fn wants_stripes(&self) -> bool {
+        self.local.settings.striping == Striping::Always
+            && self.catalog().copies() as usize == Stripe::PARITIES + 1
+            && self.job.submission.may_be_striped()
+            && (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None)
+    }
+
+    async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
+        if run.stage.index == self.last_stage() && self.wants_stripes() {
+            setup.spec.stripes = stripes::of_stage(&self.local, &setup, &self.arrays);
+            self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
+        }
         let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
         let plans = shards::plan(&setup, &self.arrays, copies, uploaded);
         let for_retries =
@@ -221,9 +238,10 @@ impl JobDriver {
         // Reused bricks and substitutes' copies would hide how fast each node computes.
         let is_fair_race = self.costs.account.count(Counter::Substitutes) == 0
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
+        let is_whole = |stripe: &&Stripe| stripe.shards().all(|index| shards.contains_key(&index));
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
-            stripes: Vec::new(),
+            stripes: self.stripes.iter().flatten().filter(is_whole).cloned().collect(),
             paces: self.costs.paces(is_fair_race),
         };
         let stats =

@@ -27,6 +27,7 @@ mod place;
 mod roll;
 mod shards;
 mod stage;
+mod stripes;
 mod submit;
 mod tally;
 mod timing;

@@ -6,7 +6,7 @@ use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
-    coordinator::Coordinator,
+    coordinator::{Coordinator, arrays::with_all_voters},
     local::{errand, user_number},
 };
 
@@ -38,7 +38,10 @@ impl Coordinator {
         });
         check_brick_count(&layout, &schema)?;
         let kept = match base.filter(|base| base.layout == layout) {
-            Some(base) => self.local.catalog.locate(base.cells, None).await?.placement,
+            Some(base) => match self.local.catalog.locate(base.cells, None).await? {
+                located if located.stripes.is_empty() => located.placement,
+                located => with_all_voters(&located.placement, &self.local.catalog),
+            },
             None => Placement::default(),
         };
         // The same recipe goes to the same nodes, where it may find a committed job's bricks.

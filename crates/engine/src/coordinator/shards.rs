@@ -1,12 +1,12 @@
 //! Who has each shard's source, who votes on the shard, and who is to keep it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{Op, Peer};
 use halocline_store::Manifest;
 
 use super::arrays::{Arrays, StageSetup};
-use crate::wire::{Loan, ShardTask};
+use crate::wire::{Loan, ShardTask, StripePlan};
 
 /// How one shard of a stage's output is to be made.
 pub struct ShardPlan {
@@ -20,6 +20,9 @@ pub struct ShardPlan {
     /// The nodes that its source is moving to, if it is. If a shard always stayed where it was
     /// computed, no move would catch up with a client that writes each version on the last.
     pub heirs: Vec<Peer>,
+    /// The stripe that it is in, until that dissolves. Its holder is then the only one of the
+    /// `voters`, and the stripe's keepers give the other votes.
+    pub stripe: Option<Arc<StripePlan>>,
 }
 
 /// Plans every shard. The members of its replica set are its voters, because a member has the
@@ -32,7 +35,14 @@ pub fn plan(
     copies: u32,
     uploaded: Option<&BTreeMap<u32, Manifest>>,
 ) -> BTreeMap<u32, ShardPlan> {
+    let mut stripes = BTreeMap::new();
+    for plan in spec.stripes.iter().cloned().map(Arc::new) {
+        let places = plan.holders().iter().map(|&holder| (plan.clone(), holder));
+        stripes.extend(plan.stripe.members.iter().copied().zip(places));
+    }
     let plan = |index: u32| {
+        let (stripe, holder) = stripes.get(&index).cloned().unzip();
+        let is_voter = |node: &&Peer| holder.is_none_or(|holder| node.id == holder);
         let task = match (&spec.stage.op, uploaded.and_then(|all| all.get(&index))) {
             (Op::Formula(_) | Op::Patch { .. }, _) => ShardTask::Compute,
             (_, Some(manifest)) => ShardTask::Gather(manifest.clone()),
@@ -41,10 +51,11 @@ pub fn plan(
         let replicas = spec.placement.replica_set(index, copies);
         ShardPlan {
             sources: replicas.all().to_vec(),
-            voters: replicas.members().to_vec(),
+            voters: replicas.members().iter().filter(is_voter).cloned().collect(),
             task,
             loan: arrays.loan(spec, index),
             heirs: heirs.replicas(index),
+            stripe,
         }
     };
     spec.layout.shards(&spec.stage.output).into_iter().map(|index| (index, plan(index))).collect()

@@ -135,6 +135,10 @@ pub struct Memory {
     pub replies: Budget,
     /// Stored tiles that have been loaded for a brick's summaries and its output.
     pub kept_tiles: Budget,
+    /// Rows of parity that are being made. It is taken before any other.
+    pub rows: Budget,
+    /// Tiles from which a lost one is being rebuilt. Its holders wait only for `replies`.
+    pub rebuilds: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,
     /// Stored tiles that have been read, or taken from another voter, before their pass has room for them.
@@ -154,6 +158,8 @@ impl Memory {
             buffers: SharedBudget::new(sixteenths(5)),
             replies: Budget::new(sixteenths(1)),
             kept_tiles: Budget::new(sixteenths(4)),
+            rows: Budget::new(sixteenths(5)),
+            rebuilds: Budget::new(sixteenths(2)),
             memo_bytes: bytes / 16 * 3,
             read_early: Budget::new(sixteenths(1) / 2),
             taken_early: Budget::new(sixteenths(1)),

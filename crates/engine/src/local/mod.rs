@@ -6,6 +6,7 @@ mod health;
 mod locks;
 mod peers;
 mod rims;
+mod rows;
 mod settings;
 mod tiles;
 
@@ -19,7 +20,8 @@ use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
-pub use settings::{Rims, Settings, Sharing};
+pub use rows::{Row, WrittenRow};
+pub use settings::{Rims, Settings, Sharing, Striping};
 pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 

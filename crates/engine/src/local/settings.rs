@@ -21,6 +21,8 @@ pub struct Settings {
     pub lines: usize,
     /// When a brick's voters share the reading of it.
     pub sharing: Sharing,
+    /// Which outputs get parity in place of copies, of the jobs that this node coordinates.
+    pub striping: Striping,
     /// Which bricks have their outermost cells stored again, for their neighbours' stencils.
     pub rims: Rims,
 }
@@ -33,6 +35,15 @@ pub enum Rims {
     /// Those whose rim adds little to the disks.
     WhenThin,
     /// All, so that the simulator's tiny ones have rims too.
+    Always,
+}
+
+/// Which computed outputs are stored in [stripes](halocline_core::Stripe). No archive ever is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Striping {
+    /// All have copies.
+    Never,
+    /// All that can be, however small.
     Always,
 }
 
@@ -72,6 +83,10 @@ impl Default for Settings {
             lines: 32,
             rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,
+            // Stripes halve what a job writes, and shorten a cold scan if links are as fast as disks.
+            // They are off because they have yet to pass all the fault tests that copies pass, and
+            // keepers reuse no work. journal/parity.md lists what must come before they are turned on.
+            striping: Striping::Never,
         }
     }
 }

@@ -126,7 +126,8 @@ impl Reader {
             for run in Run::all(name, schema.dtype, tiling(brick, region)).split(length) {
                 // The readers of a popular brick are spread over its replicas.
                 let nodes = replicas.choose(Choice::turn(local.platform.host.random()));
-                let source = Source::new(local, cells.shard(index), &nodes, &account);
+                let source = Source::new(local, cells.shard(index), &nodes, &account)
+                    .striped(located.stripe_of(index).is_some());
                 runs.push((source.held(replicas.members().contains(local.me())), run));
             }
         }

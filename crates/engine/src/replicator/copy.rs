@@ -19,31 +19,37 @@ use crate::{
 /// Gives a shard a copy of a brick, and gives its size. It reads only the tiles that are not inherited.
 pub async fn write_copy(
     local: &LocalNode,
-    mut brick: OpenBrick,
+    brick: OpenBrick,
     into: ShardId,
     inheritance: Option<Inheritance>,
     rim: Option<RimOrder>,
     account: &Account,
 ) -> Result<u64> {
     let (key, Contents { dtype, tiling, .. }) = (brick.entry().key, brick.contents().clone());
-    let inherited = BTreeSet::from_iter(inheritance.iter().flat_map(|it| it.tiles.iter().cloned()));
-    let tiles: VecDeque<_> =
-        tiling.positions().points().filter(|position| !inherited.contains(position)).collect();
-    brick.read_ahead(&mut tiles.iter().cloned());
+    let copy = Box::new(Copy::new(brick, inheritance));
     let form = Form { dtype, tiling, rim };
     // Repair must not queue behind large jobs, so a copy takes memory as a small job's inputs do.
-    let bytes = local.draft_bytes(&form) + brick.memory_bytes();
+    let bytes = local.draft_bytes(&form) + copy.memory_bytes();
     let memory = local.memory.inputs.reserve(bytes).await;
-    let copy = Box::new(Copy { brick, tiles, inheritance, scratch: Buffer::default() });
     Ok(local.write_holding(memory, into, key, form, copy, account).await?.1.stored)
 }
 
-struct Copy {
+pub struct Copy {
     brick: OpenBrick,
     /// The tiles still to copy.
     tiles: VecDeque<Vec<u64>>,
     inheritance: Option<Inheritance>,
     scratch: Buffer,
+}
+
+impl Copy {
+    pub fn new(mut brick: OpenBrick, inheritance: Option<Inheritance>) -> Self {
+        let inherited = BTreeSet::from_iter(inheritance.iter().flat_map(|it| &it.tiles));
+        let all = brick.contents().tiling.positions().points();
+        let tiles = VecDeque::from_iter(all.filter(|position| !inherited.contains(position)));
+        brick.read_ahead(&mut tiles.iter().cloned());
+        Self { brick, tiles, inheritance, scratch: Buffer::default() }
+    }
 }
 
 impl Producer for Copy {
@@ -66,6 +72,10 @@ impl Producer for Copy {
 
     fn slab_keys(&mut self) -> Vec<Digest> {
         self.brick.contents().slabs.clone()
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.brick.memory_bytes()
     }
 
     fn total_hashes(&self) -> Vec<Digest> {

@@ -9,6 +9,7 @@
 mod copy;
 mod garbage;
 mod inventory;
+mod refold;
 mod repair;
 mod restore;
 mod scrub;

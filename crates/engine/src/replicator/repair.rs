@@ -10,14 +10,14 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
-use halocline_core::{Digest, Error, ErrorKind, Result, ShardId};
+use halocline_core::{Digest, Error, ErrorKind, Result, ShardId, Stripe};
 use halocline_store::{Entry, Manifest};
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::Instant,
 };
 
-use super::{REPAIR_USER, Restorer, setbacks::Setbacks};
+use super::{REPAIR_USER, Restorer, refold::refold, setbacks::Setbacks};
 use crate::{
     local::{Budget, KeyLocks, errand},
     replicator::Replicator,
@@ -44,6 +44,7 @@ struct Lacking {
     bytes: u64,
     /// See [`RepairState::suspect`].
     is_suspect: bool,
+    is_striped: bool,
 }
 
 /// What this process knows of its shards.
@@ -57,9 +58,15 @@ pub struct RepairState {
     pub uncommitted: BTreeSet<ShardId>,
     /// For each set that is being filled, its epoch and the shards that it was first seen with.
     owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
-    /// It lasts until every set is filled.
-    restorer: Option<Restorer>,
+    /// They last until every set is filled.
+    restorers: Option<Restorers>,
     setbacks: Setbacks,
+}
+
+struct Restorers {
+    of_copies: Restorer,
+    /// It shares no files, since parity covers a tile's bytes and not just its cells.
+    of_places: Restorer,
 }
 
 impl RepairState {
@@ -138,7 +145,7 @@ impl Replicator {
         }
         let (has_filled, is_all_filled) = (!filled.is_empty(), filled.len() == filling.len());
         if is_all_filled {
-            state.restorer = None;
+            state.restorers = None;
         }
         if has_filled {
             self.local.platform.host.reached("repair.before_filled");
@@ -158,10 +165,13 @@ impl Replicator {
         sets: &[&HeldSet],
         state: &mut RepairState,
     ) -> BTreeMap<ReplicaSetId, Option<Error>> {
-        let (RepairState { whole, suspect, restorer, .. }, account) = (state, errand(REPAIR_USER));
+        let (RepairState { whole, suspect, restorers, .. }, account) = (state, errand(REPAIR_USER));
         let queue = Queue {
             replicator: self,
-            restorer: restorer.get_or_insert_with(|| Restorer::new(&self.local, &account, true)),
+            restorers: restorers.get_or_insert_with(|| Restorers {
+                of_copies: Restorer::new(&self.local, &account, true),
+                of_places: Restorer::new(&self.local, &account, false),
+            }),
             head: Mutex::default(),
             budget: Budget::new(BUDGET_BYTES),
             locks: KeyLocks::default(),
@@ -172,20 +182,24 @@ impl Replicator {
             places.extend((0..set.shards.len()).filter(is_lacking).map(|place| (rank, place)));
         }
         let look_up = |(rank, place): (usize, usize)| {
-            let HeldSet { id, others, shards, sizes, .. } = sets[rank];
+            let HeldSet { id, others, shards, sizes, is_striped, .. } = sets[rank];
             let ((shard, hash), bytes) = (shards[place], sizes[place]);
-            let source = Source::new(&self.local, shard, others, &account);
-            let it =
-                Lacking { set: *id, shard, source, bytes, is_suspect: suspect.contains(&shard) };
+            let source = Source::new(&self.local, shard, others, &account)
+                .striped(*is_striped && !Stripe::is_parity(shard.index));
+            let (is_suspect, is_striped) = (suspect.contains(&shard), *is_striped);
+            let it = Lacking { set: *id, shard, source, bytes, is_suspect, is_striped };
             async move { (it.source.manifest(hash).await, it) }
         };
         let (began, queue) = (Instant::now(), &queue);
         let places = stream::iter(places).take_while(|_| ready(began.elapsed() < REPAIR_SLICE));
         let repair = |(manifest, it): (Result<Manifest>, Lacking)| async move {
-            let result = match manifest {
-                Ok(manifest) => queue.repair(queue.reach_head().await?, &it, &manifest).await,
-                Err(error) => Err(error),
+            let mut result = match &manifest {
+                Ok(manifest) => queue.repair(queue.reach_head().await?, &it, manifest).await,
+                Err(error) => Err(error.clone()),
             };
+            if result.is_err() && Stripe::is_parity(it.shard.index) {
+                result = queue.refold(it.shard, manifest.ok()).boxed().await;
+            }
             Some((it.set, it.shard, result))
         };
         let repairs = places.map(look_up).buffered(SHARDS_AT_ONCE).map(repair);
@@ -209,7 +223,7 @@ impl Replicator {
 /// What the shards of one slice share.
 struct Queue<'a> {
     replicator: &'a Replicator,
-    restorer: &'a Restorer,
+    restorers: &'a Restorers,
     /// Held by the shard whose bricks are being started. It has the time at which the first one began.
     head: Mutex<Option<Instant>>,
     budget: Budget,
@@ -224,6 +238,17 @@ impl Queue<'_> {
     async fn reach_head(&self) -> Option<Head<'_>> {
         let mut head = self.head.lock().await;
         (head.get_or_insert_with(Instant::now).elapsed() < REPAIR_SLICE).then_some(head)
+    }
+
+    fn restorer(&self, lacking: &Lacking) -> &Restorer {
+        if lacking.is_striped { &self.restorers.of_places } else { &self.restorers.of_copies }
+    }
+
+    /// Makes a parity shard again. That fetches all of its stripe, so it takes the whole budget.
+    async fn refold(&self, shard: ShardId, known: Option<Manifest>) -> Result<()> {
+        let (local, account) = (&self.replicator.local, errand(REPAIR_USER));
+        let _room = self.budget.reserve(BUDGET_BYTES).await;
+        local.store.seal(shard, &refold(local, shard, known, &account).await?, &account).await
     }
 
     async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
@@ -243,7 +268,8 @@ impl Queue<'_> {
         local.store.seal(shard, manifest, &errand(REPAIR_USER)).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered. But
         // an alarm may be newer than this slice, so it stands if any brick was trusted unread.
-        let is_checked = manifest.0.values().all(|&entry| self.restorer.has_checked(shard, entry));
+        let is_checked =
+            manifest.0.values().all(|&entry| self.restorer(lacking).has_checked(shard, entry));
         let mut damaged = alarms.damaged.lock();
         if is_checked && local.store.check_has(shard, manifest.0.values()).is_ok() {
             damaged.remove(&shard);
@@ -255,8 +281,8 @@ impl Queue<'_> {
         let _line = self.locks.lock(Digest::of_value(&entry.key.lineage_key)).await;
         let _twins = self.locks.lock(entry.hash).await;
         match lacking.is_suspect {
-            true => self.restorer.mend(&lacking.source, entry, lacking.shard).await,
-            false => self.restorer.restore(&lacking.source, entry, lacking.shard).await,
+            true => self.restorer(lacking).mend(&lacking.source, entry, lacking.shard).await,
+            false => self.restorer(lacking).restore(&lacking.source, entry, lacking.shard).await,
         }
     }
 }

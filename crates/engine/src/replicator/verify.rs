@@ -1,10 +1,13 @@
 //! Reading stored bricks only to check them: when a user asks, or something has raised an alarm.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use halocline_catalog::{Holdings, Version};
-use halocline_core::{BrickId, Digest, Peer, Result, ShardId, ensure};
+use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, ensure};
 use halocline_store::{Manifest, is_shortage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -28,6 +31,55 @@ pub struct Verification {
     pub copies_unreachable: u64,
     /// Bricks with no sound copy.
     pub bricks_lost: u64,
+}
+
+impl Verification {
+    /// Counts a stripe, given each shard's bricks and what its nodes found sound. Each place of a row
+    /// that is not sound costs all the row's bricks one of their copies.
+    fn add_stripe(
+        &mut self,
+        stripe: &Stripe,
+        bricks: &BTreeMap<u32, Vec<BrickId>>,
+        answers: &BTreeMap<u32, Vec<Result<Vec<BrickId>>>>,
+    ) {
+        let (mut rows, copies) = (BTreeMap::<_, Row>::new(), Stripe::PARITIES as u64 + 1);
+        for index in stripe.shards() {
+            for &brick in &bricks[&index] {
+                let is_member = !Stripe::is_parity(index);
+                let row =
+                    rows.entry(if is_member { stripe.row_of(brick) } else { brick }).or_default();
+                let has_it = |sound: &Vec<BrickId>| sound.binary_search(&brick).is_ok();
+                match answers[&index].first() {
+                    Some(Ok(sound)) => row.damaged += u64::from(!has_it(sound)),
+                    _ => row.unreachable += 1,
+                }
+                let is_absent = !answers[&index].iter().flatten().any(has_it);
+                row.members += u64::from(is_member);
+                row.absent += u64::from(is_absent);
+                row.absent_members += u64::from(is_absent && is_member);
+            }
+        }
+        for row in rows.into_values() {
+            let damaged = row.damaged.min(copies);
+            let unreachable = row.unreachable.min(copies - damaged);
+            self.bricks += row.members;
+            self.copies_good += row.members * (copies - damaged - unreachable);
+            self.copies_damaged += row.members * damaged;
+            self.copies_unreachable += row.members * unreachable;
+            self.bricks_lost += if row.absent < copies { 0 } else { row.absent_members };
+        }
+    }
+}
+
+/// Counts of the places of one row of a stripe.
+#[derive(Default)]
+struct Row {
+    members: u64,
+    damaged: u64,
+    unreachable: u64,
+    /// Those that not even a former member has.
+    absent: u64,
+    absent_members: u64,
 }
 
 /// What a check has read, or None if it has found damage.
@@ -55,14 +107,23 @@ impl Replicator {
                 manifest: located.manifests.get(&index).copied().unwrap_or_default(),
             };
             let replicas = located.placement.replicas(index);
-            async move { (bricks.len() as u64, self.check_copies(call, replicas, bricks.len()).await) }
+            async move { (index, self.check_copies(call, replicas, bricks.len()).await) }
         };
-        let mut shards = stream::iter(version.layout.deal(&version.schema.region))
-            .map(check)
-            .buffer_unordered(window.max(1));
+        let mut all = version.layout.deal(&version.schema.region);
+        for stripe in &located.stripes {
+            let bricks = stripe.members.iter().flat_map(|index| &all[index]);
+            let rows = BTreeSet::from_iter(bricks.map(|&brick| stripe.row_of(brick)));
+            all.extend(stripe.parities().map(|index| (index, rows.iter().copied().collect())));
+        }
+        let mut places = BTreeMap::new();
+        let mut shards = stream::iter(all.clone()).map(check).buffer_unordered(window.max(1));
         let mut found = Verification::default();
-        while let Some((bricks, answers)) = shards.next().await {
-            let answers = answers?;
+        while let Some((index, answers)) = shards.next().await {
+            let (bricks, answers) = (all[&index].len() as u64, answers?);
+            if located.stripe_of(index).is_some() {
+                places.insert(index, answers);
+                continue;
+            }
             // A former replica's copy keeps a brick from being lost, but is not one of its copies.
             let sound: Vec<u64> =
                 answers.iter().take(copies).flatten().map(|sound| sound.len() as u64).collect();
@@ -72,6 +133,7 @@ impl Replicator {
             found.copies_unreachable += bricks * (copies - sound.len()) as u64;
             found.bricks_lost += bricks - found_sound(&answers) as u64;
         }
+        located.stripes.iter().for_each(|stripe| found.add_stripe(stripe, &all, &places));
         Ok(found)
     }
 

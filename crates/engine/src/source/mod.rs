@@ -1,4 +1,5 @@
 //! The one way to a stored brick's bytes: from this node's disk if it has them, or else from a peer.
+//! If the shard is in a stripe and neither can give them, they are [rebuilt](rebuild).
 //!
 //! Bytes move in [runs](run) of tiles, as they are stored, and whoever decodes a tile checks its
 //! hash. A pass or a copy streams the runs of an [`OpenBrick`]. A client's read asks for runs itself.
@@ -7,6 +8,8 @@
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
 mod open;
+mod rebuild;
+mod relay;
 mod run;
 pub mod serve;
 
@@ -17,8 +20,11 @@ use halocline_platform::Account;
 use halocline_store::{Contents, Entry, Manifest, Store};
 use tokio::time::timeout;
 
+use self::rebuild::Rebuilder;
 pub use self::{
     open::{LoadedBrick, OpenBrick},
+    rebuild::Places,
+    relay::{Feed, Relay},
     run::{Run, run_length},
 };
 use crate::{
@@ -41,6 +47,8 @@ pub struct Source {
     bricks_in_turn: u64,
     /// Those with whom it may share the reading of its own copy.
     voters: Option<Arc<Voters>>,
+    /// None unless it may be a member of a stripe.
+    rebuilder: Option<Arc<Rebuilder>>,
     account: Account,
 }
 
@@ -49,12 +57,23 @@ impl Source {
     pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
-        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters: None, account }
+        let (voters, rebuilder) = (None, None);
+        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
     }
 
     /// Says whether this node should have the shard.
     pub fn held(self, is_held: bool) -> Self {
         Self { is_held, ..self }
+    }
+
+    /// Says whether the shard may be a member of a stripe.
+    pub fn striped(self, is_striped: bool) -> Self {
+        Self { rebuilder: is_striped.then(Arc::default), ..self }
+    }
+
+    /// Whether its bytes can come only from this node's disk.
+    fn is_only_here(&self) -> bool {
+        self.peers.is_empty() && self.rebuilder.is_none()
     }
 
     /// Says that its bricks are among this many that the node will read in turn.
@@ -79,13 +98,16 @@ impl Source {
         let shard = self.shard;
         let read = if self.is_held { Store::manifest } else { Store::find_manifest };
         let own = self.local.store.blocking(move |store| read(store, shard, hash));
-        let sent = async { checked_manifest(self.ask(&GetManifest { shard, hash }).await?, hash) };
+        let sent = async {
+            let call = GetManifest { shard, hash };
+            checked_manifest(self.ask_or_rebuild(&call, |it| it.manifest(self)).await?, hash)
+        };
         self.own_or_sent(own, sent).await
     }
 
     /// Opens a brick, which reads or fetches its index and none of its tiles.
     pub async fn open(&self, entry: Entry) -> Result<OpenBrick> {
-        if self.is_held && self.peers.is_empty() {
+        if self.is_held && self.is_only_here() {
             return self.open_here(entry).await;
         }
         if self.local.store.has(self.shard, entry)
@@ -93,7 +115,9 @@ impl Source {
         {
             return Ok(brick);
         }
-        self.open_sent(entry, self.ask(&GetContents { shard: self.shard, entry }).await?)
+        let call = GetContents { shard: self.shard, entry };
+        let contents = self.ask_or_rebuild(&call, |it| it.contents(self, entry.key.brick));
+        self.open_sent(entry, contents.await?)
     }
 
     /// Opens this node's copy of a brick, even if it is known to be damaged.
@@ -141,7 +165,7 @@ impl Source {
         own: impl Future<Output = Result<T>>,
         sent: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        if self.peers.is_empty() {
+        if self.is_only_here() {
             return own.await;
         }
         let mut own = pin!(self.local.catalog.unless_stalled(own));

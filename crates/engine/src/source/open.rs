@@ -4,6 +4,7 @@
 //! caller then gives up its core, waits for [`TileSource::poll_ready`], and reads that tile again.
 
 mod loaded;
+mod relayed;
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +25,7 @@ use halocline_pass::TileSource;
 use halocline_store::{Brick, Buffer, Contents, Entry, Packer};
 
 pub use self::loaded::LoadedBrick;
-use super::{Run, Source, run_length};
+use super::{Relay, Run, Source, run_length};
 use crate::wire::{Named, StoredTile};
 
 /// Large work asks for runs this many times shorter, so that it can be [throttled](halocline_platform::Throttle).
@@ -52,6 +53,8 @@ pub struct OpenBrick {
     whole_tile: Buffer,
     /// Whether it is a [`LoadedBrick`], whose tiles have all arrived, in memory that another has reserved.
     is_loaded: bool,
+    /// Where all its tiles come from, if it is the source of a striped shard.
+    relay: Option<Relay>,
 }
 
 /// The tile of a read that was `Pending`.
@@ -91,6 +94,7 @@ impl OpenBrick {
             last_sent,
             whole_tile,
             is_loaded: false,
+            relay: None,
         }
     }
 
@@ -120,7 +124,7 @@ impl OpenBrick {
         let number = self.contents.number(position) as u64;
         let (sent, is_last_try) = match mem::take(&mut self.awaited) {
             Awaited::Fetched(encoded) => (Some(encoded), true),
-            _ => (self.arrived.remove(&number), self.source.peers.is_empty() && !self.is_loaded),
+            _ => (self.arrived.remove(&number), self.source.is_only_here() && !self.bypasses_own()),
         };
         self.last_sent = sent;
         let is_shared = self.source.voters.is_some();
@@ -170,8 +174,13 @@ impl OpenBrick {
         Run { brick: Named::Entry(self.entry), dtype: *dtype, part: tiling.clone(), tiles }
     }
 
+    /// Whether its tiles arrive without any copy on this node having been checked.
+    fn bypasses_own(&self) -> bool {
+        self.is_loaded || self.relay.is_some()
+    }
+
     fn fetch_alone(&mut self, number: u64) {
-        let has_own_left = self.is_loaded && self.source.is_held;
+        let has_own_left = self.bypasses_own() && self.source.is_held;
         let (source, run) = (self.source.clone().held(has_own_left), self.run(vec![number]));
         let hash = self.contents.tiles[number as usize];
         let fetching = async move {
@@ -197,6 +206,10 @@ impl TileSource for OpenBrick {
     /// No peer is asked until the first tile is awaited, by when the caller has reserved the memory.
     fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
         if self.is_loaded {
+            return;
+        }
+        if let Some(relay) = self.relay.clone() {
+            self.arriving = self.stream_from(relay, positions);
             return;
         }
         if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
@@ -249,6 +262,10 @@ impl TileSource for OpenBrick {
     fn memory_bytes(&self) -> u64 {
         if self.is_loaded {
             return 0;
+        }
+        if let Some(relay) = &self.relay {
+            let all = self.contents.tiling.region.cells() * self.contents.dtype.size() as u64;
+            return relay.memory_bytes().min(all);
         }
         let Contents { dtype, tiling, .. } = &self.contents;
         let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };

@@ -103,7 +103,8 @@ impl Source {
 
     /// Has a peer send a run.
     pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
-        let sent = self.ask(&self.call_for(run, must_check)).await?;
+        let call = self.call_for(run, must_check);
+        let sent = self.ask_or_rebuild(&call, |it| it.tiles(self, run)).await?;
         ensure!(
             run.is_covered_by(&sent),
             Corrupt,

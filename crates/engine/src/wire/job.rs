@@ -12,10 +12,10 @@ use halocline_core::{
     StageId, Stored,
 };
 use halocline_platform::Spent;
-use halocline_store::Manifest;
+use halocline_store::{Manifest, parity::Imprint};
 use serde::{Deserialize, Serialize};
 
-use super::{Policy, Vote};
+use super::{Folded, Policy, StripePlan, Vote};
 use crate::chart::{Chart, Phase};
 
 /// One try at one stage. A job is tried again only after some nodes have disagreed.
@@ -48,6 +48,10 @@ pub struct Spec {
     pub base: Option<Base>,
     /// The replicas of every shard that it reads or makes.
     pub placement: Placement,
+    /// The stripes that its shards are to form, in place of having copies.
+    pub stripes: Vec<StripePlan>,
+    /// The arrays that have stripes, among its `reads` and its `base`.
+    pub striped: BTreeSet<StageId>,
 }
 
 /// A stored array, and where those of its shards are that a job needs.
@@ -101,12 +105,15 @@ pub enum ShardTask {
     Gather(Manifest),
     /// By copying it from nodes that have finished it.
     Copy { sealed: Sealed, from: Vec<Peer> },
+    /// Not at all. It computes the shard from others' copies of the source, and keeps only parity.
+    /// It gets this task for all of a stripe's members at once.
+    Fold(Loan),
 }
 
 impl ShardTask {
     /// Whether the node works the shard out for itself.
     pub fn gives_vote(&self) -> bool {
-        matches!(self, Self::Compute | Self::Borrow(_) | Self::Generate)
+        matches!(self, Self::Compute | Self::Borrow(_) | Self::Generate | Self::Fold(_))
     }
 
     pub fn is_copy(&self) -> bool {
@@ -133,6 +140,8 @@ pub struct Sealed {
     /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
     pub reused: Vec<BrickId>,
     pub redone: Vec<Region>,
+    /// Of its stored tiles, if it was made here as a member of a stripe.
+    pub imprint: Imprint,
 }
 
 impl Sealed {
@@ -146,6 +155,7 @@ pub enum TaskState {
     Working,
     Sealed(Sealed),
     Failed { error: Error, unfinished: Vec<BrickId> },
+    Folded(Folded),
 }
 
 /// All of a node's news of a run. Each sealed shard in it is a receipt.

@@ -7,6 +7,7 @@ mod golden;
 mod job;
 mod policy;
 mod probe;
+mod stripes;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +17,7 @@ use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*};
+pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, stripes::*};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -159,6 +160,8 @@ calls! {
     /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
     Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>;
 
+    /// Has a striped shard's holder give one of its voters a stretch of its source.
+    Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes>;
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;
 

@@ -9,6 +9,7 @@
 //! | [`opinions`] | This node's answers as a witness |
 //! | [`runs`], [`run`] | The stages under way on this node, and their tasks |
 //! | [`receipts`] | Taking back the receipt of a shard that has been lost |
+//! | [`keep`] | Computing all of a stripe, and storing only its parity |
 //! | [`makers`] | How each kind of stage makes one brick, and whether it links, redoes or computes it |
 //! | [`shard`] | Collecting a shard's bricks, and sealing it with a manifest |
 //! | [`exchange`] | Carries, halos, tables and reductions: all that a brick needs of other bricks |
@@ -26,6 +27,7 @@ mod exchange;
 #[cfg(test)]
 mod fixture;
 mod inputs;
+mod keep;
 mod makers;
 mod opinions;
 mod plan;
@@ -37,6 +39,7 @@ mod shard;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use halocline_core::{Counters, Result, error};
 
 use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
@@ -45,9 +48,10 @@ use crate::{
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
+    source::Relay,
     wire::{
-        Assignment, EncodedCells, GetHalo, GetImported, GetOpinion, GetPartial, HaloReply, Opinion,
-        PackedPartial, Release, Report,
+        Assignment, EncodedCells, GetHalo, GetImported, GetOpinion, GetPartial, GetRelayed,
+        HaloReply, Opinion, PackedPartial, Release, Report,
     },
 };
 
@@ -128,6 +132,13 @@ impl Worker {
         let serving = run.maker().importer()?.serve_tiles(call.tiles, call.taker);
         let served = run.until_stopped(serving).await;
         served.ok_or_else(|| error!(Unavailable, "job {} has ended here", call.run.stage.job))?
+    }
+
+    pub(crate) async fn serve_relayed(&self, call: GetRelayed) -> Result<Vec<Bytes>> {
+        match self.runs.wait_for(call.run).await?.relay(call.stretch.shard.index) {
+            Some(Relay::Here(feed)) => feed.take(call.stretch, call.taker).await,
+            _ => Err(error!(Unavailable, "this node does not hold that shard")),
+        }
     }
 
     /// Acts as a witness: computes again what another node is about to give out.

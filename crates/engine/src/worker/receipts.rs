@@ -46,8 +46,12 @@ async fn withdraw_lost(Context { id, local, progress, .. }: &Context) -> u32 {
     let (stage, report) = (id.stage, progress.report());
     let look = local.store.blocking(move |store| {
         let lost = |(index, (_, state))| {
-            let TaskState::Sealed(sealed) = state else { return None };
-            let cause = store.check_sealed(stage.shard(index), sealed.manifest).err()?;
+            let (shard, manifest) = match state {
+                TaskState::Sealed(sealed) => (index, sealed.manifest),
+                TaskState::Folded(folded) => (folded.shard, folded.parity),
+                TaskState::Working | TaskState::Failed { .. } => return None,
+            };
+            let cause = store.check_sealed(stage.shard(shard), manifest).err()?;
             (!is_shortage(&cause)).then_some((index, cause))
         };
         Ok(Vec::from_iter(report.tasks.into_iter().filter_map(lost)))

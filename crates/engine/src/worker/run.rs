@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_core::{BrickId, Counters, Result, ShardId, panics};
+use halocline_core::{BrickId, Counters, Result, ShardId, error, panics};
 use tokio::{
     sync::{Notify, OnceCell},
     time::timeout,
@@ -20,13 +20,19 @@ use tokio::{
 
 use super::{
     context::Context,
+    keep::keep,
     makers::{Maker, Services, collect_upload, copy_shard},
     receipts::Receipts,
     shard::{Shortfall, seal},
 };
 use crate::{
-    Phase, timeouts,
-    wire::{Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber, TaskState, Vote},
+    Phase,
+    source::Relay,
+    timeouts,
+    wire::{
+        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber,
+        TaskState, Vote,
+    },
 };
 
 pub struct Run {
@@ -109,10 +115,58 @@ impl Run {
     /// Starts each task that is new, or must be done again.
     pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
         self.assigned.notify_one();
+        let mut stripes = BTreeMap::<_, Vec<_>>::new();
         for (shard, task) in self.context.progress.accept(tasks) {
+            if let ShardTask::Fold(loan) = task {
+                let stripe = self.context.stripes.of(shard).map(|plan| plan.stripe.number);
+                stripes.entry(stripe).or_default().push((shard, loan));
+                continue;
+            }
             let performing = self.clone().perform(self.context.id.stage.shard(shard), task);
             tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(performing));
         }
+        for members in stripes.into_values() {
+            let keeping = self.clone().perform_together(members);
+            tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(keeping));
+        }
+    }
+
+    /// Folds a stripe's members. Their tasks succeed or fail as one.
+    async fn perform_together(self: Arc<Self>, members: Vec<(u32, Loan)>) {
+        let (progress, mut indices) = (&self.context.progress, Vec::new());
+        for (index, loan) in members {
+            self.maker.take_loan(index, loan);
+            indices.push(index);
+        }
+        match panics::contain(self.keep_stripe(&indices)).await.flatten() {
+            Ok(found) => {
+                for (index, (value, folded)) in indices.into_iter().zip(found) {
+                    let rests_on_kept_work = self.context.has_resumed();
+                    progress.note_vote(index, Vote { value, rests_on_kept_work });
+                    progress.end_task(index, TaskState::Folded(folded));
+                }
+            }
+            Err(error) => {
+                let failed = TaskState::Failed { error, unfinished: Vec::new() };
+                indices.into_iter().for_each(|index| progress.end_task(index, failed.clone()));
+            }
+        }
+    }
+
+    async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Outline, Folded)>> {
+        let plan = self.context.stripes.of(members[0]).filter(|it| it.stripe.members == members);
+        let plan = plan.ok_or_else(|| error!(Unavailable, "a stripe has given way to copies"))?;
+        let wanted = members.to_vec();
+        let mut bricks = self.list_bricks(move |_, index| wanted.contains(&index)).await;
+        for (&index, bricks) in &mut bricks {
+            self.maker.order(bricks, plan.lanes);
+            self.context.progress.note_bricks(index, bricks.len());
+        }
+        keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
+    }
+
+    pub fn relay(&self, shard: u32) -> Option<&Relay> {
+        self.context.stripes.relay(shard)
     }
 
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask) {
@@ -125,6 +179,7 @@ impl Run {
                     self.maker.take_loan(shard.index, loan);
                     self.make_shard(shard).await
                 }
+                ShardTask::Fold(_) => unreachable!("a stripe's members are folded together"),
                 ShardTask::Gather(manifest) => {
                     collect_upload(&self.context, shard, &manifest).await
                 }
@@ -155,7 +210,10 @@ impl Run {
             }
         };
         self.context.progress.note_bricks(shard.index, bricks.len());
-        let at_once = self.context.local.workers().cores() + 3;
+        let at_once = match (self.context.stripes.of(shard.index), self.relay(shard.index)) {
+            (Some(plan), Some(Relay::Here(_))) => plan.lanes,
+            _ => self.context.local.workers().cores() + 3,
+        };
         self.maker.order(&mut bricks, at_once);
         self.context.resources.line_up(shard.index, &bricks);
         let make = |brick| self.maker.make(shard, brick).boxed();

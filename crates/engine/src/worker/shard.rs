@@ -59,6 +59,7 @@ pub async fn seal<'a>(
 
 fn add(sealed: &mut Sealed, brick: BrickId, made: Made) {
     sealed.balance = sealed.balance.wrapping_add(made.balance);
+    sealed.imprint.add(made.imprint);
     sealed.stored_bytes += made.size.stored;
     sealed.shared_bytes += made.size.shared;
     match made.origin {

@@ -23,7 +23,7 @@ pub(crate) use format::version;
 use futures::future::join;
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, check_name, limits};
-use halocline_engine::{Engine, Rims, Sharing};
+use halocline_engine::{Engine, Rims, Sharing, Striping};
 use halocline_outside::{Gateway, Locations};
 use halocline_transport::{Secrets, Transport};
 pub(crate) use permit::Permit;
@@ -170,6 +170,11 @@ impl Options {
             trust_checks_within: settings
                 .trust_checks_within
                 .unwrap_or(default.trust_checks_within),
+            striping: match settings.striping.as_deref() {
+                Some("always") => Striping::Always,
+                Some(_) => Striping::Never,
+                None => default.striping,
+            },
             sharing: match settings.sharing.as_deref() {
                 Some("never") => Sharing::Never,
                 Some("always") => Sharing::Always,

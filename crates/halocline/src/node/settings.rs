@@ -31,6 +31,9 @@ pub struct Settings {
     /// Nodes that must be present before a new cluster starts
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub founders: Option<u32>,
+    /// Which outputs get parity in place of copies. It is unfinished, and only for tests
+    #[arg(long, hide = true, value_parser = ["never", "always"])]
+    pub striping: Option<String>,
     /// When a brick's voters share the reading of it, for benchmarks and fault tests
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
     pub sharing: Option<String>,
@@ -103,6 +106,7 @@ impl Settings {
             no_compress: self.no_compress.or(earlier.no_compress),
             copies: self.copies.or(earlier.copies),
             founders: self.founders.or(earlier.founders),
+            striping: self.striping.clone().or_else(|| earlier.striping.clone()),
             sharing: self.sharing.clone().or_else(|| earlier.sharing.clone()),
             rims: self.rims.clone().or_else(|| earlier.rims.clone()),
             retention: self.retention.or(earlier.retention),
@@ -130,6 +134,7 @@ impl Settings {
             flag("no-compress", self.no_compress),
             flag("copies", self.copies),
             flag("founders", self.founders),
+            flag("striping", self.striping.as_ref()),
             flag("sharing", self.sharing.as_ref()),
             flag("rims", self.rims.as_ref()),
             flag("retention", time(self.retention)),

@@ -25,6 +25,7 @@ mod sharing;
 mod space;
 mod stages;
 mod stalls;
+mod stripes;
 mod trust;
 mod unexcused;
 

@@ -9,6 +9,7 @@
 //! | [`receipts`] | Which nodes hold it, and whether it is finished |
 //! | [`speeds`], [`gauge`] | Which nodes are slow, and whether to replace them |
 //! | [`staffing`] | Whom to ask when it is short of votes or holders |
+//! | [`stripes`] | Whether it has parity in place of further holders |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
 mod gauge;
@@ -16,6 +17,7 @@ mod headway;
 mod receipts;
 mod speeds;
 mod staffing;
+mod stripes;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -130,10 +132,12 @@ impl<'a> Tally<'a> {
         };
         for (index, plan) in plans {
             let (voters, order) = (plan.voters.clone(), plan.task.clone());
+            let keepers = Vec::from_iter(plan.stripe.iter().flat_map(|it| it.keepers().to_vec()));
             let (tasks, ballot, quickest) = Default::default();
             let shard = Shard { plan, tasks, ballot, decision: Decision::Pending, quickest };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
+            keepers.into_iter().for_each(|keeper| tally.assign_keeper(index, keeper));
         }
         tally
     }
@@ -199,7 +203,9 @@ impl<'a> Tally<'a> {
             let state = report.tasks.get(&index).filter(|(number, _)| *number >= task.number);
             let state = state.map_or(TaskState::Working, |(_, state)| state.clone());
             match &state {
-                TaskState::Sealed(_) => _ = shard.quickest.get_or_insert(now - self.started),
+                TaskState::Sealed(_) | TaskState::Folded(_) => {
+                    _ = shard.quickest.get_or_insert(now - self.started)
+                }
                 TaskState::Failed { error, .. } if !error.is_retryable() => {
                     refusal = Some(error.clone())
                 }
@@ -243,6 +249,7 @@ impl<'a> Tally<'a> {
         (self.members, self.now) = (members, now);
         self.speeds.judge(now);
         self.open.clone().into_iter().for_each(|index| self.count(index));
+        self.review_stripes();
         self.note_first_tries();
         let changed = self.staff(self.open.clone());
         self.check_headway().map(|()| changed)
@@ -263,6 +270,7 @@ impl<'a> Tally<'a> {
     fn count(&mut self, index: u32) {
         self.count_votes(index);
         self.count_receipts(index);
+        self.review_stripe(index);
     }
 
     /// Every shard with its receipts, once all are finished.
@@ -272,6 +280,7 @@ impl<'a> Tally<'a> {
         }
         self.check_ties()?;
         let shards = self.finished_so_far();
+        assert!(self.shards.keys().all(|it| shards.contains_key(it)), "a shard is unprotected");
         match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
             0 => Ok(Some(shards)),
             _ => Err(Halt::Tied(

@@ -55,7 +55,9 @@ impl Tally<'_> {
     /// their votes may show who is wrong.
     pub(super) fn count_receipts(&mut self, index: u32) {
         let shard = &self.shards[&index];
-        let is_short = self.receipts(shard).count() < self.copies || self.awaits_heir(shard);
+        let is_short = self.receipts(shard).count() < self.copies_of(shard)
+            || self.awaits_keeper(shard)
+            || self.awaits_heir(shard);
         if is_short && shard.decision != Decision::Tied {
             self.open.insert(index);
         } else {
@@ -64,7 +66,12 @@ impl Tally<'_> {
     }
 
     pub(super) fn finished_so_far(&self) -> BTreeMap<u32, Finished> {
-        self.shards.iter().filter_map(|(&index, it)| Some((index, self.finish(it)?))).collect()
+        let copied = self.shards.iter().filter_map(|(&index, it)| Some((index, self.finish(it)?)));
+        copied.chain(self.stripes().filter_map(|plan| self.finish_stripe(plan)).flatten()).collect()
+    }
+
+    pub(super) fn holder(&self, node: NodeId) -> Holder {
+        Holder { peer: self.roll.peer(node).clone(), receipt: self.roll.receipt(node) }
     }
 
     /// Chooses a shard's holders, if it has enough: first its heirs, and then the nodes that have
@@ -80,9 +87,7 @@ impl Tally<'_> {
             let surplus = self.racks().thin(&mut nodes);
             nodes.extend(surplus.into_iter().rev());
         }
-        let holder =
-            |&node| Holder { peer: self.roll.peer(node).clone(), receipt: self.roll.receipt(node) };
-        let holders = nodes.get(..self.copies)?.iter().map(holder).collect();
+        let holders = nodes.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();
         let sealed = all.into_iter().max_by_key(|sealed| sealed.reused.len())?.clone();
         Some(Finished { sealed, holders })
     }

@@ -62,16 +62,14 @@ impl Tally<'_> {
         let unfailed = Vec::from_iter(unfailed.map(|(node, _)| node));
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
             let is_repeat = self.would_repeat(shard, peer.id, &order)?;
+            let is_poor = (is_repeat, self.has_other_place(shard, peer.id));
             let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
             let crowds = racks.crowds(peer.id, unfailed.iter().copied());
             let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
             let is_slow = self.speeds.is_slow(peer.id);
-            Some((
-                (is_repeat, is_outside, crowds, is_slow, !heirs.contains(peer), load, draw),
-                peer,
-            ))
+            Some(((is_poor, is_outside, crowds, is_slow, !heirs.contains(peer), load, draw), peer))
         });
         let (_, peer) = ranked.min()?;
         Some((peer.clone(), order))
@@ -79,11 +77,12 @@ impl Tally<'_> {
 
     fn want(&self, shard: &Shard) -> Option<Want> {
         let (hopeful, receipts) = (self.hopeful(shard).count(), self.receipts(shard).count());
+        let copies = self.copies_of(shard);
         let (want, is_wanted) = match shard.decision {
             Decision::Tied => return None,
             Decision::Pending => (Want::Maker, hopeful < self.votes_wanted(shard)),
             _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
-            _ if receipts < self.copies => (Want::Holder, receipts + hopeful < self.copies),
+            _ if receipts < copies => (Want::Holder, receipts + hopeful < copies),
             // Heirs come last, or one in a crowded rack would take a substitute's place.
             _ => (Want::Heir, self.unasked_heirs(shard).next().is_some()),
         };
@@ -148,6 +147,8 @@ impl Tally<'_> {
             TaskState::Sealed(_) => {
                 (order.gives_vote() && !shard.ballot.has_voted(node)).then_some(false)
             }
+            // It has voted, and has no copy.
+            TaskState::Folded(_) => matches!(shard.decision, Decision::Agreed(_)).then_some(false),
             TaskState::Failed { error, .. } => {
                 let is_repeat = discriminant(&task.order) == discriminant(order)
                     || error.kind == ErrorKind::Full;
@@ -158,7 +159,7 @@ impl Tally<'_> {
     }
 
     /// The live nodes that are at work on a shard, and can be counted on.
-    fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
+    pub(super) fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
         let working = self.live(shard).filter(|(_, task)| task.is_working());
         working
             .filter(|(node, task)| !self.is_replaced(*node) && !self.is_overdue(shard, *node, task))

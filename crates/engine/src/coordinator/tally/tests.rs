@@ -27,8 +27,14 @@ fn members(missed: &[u64]) -> Arc<Vec<Member>> {
 
 fn tally(start: Instant) -> Tally<'static> {
     let (voters, task) = (Vec::from_iter((0..3).map(peer)), ShardTask::Compute);
-    let plan =
-        ShardPlan { sources: voters.clone(), voters, task, loan: Loan::new(), heirs: Vec::new() };
+    let plan = ShardPlan {
+        stripe: None,
+        sources: voters.clone(),
+        voters,
+        task,
+        loan: Loan::new(),
+        heirs: Vec::new(),
+    };
     let patience = Patience { for_retries: STAGE_STUCK, for_silence: STAGE_STUCK };
     let roll = Box::leak(Box::new(Roll::new(1)));
     Tally::new(roll, 3, members(&[]), Suspects::new(), [(0, plan)].into(), patience, start)

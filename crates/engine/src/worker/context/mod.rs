@@ -5,6 +5,7 @@ mod progress;
 mod resources;
 mod routes;
 mod sources;
+mod stripes;
 
 use std::{
     sync::{
@@ -25,6 +26,7 @@ pub use self::{
     resources::Resources,
     routes::Routes,
     sources::{LazyManifest, Sources, StoredBrick},
+    stripes::Stripes,
 };
 use super::plan::StagePlan;
 use crate::{
@@ -41,6 +43,7 @@ pub struct Context {
     pub plan: Arc<StagePlan>,
     pub routes: Routes,
     pub sources: Sources,
+    pub stripes: Stripes,
     pub scheduler: Scheduler,
     pub restorer: Restorer,
     pub resources: Resources,
@@ -76,8 +79,9 @@ impl Context {
         let resources = Resources::new(local.clone(), id, spec, priority, &stopwatch);
         let account = resources.output_account();
         Self {
+            stripes: Stripes::new(&local, id, &spec.stripes, &placement, account),
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
-            sources: Sources::new(&local, &plan, nodes, &spec.reads, account),
+            sources: Sources::new(&local, &plan, nodes, spec, account),
             scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),

@@ -7,7 +7,7 @@ use std::{
 
 use halocline_core::{BrickId, Error, Region};
 use halocline_platform::{Activity, DiskLoad, DiskMeter, Lap, Stopwatch};
-use halocline_store::{Entry, Size};
+use halocline_store::{Entry, Size, parity::Imprint};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -29,6 +29,8 @@ pub struct Made {
     pub origin: Origin,
     /// Its term of the stage's [balance](crate::worker::balance).
     pub balance: u128,
+    /// Of its stored tiles, if its shard was planned to be in a stripe.
+    pub imprint: Imprint,
 }
 
 /// How much of a brick is earlier work.
@@ -45,7 +47,7 @@ pub enum Origin {
 impl Made {
     /// A brick that takes no part in the balance, as any does that no scan goes through.
     pub fn new(entry: Entry, size: Size, origin: Origin) -> Self {
-        Self { entry, size, origin, balance: 0 }
+        Self { entry, size, origin, balance: 0, imprint: Imprint::default() }
     }
 }
 
@@ -53,6 +55,8 @@ pub struct RunProgress {
     /// The part of the report that is kept up to date. Receivers wake only when a task ends.
     news: watch::Sender<Report>,
     made: Mutex<BTreeMap<BrickId, Made>>,
+    /// How many bricks have gone into parity.
+    folded: Mutex<u64>,
     /// A brick may be in several phases at once, since its summary is made apart from its output.
     under_way: Mutex<BTreeSet<(BrickId, Phase)>>,
     /// See [`Report::headway`].
@@ -86,6 +90,7 @@ impl RunProgress {
         Self {
             news: watch::Sender::default(),
             made: Mutex::default(),
+            folded: Mutex::default(),
             under_way: Mutex::default(),
             finished: Mutex::default(),
             bricks: Mutex::default(),
@@ -106,6 +111,7 @@ impl RunProgress {
                 let suffices = |state: &TaskState| match state {
                     TaskState::Working => true,
                     TaskState::Sealed(_) => !owes_vote,
+                    TaskState::Folded(_) => matches!(task, ShardTask::Fold(_)),
                     TaskState::Failed { .. } => false,
                 };
                 match news.tasks.get_mut(&shard) {
@@ -140,7 +146,9 @@ impl RunProgress {
     /// Takes back a shard's receipt. Its task then counts as having failed.
     pub fn withdraw(&self, shard: u32, error: Error) {
         self.news.send_modify(|news| {
-            if let Some((_, state @ TaskState::Sealed(_))) = news.tasks.get_mut(&shard) {
+            if let Some((_, state @ (TaskState::Sealed(_) | TaskState::Folded(_)))) =
+                news.tasks.get_mut(&shard)
+            {
                 *state = TaskState::Failed { error, unfinished: Vec::new() };
                 news.revision += 1;
             }
@@ -177,7 +185,7 @@ impl RunProgress {
     /// The report, without its counts, phases and incarnation.
     pub fn report(&self) -> Report {
         let news = self.news.borrow().clone();
-        let bricks_done = self.made.lock().len() as u64;
+        let bricks_done = self.made.lock().len() as u64 + *self.folded.lock();
         let headway = self.finished.lock().len() as u64;
         Report { bricks_done, headway, spent: self.stopwatch.spent(), load: self.load(), ..news }
     }
@@ -240,6 +248,10 @@ impl RunProgress {
         assert!(earlier.is_none(), "a run makes each brick once");
     }
 
+    pub fn note_folded(&self) {
+        *self.folded.lock() += 1;
+    }
+
     /// Notes that a brick has come to the end of a phase. Only the first time counts.
     pub fn note_finished(&self, brick: BrickId, phase: Phase) {
         self.finished.lock().insert((brick, phase));
@@ -260,7 +272,9 @@ impl RunProgress {
             let task = report.tasks.get(&plan.layout().shard_of(brick)).map(|(_, state)| state);
             match (made.get(&brick), task) {
                 (Some(Made { origin: Origin::Linked, .. }), _) => Some(Phase::Reused),
-                (Some(_), _) | (_, Some(TaskState::Sealed(_))) => Some(Phase::Done),
+                (Some(_), _) | (_, Some(TaskState::Sealed(_) | TaskState::Folded(_))) => {
+                    Some(Phase::Done)
+                }
                 (_, Some(TaskState::Failed { .. })) => Some(Phase::Failed),
                 _ => {
                     let all = (brick, Phase::Queued)..=(brick, Phase::Failed);

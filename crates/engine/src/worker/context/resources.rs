@@ -11,7 +11,7 @@ use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
     local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
-    wire::{RunId, Spec},
+    wire::{RunId, Spec, StripePlan},
 };
 
 pub struct Resources {
@@ -39,11 +39,14 @@ impl Resources {
         let account =
             |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
+        // Keepers are waiting for each shard that this node holds, so none may queue for a turn.
+        let holds = |plan: &&StripePlan| plan.holders().contains(&local.me().id);
+        let lanes: usize = spec.stripes.iter().filter(holds).map(|plan| plan.lanes).sum();
         let half = |all: &SharedBudget| Budget::new(all.bytes() / 2);
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
-            output_turns: Semaphore::new(cores + 2),
+            output_turns: Semaphore::new(cores + 2 + lanes),
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(2 * cores + 1),
             summary_lineup: Lineup::default(),

@@ -2,7 +2,7 @@
 //! *borrows*, so as to vote on them. A borrowed brick streams from its lenders, and is never stored.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
 };
 
@@ -16,7 +16,7 @@ use crate::{
     local::LocalNode,
     sharing::Voters,
     source::{LoadedBrick, OpenBrick, Source},
-    wire::{Loan, SourceShard},
+    wire::{Loan, SourceShard, Spec},
     worker::plan::StagePlan,
 };
 
@@ -59,6 +59,8 @@ pub struct Sources {
     layout: Arc<Layout>,
     /// The stage that made each array.
     arrays: BTreeMap<Stored, StageId>,
+    /// See [`Spec::striped`].
+    striped: BTreeSet<StageId>,
     /// What fetching manifests is charged to.
     account: Account,
     /// By array and shard, for the shards that this node stores or works on.
@@ -70,19 +72,20 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// The sources of a stage that runs on this many `nodes`. `stages` made the arrays that it reads.
+    /// The sources of a stage that runs on this many `nodes`.
     pub fn new(
         local: &LocalNode,
         plan: &StagePlan,
         nodes: usize,
-        stages: &BTreeMap<Stored, StageId>,
+        spec: &Spec,
         account: &Account,
     ) -> Self {
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
         Self {
             local: local.clone(),
             layout: plan.layout().clone(),
-            arrays: stages.clone(),
+            arrays: spec.reads.clone(),
+            striped: spec.striped.clone(),
             account: account.clone(),
             manifests: Mutex::default(),
             loaded: Mutex::default(),
@@ -150,7 +153,15 @@ impl Sources {
     pub fn source(&self, manifest: &LazyManifest, account: &Account) -> Source {
         let lenders = manifest.lenders.lock();
         let source = Source::new(&self.local, manifest.shard, &lenders, account);
-        source.held(lenders.is_empty()).among(self.bricks_a_node)
+        source
+            .held(lenders.is_empty())
+            .among(self.bricks_a_node)
+            .striped(self.is_striped(manifest.shard.stage))
+    }
+
+    /// Whether any of an array's shards are in stripes.
+    pub fn is_striped(&self, cells: StageId) -> bool {
+        self.striped.contains(&cells)
     }
 
     async fn read<'a>(&self, lazy: &'a LazyManifest) -> Result<&'a Manifest> {

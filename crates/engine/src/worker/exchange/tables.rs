@@ -123,7 +123,8 @@ impl Tables {
         let (local, tiling) = (&self.context.local, layout.tiling(&part));
         let replicas = local.replicas(&located.placement, shard.index);
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
-        let source = Source::new(local, shard, &replicas, account);
+        let source = Source::new(local, shard, &replicas, account)
+            .striped(located.stripe_of(shard.index).is_some());
         let numbers = taken.tiles(&tiling);
         let name = Digest::of_value(&(shard, brick, &part, &numbers));
         let brick = Named::InManifest { manifest, brick };

@@ -32,6 +32,13 @@ pub struct Work {
     pub slab_keys: Vec<Digest>,
 }
 
+impl Work {
+    /// This hashes every tile's fingerprint, so it may take a while.
+    pub fn of(opened: Opened) -> Self {
+        Self { slab_keys: opened.fingerprints.output_slab_keys(&opened.inputs), opened }
+    }
+}
+
 impl BrickPlan {
     pub async fn decide(
         context: &Context,
@@ -47,9 +54,8 @@ impl BrickPlan {
         let account = context.resources.output_account().clone();
         let opened = Opened::new(inputs, context, &account).await?;
         let opening = context.local.store.blocking(move |store| {
-            let slab_keys = opened.fingerprints.output_slab_keys(&opened.inputs);
             let brick = previous.and_then(|it| store.brick(it.shard, it.entry, &account).ok());
-            Ok((Work { opened, slab_keys }, brick.filter(|brick| !brick.is_damaged())))
+            Ok((Work::of(opened), brick.filter(|brick| !brick.is_damaged())))
         });
         let (work, brick) = opening.await?;
         let (Some(previous), Some(brick)) = (previous, brick) else { return Ok(Self::Full(work)) };

@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, future::try_join_all};
 use halocline_core::{BrickId, Peer, Result, ShardId};
-use halocline_store::{Manifest, Size};
+use halocline_store::{Manifest, Size, parity::Imprint};
 
 use crate::{
     Phase,
@@ -54,7 +54,8 @@ pub async fn copy_shard(
         from.manifest(hash).await?
     };
     collect(context, shard, &manifest, &from).await?;
-    Ok(sealed)
+    // It may have linked bricks of its own, whose tiles are encoded differently.
+    Ok(Sealed { imprint: Imprint::default(), ..sealed })
 }
 
 async fn collect(

@@ -5,21 +5,23 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, join};
 use halocline_core::{BrickId, Result, ShardId};
 use halocline_platform::Activity;
-use halocline_store::{Inheritance, Key};
+use halocline_store::{Inheritance, Key, Size, parity::Imprint};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{
     brick_plan::{BrickPlan, Work},
     output::{Output, ScanTotals},
-    write::write,
+    write::{form_of, write},
 };
 use crate::{
     Phase,
+    local::{Reservation, Row},
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
-        exchange::{ColumnTurn, Exchange, HaloFetch, Purpose, Ticket},
-        inputs::BrickInputs,
+        exchange::{ColumnTurn, Exchange, HaloFetch, PromisedTotal, Purpose, Ticket},
+        inputs::{BrickInputs, Opened},
         plan::FormulaPlan,
         reuse::{Placed, Reuse},
     },
@@ -54,7 +56,7 @@ impl FormulaMaker {
     }
 
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
-        let Context { plan, resources, .. } = &*self.context;
+        let Context { local, plan, resources, stripes, .. } = &*self.context;
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let previous = self.reuse.previous_output(brick);
@@ -63,18 +65,15 @@ impl FormulaMaker {
             None => (self.take_place(brick).await, HaloFetch::Now),
         };
 
-        let waiting = resources.output_account().lap(Activity::Reserve);
-        let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
-        let _memory = resources.reserve_inputs(bytes).await;
-        drop(waiting);
+        let _memory = self.reserve_inputs(brick).await;
         let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
         let inputs = join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
 
         let _lock = self.reuse.lock(key.cache_key).await;
         let deciding = BrickPlan::decide(&self.context, &self.reuse, shard, key, inputs, previous);
-        let (placed, origin) = match deciding.await? {
-            BrickPlan::Link(placed) => (placed, Origin::Linked),
+        let ((placed, mut imprint), origin) = match deciding.await? {
+            BrickPlan::Link(placed) => ((placed, Imprint::default()), Origin::Linked),
             BrickPlan::Partial { work, stale, kept } => {
                 let purpose = Purpose::Redo(stale.clone());
                 let computing = self.compute(shard, key, work, purpose, Some(*kept), place);
@@ -86,11 +85,45 @@ impl FormulaMaker {
             }
         };
         let balance = term.complete(&placed.total_hashes);
-        Ok(Made { balance, ..placed.into_made(origin) })
+        if origin != Origin::New && stripes.of(shard.index).is_some() {
+            imprint = local.read_imprint(shard, placed.entry, resources.output_account()).await?;
+        }
+        Ok(Made { balance, imprint, ..placed.into_made(origin) })
+    }
+
+    /// Computes all of a brick, and adds it to a row of parity at this place.
+    pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
+        let Context { local, plan, resources, progress, .. } = &*self.context;
+        let column_turn = self.exchange.column_turn(brick).await;
+        let _memory = self.reserve_inputs(brick).await;
+        let inputs = self.gather_inputs(brick, HaloFetch::Now).await?;
+        let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
+        let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
+        let work = local.workers().io(|| Work::of(opened)).await;
+        let purpose = Purpose::Output(plan.cells_of(brick));
+        let (output, promised) = self.launch(work, purpose, None, column_turn.as_ref()).await?;
+        if let Some(column_turn) = column_turn {
+            self.exchange.hand_on(column_turn, promised);
+        }
+        let (_phase, form) =
+            (progress.enter(brick, Phase::Computing), form_of(&self.context, brick));
+        let folded = row.fold((place, key), (form.dtype, form.tiling), Box::new(output)).await?;
+        let (balance, imprint) = (term.complete(&folded.total_hashes), folded.imprint);
+        Ok(Made { balance, imprint, ..Made::new(folded.entry, Size::linked(0), Origin::New) })
+    }
+
+    async fn reserve_inputs(&self, brick: BrickId) -> [Reservation; 2] {
+        let resources = &self.context.resources;
+        let _waiting = resources.output_account().lap(Activity::Reserve);
+        resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()])).await
     }
 
     async fn take_place(&self, brick: BrickId) -> Place<'_> {
         let column_turn = self.exchange.column_turn(brick).await;
+        // The voters of a striped shard keep to its relay's order, and not to the queue's.
+        if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
+            return Place { column_turn, ticket: None };
+        }
         Place { column_turn, ticket: self.exchange.ticket(brick).await }
     }
 
@@ -103,21 +136,39 @@ impl FormulaMaker {
         Ok(inputs)
     }
 
-    /// Runs the pass, and writes its tiles beside any that are `kept`.
+    /// Prepares the pass, and the totals that it owes to the next brick in its column.
+    async fn launch(
+        &self,
+        Work { mut opened, slab_keys }: Work,
+        purpose: Purpose,
+        kept: Option<Inheritance>,
+        column_turn: Option<&ColumnTurn<'_>>,
+    ) -> Result<(Output, Vec<PromisedTotal>)> {
+        let Context { local, plan, stripes, .. } = &*self.context;
+        let relay = stripes.relay(plan.layout().shard_of(opened.inputs.brick()));
+        if let (Some(relay), Purpose::Output(_)) = (relay, &purpose) {
+            opened.bricks.values_mut().for_each(|brick| brick.take_from(relay.clone()));
+        }
+        let mut totals = ScanTotals::of(&opened.inputs);
+        let scans = column_turn.into_iter().flat_map(ColumnTurn::scans);
+        let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
+        let launched = self.exchange.launch(opened, purpose).await?;
+        Ok((Output::new(launched, totals, slab_keys, kept, local.platform.host.clone()), promised))
+    }
+
+    /// Runs the pass, and writes its tiles beside any that are `kept`. If the shard is in a stripe, it
+    /// finds their imprint.
     async fn compute(
         &self,
         shard: ShardId,
         key: Key,
-        Work { opened, slab_keys }: Work,
+        work: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
         Place { column_turn, ticket }: Place<'_>,
-    ) -> Result<Placed> {
-        let Context { local, resources, progress, .. } = &*self.context;
-        let mut totals = ScanTotals::of(&opened.inputs);
-        let scans = column_turn.iter().flat_map(ColumnTurn::scans);
-        let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
-        let launched = self.exchange.launch(opened, purpose).await?;
+    ) -> Result<(Placed, Imprint)> {
+        let Context { resources, progress, stripes, .. } = &*self.context;
+        let (output, promised) = self.launch(work, purpose, kept, column_turn.as_ref()).await?;
 
         let _working = ticket.as_ref().map(Ticket::start_work);
         let turn = resources.brick_turn(key.brick).await;
@@ -125,7 +176,9 @@ impl FormulaMaker {
             self.exchange.hand_on(column_turn, promised);
         }
         let _phase = progress.enter(key.brick, Phase::Computing);
-        let output = Output::new(launched, totals, slab_keys, kept, local.platform.host.clone());
-        write(&self.context, shard, key, output, turn).await
+        let imprint = stripes.of(shard.index).map(|_| Arc::<Mutex<Imprint>>::default());
+        let placed =
+            write(&self.context, shard, key, output.imprinting(key, imprint.clone()), turn).await?;
+        Ok((placed, imprint.map(|imprint| *imprint.lock()).unwrap_or_default()))
     }
 }

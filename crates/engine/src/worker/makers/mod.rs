@@ -26,7 +26,7 @@ use super::{
 use crate::{
     Outside,
     crosscheck::{Author, CrossCheck},
-    local::{KeyLocks, LocalNode},
+    local::{KeyLocks, LocalNode, Row},
     reader::Reader,
     replicator::Replicator,
     wire::{Loan, Sealed, Spec, Subject, Vote},
@@ -134,6 +134,14 @@ impl Maker {
             Kind::Import(maker) => maker.make(shard, brick).await,
             Kind::Patch(maker) => maker.make(shard, brick).await,
             Kind::Upload => Err(error!(Internal, "an upload's cells must be sent")),
+        }
+    }
+
+    /// Computes a brick, and adds it to a row of parity at this place.
+    pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
+        match &self.kind {
+            Kind::Formula(maker) => maker.fold(brick, row, place).await,
+            _ => Err(error!(Internal, "only a formula's output has parity")),
         }
     }
 

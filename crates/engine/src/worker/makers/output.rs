@@ -12,7 +12,11 @@ use futures::FutureExt;
 use halocline_core::{Digest, Result};
 use halocline_pass::FinishedScan;
 use halocline_platform::Host;
-use halocline_store::{Inheritance, Packer};
+use halocline_store::{
+    Inheritance, Key, Packer,
+    parity::{Imprint, StoredForm},
+};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -79,6 +83,7 @@ pub struct Output {
     slab_keys: Vec<Digest>,
     kept: Option<Inheritance>,
     host: Arc<dyn Host>,
+    imprint: Option<(Key, Arc<Mutex<Imprint>>)>,
 }
 
 impl Output {
@@ -89,7 +94,12 @@ impl Output {
         kept: Option<Inheritance>,
         host: Arc<dyn Host>,
     ) -> Self {
-        Self { launched, totals, slab_keys, kept, host }
+        Self { launched, totals, slab_keys, kept, host, imprint: None }
+    }
+
+    /// Has it add each tile that it makes to an imprint of the brick with this key.
+    pub fn imprinting(self, key: Key, imprint: Option<Arc<Mutex<Imprint>>>) -> Self {
+        Self { imprint: imprint.map(|imprint| (key, imprint)), ..self }
     }
 }
 
@@ -98,6 +108,10 @@ impl Producer for Output {
         let has_more = self.launched.pass.advance(|position, tile| {
             self.host.computed("cells", &mut tile.cells);
             packer.add_with(position, &tile.cells, &tile.packings);
+            if let Some((key, imprint)) = &self.imprint {
+                let (number, encoded) = packer.latest();
+                imprint.lock().add(Imprint::of_tile(*key, number, StoredForm::of(encoded)));
+            }
         })?;
         for scan in self.launched.take_finished_scans() {
             self.totals.note(scan);

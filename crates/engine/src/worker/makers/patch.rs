@@ -169,10 +169,13 @@ impl PatchMaker {
         let index = self.base.layout.shard_of(brick);
         let lacking = || error!(Corrupt, "the version lacks shard {index}");
         let manifest = self.manifests.get(&index).ok_or_else(lacking)?;
+        // Only one of a striped shard's voters has the base.
+        let is_striped = sources.is_striped(self.base.cells);
+        is_striped.then(|| self.borrow_base(index));
         let old @ StoredBrick { shard, entry } = sources.find(manifest, brick).await?;
         let is_sound = local.store.has(shard, entry) && self.context.check(old).await.is_ok();
         let (replicas, account) = (routes.replica_set(index), resources.output_account());
-        let source = Source::new(local, shard, replicas.all(), account);
+        let source = Source::new(local, shard, replicas.all(), account).striped(is_striped);
         Ok(Ingredient { source, entry, sound_in: is_sound.then_some(shard) })
     }
 

@@ -1,0 +1,305 @@
+//! Choosing an output's stripes: who holds each shard, which shards go together, and who keeps them.
+//!
+//! A holder reads and writes its shards, and sends their source twice. A keeper receives all the
+//! source of its stripe. A job waits for its busiest disk or link, so both are evened out in bytes.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use halocline_catalog::{Member, Racks};
+use halocline_core::{NodeId, Stripe};
+
+use super::{
+    arrays::{Arrays, StageSetup},
+    roll::member,
+};
+use crate::{local::LocalNode, timeouts, wire::StripePlan};
+
+/// More would save little disk, and make repair slower still.
+const MOST_MEMBERS: usize = 8;
+/// The nodes outside a stripe, which can take over from two that are lost.
+const SPARES: usize = 2;
+/// A node works on about twelve shards at once, and so keeps this many cores busy with one brick of each.
+const CORES_A_LANE: usize = 8;
+/// How often every shard is looked at again, unless nothing improves sooner.
+const SWEEPS: usize = 8;
+
+/// A shard that may go into a stripe.
+#[derive(Clone)]
+struct Candidate {
+    index: u32,
+    /// The size of its source.
+    bytes: u64,
+    /// The nodes that have its source. The first is to hold it.
+    nodes: Vec<NodeId>,
+}
+
+impl Candidate {
+    fn holder(&self) -> NodeId {
+        self.nodes[0]
+    }
+}
+
+/// A stripe that is being put together.
+#[derive(Clone, Default)]
+struct Draft {
+    members: Vec<Candidate>,
+    keepers: Vec<NodeId>,
+}
+
+impl Draft {
+    fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.members.iter().map(Candidate::holder).chain(self.keepers.iter().copied())
+    }
+
+    fn bytes(&self) -> u64 {
+        self.members.iter().map(|member| member.bytes).sum()
+    }
+
+    /// Whether a node may join, once any that is `leaving` has left.
+    fn admits(&self, node: NodeId, leaving: Option<NodeId>, racks: &Racks) -> bool {
+        let staying = self.nodes().filter(|&other| Some(other) != leaving);
+        staying.clone().all(|other| other != node) && !racks.crowds(node, staying)
+    }
+}
+
+/// The stripes of a stage that is about to start, on those of its workers that can take data.
+pub fn of_stage(
+    local: &LocalNode,
+    StageSetup { spec, heirs, .. }: &StageSetup,
+    arrays: &Arrays,
+) -> Vec<StripePlan> {
+    let (members, copies) = (local.catalog.members(), local.catalog.copies());
+    let fit = spec.placement.nodes().iter().filter(|peer| {
+        member(&members, peer.id).is_some_and(Member::takes_data)
+            && !spec.policy.suspects.contains_key(&peer.id)
+            && !local.peers.is_silent(peer, timeouts::HEDGE_SILENCE)
+    });
+    let mut nodes = Vec::from_iter(fit.map(|peer| peer.id));
+    // Groups take nodes in turn, so each gets its part of every rack.
+    nodes.sort_by_key(|&node| (member(&members, node).map(|it| &it.rack), node));
+    let candidate = |index| Candidate {
+        index,
+        bytes: arrays.bytes_read(spec, index).max(1),
+        nodes: spec.placement.replica_set(index, copies).members().iter().map(|it| it.id).collect(),
+    };
+    let shards = spec.layout.shards(&spec.stage.output).into_iter();
+    let shards = shards.filter(|&index| heirs.replicas(index).is_empty()).map(candidate);
+    let racks = Racks::for_members(&members, copies as usize).for_stripes();
+    let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
+    let stripes = plan(shards.collect(), &nodes, &racks, spec.layout.shard_count());
+    stripes.into_iter().map(|(stripe, nodes)| StripePlan { stripe, nodes, lanes }).collect()
+}
+
+/// Each stripe, with the node at each of its places. A shard that fits in none is left out.
+fn plan(
+    mut shards: Vec<Candidate>,
+    nodes: &[NodeId],
+    racks: &Racks,
+    period: u32,
+) -> Vec<(Stripe, Vec<NodeId>)> {
+    shards.iter_mut().for_each(|shard| shard.nodes.retain(|node| nodes.contains(node)));
+    shards.retain(|shard| !shard.nodes.is_empty());
+    shards.sort_by_key(|shard| Reverse(shard.bytes));
+    choose_holders(&mut shards);
+    // Stripes stay within groups of nodes, so that three losses seldom meet in one.
+    let groups = (nodes.len() / (MOST_MEMBERS + Stripe::PARITIES + SPARES)).max(1);
+    let drafts = (0..groups).flat_map(|group| {
+        let group = Vec::from_iter(nodes.iter().copied().skip(group).step_by(groups));
+        let mut drafts = deal(&shards, &group, racks);
+        even_out(&mut drafts, racks);
+        choose_keepers(&mut drafts, &group, racks);
+        drafts.into_iter().filter(|draft| draft.keepers.len() == Stripe::PARITIES)
+    });
+    let finish = |(number, mut draft): (u32, Draft)| {
+        draft.members.sort_by_key(|member| member.index);
+        let members = draft.members.iter().map(|member| member.index).collect();
+        (Stripe { number, members, period }, draft.nodes().collect())
+    };
+    (0..).zip(drafts).map(finish).collect()
+}
+
+/// Puts each shard's holder first among its nodes.
+fn choose_holders(shards: &mut [Candidate]) {
+    let (mut loads, mut offered) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for (at, shard) in shards.iter_mut().enumerate() {
+        shard.nodes.sort_by_key(|node| loads.get(node).copied());
+        shard.nodes.iter().for_each(|&node| offered.entry(node).or_default().push(at));
+        *loads.entry(shard.holder()).or_default() += i128::from(shard.bytes);
+    }
+    // Gives the change in the sum of the squared loads. Doing it again undoes it.
+    let mut pass = |shard: &mut Candidate, to: usize| {
+        let bytes = i128::from(shard.bytes);
+        let mut add = |node, bytes: i128| {
+            let load: &mut i128 = loads.entry(node).or_default();
+            *load += bytes;
+            bytes * (2 * *load - bytes)
+        };
+        shard.nodes.swap(0, to);
+        add(shard.nodes[to], -bytes) + add(shard.holder(), bytes)
+    };
+    // A node has few shards, so one that takes a shard must usually pass another on.
+    for at in (0..shards.len()).cycle().take(SWEEPS * shards.len()) {
+        'choices: for to in 1..shards[at].nodes.len() {
+            let change = pass(&mut shards[at], to);
+            let taker = shards[at].holder();
+            for &other in &offered[&taker] {
+                let choices =
+                    if shards[other].holder() == taker { shards[other].nodes.len() } else { 0 };
+                for onward in 0..choices {
+                    if change + pass(&mut shards[other], onward) < 0 {
+                        continue 'choices;
+                    }
+                    pass(&mut shards[other], onward);
+                }
+            }
+            pass(&mut shards[at], to);
+        }
+    }
+}
+
+/// Deals the shards that a group holds into as few stripes as they fit in.
+fn deal(shards: &[Candidate], group: &[NodeId], racks: &Racks) -> Vec<Draft> {
+    let mut apart = group.to_vec();
+    racks.thin(&mut apart);
+    let places = apart.len().min(group.len().saturating_sub(SPARES));
+    let width = places.saturating_sub(Stripe::PARITIES).clamp(1, MOST_MEMBERS);
+    let held = |node: NodeId| shards.iter().filter(move |shard| shard.holder() == node);
+    let counts = || group.iter().map(|&node| held(node).count());
+    let count = counts().fold(counts().sum::<usize>().div_ceil(width), usize::max);
+    let mut drafts = vec![Draft::default(); count];
+    for shard in group.iter().flat_map(|&node| held(node)) {
+        let has_room =
+            |it: &&mut Draft| it.members.len() < width && it.admits(shard.holder(), None, racks);
+        let emptiest = drafts.iter_mut().filter(has_room).min_by_key(|it| it.members.len());
+        emptiest.into_iter().for_each(|draft| draft.members.push(shard.clone()));
+    }
+    // A stripe of one would take as much room as three copies.
+    drafts.retain(|draft| draft.members.len() > 1);
+    drafts
+}
+
+/// Swaps members between stripes, wherever that brings their sizes closer.
+fn even_out(drafts: &mut [Draft], racks: &Racks) {
+    let count = drafts.len();
+    for pair in (0..count * count).cycle().take(SWEEPS * count * count) {
+        let Ok([large, small]) = drafts.get_disjoint_mut([pair / count, pair % count]) else {
+            continue;
+        };
+        let gap = large.bytes().saturating_sub(small.bytes());
+        let swaps =
+            (0..large.members.len()).flat_map(|a| (0..small.members.len()).map(move |b| (a, b)));
+        let useful = swaps.filter_map(|(a, b)| {
+            let (out, back) = (&large.members[a], &small.members[b]);
+            let left = gap.abs_diff(2 * out.bytes.checked_sub(back.bytes)?);
+            let is_allowed = || {
+                small.admits(out.holder(), Some(back.holder()), racks)
+                    && large.admits(back.holder(), Some(out.holder()), racks)
+            };
+            (left < gap && is_allowed()).then_some((left, a, b))
+        });
+        if let Some((_, a, b)) = useful.min() {
+            std::mem::swap(&mut large.members[a], &mut small.members[b]);
+        }
+    }
+}
+
+/// Gives each stripe its keepers, so that the busiest keeps as few as may be.
+fn choose_keepers(drafts: &mut [Draft], group: &[NodeId], racks: &Racks) {
+    let count = drafts.len();
+    for at in (0..count).cycle().take(Stripe::PARITIES * count) {
+        (1..=count).any(|most| add_keeper(drafts, at, most, &mut group.to_vec(), racks));
+    }
+}
+
+/// Finds a stripe one more keeper among the `untried` nodes. One that has the `most` stripes already
+/// will do if one of those can find another keeper.
+fn add_keeper(
+    drafts: &mut [Draft],
+    at: usize,
+    most: usize,
+    untried: &mut Vec<NodeId>,
+    racks: &Racks,
+) -> bool {
+    while let Some(next) = untried.iter().position(|&node| drafts[at].admits(node, None, racks)) {
+        let node = untried.remove(next);
+        let kept =
+            Vec::from_iter((0..drafts.len()).filter(|&it| drafts[it].keepers.contains(&node)));
+        drafts[at].keepers.push(node);
+        if kept.len() < most {
+            return true;
+        }
+        for other in kept {
+            drafts[other].keepers.retain(|&keeper| keeper != node);
+            if add_keeper(drafts, other, most, untried, racks) {
+                return true;
+            }
+            drafts[other].keepers.push(node);
+        }
+        drafts[at].keepers.retain(|&keeper| keeper != node);
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use halocline_core::Digest;
+
+    use super::*;
+
+    /// Four shards for each node, which differ in size by up to two and a half times.
+    fn shards(nodes: u64, seed: u64) -> Vec<Candidate> {
+        let shard = |index: u64| Candidate {
+            index: index as u32,
+            bytes: 200 + Digest::of_value(&(seed, index)).number() as u64 % 300,
+            nodes: [0, 1 + index / nodes % 2, 3 + index / nodes / 2]
+                .map(|distance| NodeId((index + distance) % nodes))
+                .into(),
+        };
+        (0..4 * nodes).map(shard).collect()
+    }
+
+    #[test]
+    fn places_are_on_different_nodes_and_at_most_two_in_a_rack() {
+        for (count, rack_count) in [(5, 0), (6, 0), (7, 0), (12, 0), (12, 3), (30, 10), (100, 0)] {
+            let nodes = Vec::from_iter((0..count).map(NodeId));
+            let rack = |node: NodeId| node.0.checked_rem(rack_count).map(|it| it.to_string());
+            let names = Vec::from_iter(nodes.iter().map(|&node| (node, rack(node))));
+            let racks = Racks::for_replicas(names.iter().map(|it| (it.0, it.1.as_deref())), 3);
+            let (shards, mut striped) = (shards(count, 0), BTreeSet::new());
+            for (stripe, places) in plan(shards.clone(), &nodes, &racks.for_stripes(), 1) {
+                assert_eq!(BTreeSet::from_iter(&places).len(), stripe.shards().count());
+                assert!(places.len() + SPARES <= nodes.len());
+                for name in places.iter().filter_map(|&node| rack(node)) {
+                    assert!(
+                        places.iter().filter(|&&it| rack(it) == Some(name.clone())).count() <= 2
+                    );
+                }
+                for (&index, holder) in stripe.members.iter().zip(&places) {
+                    assert!(striped.insert(index) && shards[index as usize].nodes.contains(holder));
+                }
+            }
+            let least = if count < 6 { 0 } else { shards.len() * 9 / 10 };
+            assert!(striped.len() >= least, "{} on {count} nodes", striped.len());
+        }
+    }
+
+    #[test]
+    fn twelve_nodes_hold_and_keep_about_the_same() {
+        let nodes = Vec::from_iter((0..12).map(NodeId));
+        for shards in (0..20).map(|seed| shards(12, seed)) {
+            let (mut held, mut kept) = ([0; 12], [0; 12]);
+            for (stripe, places) in plan(shards.clone(), &nodes, &Racks::default(), 1) {
+                for (&index, holder) in stripe.members.iter().zip(&places) {
+                    let bytes = shards[index as usize].bytes;
+                    held[holder.0 as usize] += bytes;
+                    places[8..].iter().for_each(|keeper| kept[keeper.0 as usize] += bytes);
+                }
+            }
+            let fair = shards.iter().map(|shard| shard.bytes).sum::<u64>() / 12;
+            assert!(held.iter().all(|&bytes| bytes < fair * 110 / 100), "{held:?}");
+            assert!(kept.iter().all(|&bytes| bytes < 2 * fair * 102 / 100), "{kept:?}");
+        }
+    }
+}

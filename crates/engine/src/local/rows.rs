@@ -1,0 +1,161 @@
+//! Streaming one row of parity onto the disk, while its members' tiles are made or fetched.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures::{future::try_join, task::AtomicWaker};
+use halocline_core::{BrickId, DType, Digest, Result, ShardId, Tiling};
+use halocline_platform::Account;
+use halocline_store::{
+    Buffer, Contents, Draft, Entry, Key, Packer,
+    parity::{Attestation, Folder, Imprint, StoredForm},
+};
+use parking_lot::Mutex;
+
+use super::{Form, LocalNode, PRODUCER_BYTES, PollReady, Producer};
+
+/// A row that is being written.
+#[derive(Clone)]
+pub struct Row(Arc<Shared>);
+
+struct Shared {
+    local: LocalNode,
+    account: Account,
+    folder: Mutex<Folder>,
+    writer: AtomicWaker,
+}
+
+/// A row that is whole and synced.
+pub struct WrittenRow {
+    pub entry: Entry,
+    pub bytes: u64,
+    pub attestation: Attestation,
+}
+
+/// A brick that has gone into a row.
+pub struct FoldedBrick {
+    pub entry: Entry,
+    pub total_hashes: Vec<Digest>,
+    pub imprint: Imprint,
+}
+
+impl LocalNode {
+    /// Writes the row with this number, into which `feed` must [fold](Row::fold) each member.
+    ///
+    /// It first reserves the most that the row can take. So no member ever waits for another.
+    pub(crate) async fn write_row<T, F: Future<Output = Result<T>>>(
+        &self,
+        (shard, number): (ShardId, BrickId),
+        folder: Folder,
+        account: &Account,
+        feed: impl FnOnce(Row) -> F,
+    ) -> Result<(WrittenRow, T)> {
+        let memory = self.memory.rows.reserve(folder.memory_bytes() + Draft::memory_bytes()).await;
+        let ((dtype, tiling), folder, writer) = (folder.form(), folder.into(), AtomicWaker::new());
+        let form = Form { dtype, tiling, rim: None };
+        let row =
+            Row(Shared { local: self.clone(), account: account.clone(), folder, writer }.into());
+        let writing = async {
+            let key = poll_fn(|context| row.poll(context, |folder| folder.key(number))).await;
+            self.write_holding(memory, shard, key, form, Box::new(row.clone()), account).await
+        };
+        let ((entry, size, _), fed) = try_join(writing, feed(row.clone())).await?;
+        let attestation = row.0.folder.lock().attestation().expect("the row has been written");
+        Ok((WrittenRow { entry, bytes: size.stored, attestation }, fed))
+    }
+
+    /// Reads and checks a stored brick, to find its imprint.
+    pub(crate) async fn read_imprint(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        account: &Account,
+    ) -> Result<Imprint> {
+        let reader = account.clone();
+        let mut brick = self.store.blocking(move |it| it.brick(shard, entry, &reader)).await?;
+        let tiles = brick.tiles();
+        brick.read_ahead(tiles.iter().cloned());
+        let state = (Imprint::default(), entry.key, brick, tiles.into_iter(), Buffer::default());
+        let at_hand: PollReady<_> = |_, _| Poll::Ready(Ok(()));
+        let reading = self.in_steps(account, PRODUCER_BYTES, state, at_hand, |state| {
+            let (imprint, key, brick, tiles, cells) = state;
+            let Some(position) = tiles.next() else { return Ok(false) };
+            let form = StoredForm::of(brick.read_tile(&position, cells)?.1);
+            imprint.add(Imprint::of_tile(*key, brick.contents().number(&position), form));
+            Ok(true)
+        });
+        Ok(reading.await?.0)
+    }
+}
+
+impl Row {
+    fn poll<T>(&self, context: &mut Context, look: impl Fn(&Folder) -> Option<T>) -> Poll<T> {
+        self.0.writer.register(context.waker());
+        look(&self.0.folder.lock()).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Folder) -> T) -> T {
+        let changed = change(&mut self.0.folder.lock());
+        self.0.writer.wake();
+        changed
+    }
+
+    /// Adds all the tiles of the brick at a data place. They are encoded, and are not stored.
+    pub async fn fold(
+        &self,
+        (place, key): (usize, Key),
+        (dtype, tiling): (DType, Tiling),
+        mut producer: Box<dyn Producer>,
+    ) -> Result<FoldedBrick> {
+        let Shared { local, account, .. } = &*self.0;
+        self.change(|folder| folder.begin(place, key));
+        let packer = Packer::detached(dtype, tiling, local.settings.compress);
+        let (slabs, bytes) = (producer.slab_keys(), producer.memory_bytes());
+        let (row, imprint) = (self.clone(), Imprint::default());
+        let folding = Folding { row, place, key, producer, packer, imprint };
+        let poll_ready: PollReady<Folding> = |it, context| it.producer.poll_ready(context);
+        let Folding { producer, packer, imprint, .. } =
+            local.in_steps(account, bytes, folding, poll_ready, Folding::advance).await?;
+        let total_hashes = producer.total_hashes();
+        let contents =
+            Contents { slabs, total_hashes: total_hashes.clone(), ..packer.contents().clone() };
+        let entry = Entry { key, hash: contents.hash() };
+        self.change(|folder| folder.end(place, contents));
+        Ok(FoldedBrick { entry, total_hashes, imprint })
+    }
+}
+
+impl Producer for Row {
+    fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        let host = &self.0.local.platform.host;
+        self.0.folder.lock().advance(packer, |sum| host.computed("parity", sum))
+    }
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.poll(context, |folder| folder.is_ready().then_some(Ok(())))
+    }
+}
+
+/// One member on its way into a row.
+struct Folding {
+    row: Row,
+    place: usize,
+    key: Key,
+    producer: Box<dyn Producer>,
+    packer: Packer,
+    imprint: Imprint,
+}
+
+impl Folding {
+    fn advance(&mut self) -> Result<bool> {
+        let has_more = self.producer.advance(&mut self.packer)?;
+        if let Some((number, encoded)) = self.packer.take_latest() {
+            let form = self.row.change(|folder| folder.fold(self.place, number, encoded));
+            self.imprint.add(Imprint::of_tile(self.key, number, form));
+        }
+        Ok(has_more)
+    }
+}

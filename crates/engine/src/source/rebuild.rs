@@ -1,0 +1,269 @@
+//! Rebuilding a striped shard's bytes from the other places of its stripe, when no copy can give them.
+//!
+//! The catalog names each parity's manifest, which names each row, whose index has the hash of every
+//! stored tile. So nothing that is rebuilt is used unchecked.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, join_all, select_ok},
+    stream::{self, FuturesUnordered},
+};
+use halocline_core::{BrickId, Digest, Result, ShardId, Stripe, error};
+use halocline_kernels::tile;
+use halocline_platform::Account;
+use halocline_store::{
+    Buffer, Contents, Manifest,
+    parity::{Member, RowIndex},
+};
+use tokio::{sync::Mutex, time::timeout};
+
+use super::{Run, Source};
+use crate::{
+    local::LocalNode,
+    timeouts,
+    wire::{Call, EncodedCells, Named, StoredTile},
+};
+
+/// The rows whose indexes are fetched at once, to rebuild a manifest.
+const ROWS_AT_ONCE: usize = 8;
+
+/// Where each place of a stripe is now.
+pub struct Places {
+    pub stripe: Stripe,
+    /// By place, the copies of its shard and the hash of its manifest.
+    pub shards: Vec<(Source, Digest)>,
+    /// The place of the shard that was asked about.
+    pub own: usize,
+}
+
+/// What is known of one row.
+struct Row {
+    places: Places,
+    number: BrickId,
+    /// Of one of its parities. The other has the same tiling.
+    contents: Contents,
+    index: RowIndex,
+}
+
+/// Rebuilds one shard. Its futures are boxed, since they use other sources in turn.
+#[derive(Default)]
+pub struct Rebuilder {
+    /// A brick's runs come one after another, and share its row.
+    latest: Mutex<Option<Arc<Row>>>,
+}
+
+impl Source {
+    /// What a peer answers, or what is rebuilt if the peers fail, are silent or are slow.
+    pub(super) async fn ask_or_rebuild<'a, C: Call>(
+        &'a self,
+        call: &'a C,
+        rebuild: impl FnOnce(&'a Rebuilder) -> BoxFuture<'a, Result<C::Reply>>,
+    ) -> Result<C::Reply> {
+        let mut sent = self.ask(call).boxed();
+        let Some(rebuilder) = &self.rebuilder else { return sent.await };
+        let silence = |peer| self.local.peers.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
+        tokio::select! {
+            biased;
+            sent = &mut sent => if sent.is_ok() { sent } else { rebuild(rebuilder).await },
+            _ = timeout(timeouts::SLOW_READ, join_all(self.peers.iter().map(silence))) => {
+                Ok(select_ok([sent, rebuild(rebuilder)]).await?.0)
+            }
+        }
+    }
+}
+
+impl Places {
+    /// Asks the catalog about the stripe that a shard is in.
+    pub async fn of(local: &LocalNode, shard: ShardId, account: &Account) -> Result<Self> {
+        let located = local.catalog.locate_recent(shard.stage, &[shard.index]).await?;
+        let stripe = located.stripe_of(shard.index).cloned();
+        let stripe = stripe.ok_or_else(|| error!(Unavailable, "no other node has it"))?;
+        let located = local.catalog.locate(shard.stage, Some(stripe.shards().collect())).await?;
+        let place = |index| {
+            let nodes = located.placement.replicas(index);
+            let source = Source::new(local, shard.stage.shard(index), &nodes, account);
+            (source.held(nodes.contains(local.me())), located.manifests[&index])
+        };
+        let own = stripe.place_of(shard.index).expect("it is the shard's stripe");
+        Ok(Self { shards: stripe.shards().map(place).collect(), stripe, own })
+    }
+
+    /// What the first parity to answer gives.
+    async fn either_parity<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        ask: impl Fn(&'a Source, Manifest) -> F,
+    ) -> Result<T> {
+        let ask = &ask;
+        let asking = self.shards[self.stripe.members.len()..].iter().map(|(parity, hash)| {
+            Box::pin(async move { ask(parity, parity.manifest(*hash).await?).await })
+        });
+        Ok(select_ok(Vec::from_iter(asking)).await?.0)
+    }
+}
+
+/// Reads a row's index from its first slots.
+async fn read_index(
+    parity: &Source,
+    rows: &Manifest,
+    row: BrickId,
+) -> Result<(Contents, RowIndex)> {
+    let entry = rows.entry(row)?;
+    let contents = parity.open(entry).await?.contents().clone();
+    let (mut bytes, mut cells) = (Vec::new(), Buffer::default());
+    for run in Run::all(Named::Entry(entry), contents.dtype, contents.tiling.clone()).split(1) {
+        let slot = parity.read_stored(&run, true, |mut slots| slots.remove(0)).await?;
+        contents.decode(&[run.tiles[0], 0], &slot.cells.encoded, &mut cells)?;
+        bytes.extend_from_slice(&cells);
+        if let Some(index) = RowIndex::read(&bytes)? {
+            return Ok((contents, index));
+        }
+    }
+    Err(error!(Corrupt, "a row of parity has no index"))
+}
+
+fn member(index: &RowIndex, place: usize) -> Result<&Member> {
+    let member = index.members.get(place).and_then(Option::as_ref);
+    member.ok_or_else(|| error!(Corrupt, "a row of parity lacks one of its bricks"))
+}
+
+impl Rebuilder {
+    async fn row(&self, source: &Source, brick: BrickId) -> Result<Arc<Row>> {
+        let mut latest = self.latest.lock().await;
+        if let Some(row) = latest.as_ref().filter(|it| it.places.stripe.row_of(brick) == it.number)
+        {
+            return Ok(row.clone());
+        }
+        let places = Places::of(&source.local, source.shard, &source.account).await?;
+        let number = places.stripe.row_of(brick);
+        let read = |parity, rows| async move { read_index(parity, &rows, number).await };
+        let (contents, index) = places.either_parity(read).await?;
+        Ok(latest.insert(Arc::new(Row { places, number, contents, index })).clone())
+    }
+
+    /// The shard's manifest. The caller must check its hash.
+    pub fn manifest<'a>(&self, source: &'a Source) -> BoxFuture<'a, Result<Manifest>> {
+        Box::pin(async move {
+            let places = Places::of(&source.local, source.shard, &source.account).await?;
+            let read_all = |parity, rows: Manifest| async move {
+                let numbers = stream::iter(Vec::from_iter(rows.0.keys().copied()));
+                let mut indexes = numbers
+                    .map(|row| read_index(parity, &rows, row))
+                    .buffered(ROWS_AT_ONCE)
+                    .boxed();
+                let mut manifest = Manifest::default();
+                while let Some((_, index)) = indexes.try_next().await? {
+                    let entry = member(&index, places.own).map(Member::entry);
+                    manifest.0.extend(entry.map(|entry| (entry.key.brick, entry)));
+                }
+                Ok(manifest)
+            };
+            places.either_parity(read_all).await
+        })
+    }
+
+    /// What one of the shard's bricks holds.
+    pub fn contents<'a>(
+        &'a self,
+        source: &'a Source,
+        brick: BrickId,
+    ) -> BoxFuture<'a, Result<Contents>> {
+        let find = |row: Arc<Row>| Ok(member(&row.index, row.places.own)?.contents.clone());
+        self.row(source, brick).map(move |row| find(row?)).boxed()
+    }
+
+    /// A run's tiles, whole, with the very bytes that their holder stored.
+    pub fn tiles<'a>(
+        &'a self,
+        source: &'a Source,
+        run: &'a Run,
+    ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
+        Box::pin(async move {
+            let brick = match run.brick {
+                Named::Entry(entry) => entry.key.brick,
+                Named::InManifest { brick, .. } => brick,
+            };
+            let row = self.row(source, brick).await?;
+            let contents = &member(&row.index, row.places.own)?.contents;
+            let touched = contents.tiling.touching(&run.part.region);
+            let positions = Vec::from_iter(run.tiles.iter().map(|&number| touched.point(number)));
+            let numbers = Vec::from_iter(positions.iter().map(|it| contents.number(it)));
+            let tiles = (row.places.shards.len() * numbers.len()) as u64;
+            let bytes = tiles * row.contents.tiling.largest_tile();
+            let _memory = source.local.memory.rebuilds.reserve(bytes).await;
+            let rebuilt = row.rebuild(&numbers).await;
+            if rebuilt.is_err() {
+                // Its places may have moved.
+                self.latest.lock().await.take();
+            }
+            let whole = |(position, encoded): (&Vec<u64>, Bytes)| StoredTile {
+                region: contents.tiling.tile(position),
+                cells: EncodedCells { hash: contents.tile_hash(position), encoded },
+            };
+            Ok(positions.iter().zip(rebuilt?).map(whole).collect())
+        })
+    }
+}
+
+/// What one place has of each of some tiles.
+type Pieces = Vec<Option<Bytes>>;
+
+impl Row {
+    /// Asks all the other places, and does not wait for the last unless it has to.
+    async fn rebuild(self: &Arc<Self>, numbers: &[usize]) -> Result<Vec<Bytes>> {
+        let Places { shards, own, .. } = &self.places;
+        let Source { local, account, .. } = &shards[*own].0;
+        let mut coming = FuturesUnordered::new();
+        for place in (0..shards.len()).filter(|place| place != own) {
+            coming.push(async move { (place, self.fetch(place, numbers).await) });
+        }
+        let mut found = vec![Pieces::new(); shards.len()];
+        loop {
+            let (place, pieces) = coming.next().await.expect("the last one ends the loop");
+            found[place] = pieces.unwrap_or_default();
+            if coming.len() < Stripe::PARITIES {
+                let (row, numbers, found) = (self.clone(), numbers.to_vec(), found.clone());
+                let rebuilt =
+                    account.compute(local.workers(), move || row.decode(&numbers, &found));
+                let rebuilt = rebuilt.await;
+                if rebuilt.is_ok() || coming.is_empty() {
+                    return rebuilt;
+                }
+            }
+        }
+    }
+
+    fn decode(&self, numbers: &[usize], found: &[Pieces]) -> Result<Vec<Bytes>> {
+        let rebuild = |(at, &number): (usize, &usize)| {
+            let found = Vec::from_iter(found.iter().map(|pieces| pieces.get(at)?.as_deref()));
+            Ok(self.index.rebuild(self.places.own, number, &found)?.into())
+        };
+        numbers.iter().enumerate().map(rebuild).collect()
+    }
+
+    /// A place's tiles or sums with these numbers, unchecked.
+    async fn fetch(&self, place: usize, numbers: &[usize]) -> Result<Pieces> {
+        let (source, manifest) = &self.places.shards[place];
+        let (brick, contents, first) = match self.index.members.get(place) {
+            Some(None) => return Ok(Pieces::new()),
+            Some(Some(member)) => (member.key.brick, &member.contents, 0),
+            None => (self.number, &self.contents, self.contents.tiles.len() - self.index.sums()),
+        };
+        let has = |number: usize| first + number < contents.tiles.len();
+        let tiles = numbers.iter().filter(|&&it| has(it)).map(|it| (first + it) as u64).collect();
+        let brick = Named::InManifest { manifest: *manifest, brick };
+        let run = Run { brick, dtype: contents.dtype, part: contents.tiling.clone(), tiles };
+        let mut sent = source.read_stored(&run, false, |tiles| tiles).await?.into_iter();
+        let piece = |&number: &usize| {
+            let encoded = has(number).then(|| sent.next())??.cells.encoded;
+            if first == 0 {
+                Some(encoded)
+            } else {
+                Some(encoded.slice_ref(tile::trimmed(&encoded)?))
+            }
+        };
+        Ok(numbers.iter().map(piece).collect())
+    }
+}

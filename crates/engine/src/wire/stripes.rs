@@ -1,0 +1,50 @@
+//! What a coordinator and its workers say to each other about stripes.
+
+use halocline_core::{Digest, NodeId, ShardId, Stripe};
+use halocline_store::{
+    Entry,
+    parity::{Attestation, Imprint},
+};
+use serde::{Deserialize, Serialize};
+
+/// A stripe that a stage is to make.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StripePlan {
+    pub stripe: Stripe,
+    /// By place: each member's holder, and then the keepers.
+    pub nodes: Vec<NodeId>,
+    /// How many of a member's bricks each of its voters makes at a time.
+    pub lanes: usize,
+}
+
+impl StripePlan {
+    pub fn holders(&self) -> &[NodeId] {
+        &self.nodes[..self.stripe.members.len()]
+    }
+
+    pub fn keepers(&self) -> &[NodeId] {
+        &self.nodes[self.stripe.members.len()..]
+    }
+}
+
+/// Some tiles of a source's brick, by number, that a holder reads for all the voters.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub shard: ShardId,
+    pub entry: Entry,
+    pub tiles: Vec<u64>,
+}
+
+/// A keeper's word that a member has gone into a parity shard, which is whole and synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folded {
+    /// The hash of the stripe.
+    pub stripe: Digest,
+    /// The parity shard's index, the hash of its manifest, and its size.
+    pub shard: u32,
+    pub parity: Digest,
+    pub stored_bytes: u64,
+    pub attestation: Attestation,
+    /// Of the member, as the keeper encoded it.
+    pub imprint: Imprint,
+}
