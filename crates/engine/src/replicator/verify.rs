@@ -5,7 +5,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{self, join_all},
+    stream,
+};
 use halocline_catalog::{Holdings, Version};
 use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, ensure};
 use halocline_store::{Manifest, is_shortage};
@@ -17,6 +21,8 @@ use crate::{local::errand, replicator::Replicator, wire::Check};
 
 /// How long a live replica that gives no answer is asked again, if a brick would seem lost without it.
 const ASK_AGAIN_FOR: Duration = Duration::from_secs(5);
+/// One brick of a shard is read while the next is opened, or the check of the last is recorded.
+const BRICKS_AT_ONCE: usize = 2;
 
 /// What reading every copy of a version found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,12 +198,12 @@ impl Replicator {
     pub(crate) async fn check(&self, Check { shard, manifest }: Check) -> Result<Vec<BrickId>> {
         let reading =
             self.local.store.blocking(move |store| store.manifest_uncached(shard, manifest));
-        let mut sound = Vec::new();
-        for (brick, entry) in unless_damaged(reading.await)?.unwrap_or_default().0 {
+        let check = async |(brick, entry)| {
             let checked = self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await;
-            sound.extend(unless_damaged(checked)?.map(|_| brick));
-        }
-        Ok(sound)
+            Ok(unless_damaged(checked)?.map(|_| brick))
+        };
+        let checks = stream::iter(unless_damaged(reading.await)?.unwrap_or_default().0).map(check);
+        checks.buffered(BRICKS_AT_ONCE).try_filter_map(future::ok).try_collect().await
     }
 
     /// The alarms that are true. One is also raised by a request for a brick that has yet to arrive.
