@@ -47,7 +47,8 @@ def run_case(folder: Path, name: str, seconds: int) -> subprocess.CompletedProce
     """Runs one of `CASES` as CI would, but with a lower limit."""
     (folder / "test_it.py").write_text(CASES)
     flags = ["-c", ROOT / "pyproject.toml", "--rootdir", folder, "-o", f"hang_seconds={seconds}"]
-    flags += ["-n", 1, "--dist", "loadfile"]
+    # Without a folder of its own, it would first delete what earlier runs of the suite have left.
+    flags += ["--basetemp", folder / "temp", "-n", 1, "--dist", "loadfile"]
     return subprocess.run(
         [sys.executable, "-m", "pytest", *map(str, flags), f"test_it.py::test_{name}"],
         cwd=folder,
