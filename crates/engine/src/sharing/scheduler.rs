@@ -8,7 +8,8 @@ use futures::{
     future::OptionFuture,
     stream::{self, BoxStream},
 };
-use halocline_core::StageId;
+use halocline_core::{Digest, StageId};
+use halocline_store::Brick;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -21,8 +22,12 @@ use super::{
     Voters,
     agenda::{Agenda, Pass, Rank},
     need::Outcome,
+    recent::Recent,
 };
 use crate::local::LocalNode;
+
+/// How many cold bricks a run remembers.
+const COLD_BRICKS: u64 = 4096;
 
 pub type Tiles = Vec<(u64, Bytes)>;
 
@@ -46,6 +51,8 @@ pub struct Scheduler {
     runtime: Handle,
     /// The way to the task, and how many passes there have been.
     state: Arc<Mutex<State>>,
+    /// The hashes of the bricks that were not in the page cache.
+    cold: Arc<Mutex<Recent<Digest, ()>>>,
 }
 
 #[derive(Default)]
@@ -56,7 +63,20 @@ struct State {
 
 impl Scheduler {
     pub fn new(local: &LocalNode, stage: StageId) -> Self {
-        Self { local: local.clone(), stage, runtime: Handle::current(), state: Arc::default() }
+        let (cold, runtime) = (Arc::new(Recent::new(COLD_BRICKS).into()), Handle::current());
+        Self { local: local.clone(), stage, runtime, state: Arc::default(), cold }
+    }
+
+    /// Whether a brick was out of the page cache when the run first came to it. A voter that has
+    /// since read it for a halo must still share it, or the others would read it again. It blocks.
+    pub(super) fn was_cold(&self, brick: &Brick) -> bool {
+        let hash = brick.contents().hash();
+        let is_known = self.cold.lock().get(&hash).is_some();
+        let was_cold = is_known || !brick.seems_cached();
+        if was_cold {
+            self.cold.lock().insert(hash, (), 1);
+        }
+        was_cold
     }
 
     /// Puts a pass on the agenda until its stream is dropped.

@@ -45,7 +45,7 @@ impl Voters {
 
     /// Whether to share the reading of this brick. It blocks.
     pub fn should_share(&self, brick: &Brick) -> bool {
-        self.local.settings.sharing == Sharing::Always || !brick.seems_cached()
+        self.local.settings.sharing == Sharing::Always || self.scheduler.was_cold(brick)
     }
 
     /// Streams the stored forms of these tiles, with their numbers, and says how much memory that
