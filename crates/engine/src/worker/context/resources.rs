@@ -48,7 +48,7 @@ impl Resources {
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2 + lanes),
             lineup: Lineup::default(),
-            summary_turns: Semaphore::new(2 * cores + 1),
+            summary_turns: Semaphore::new(cores + 1),
             summary_lineup: Lineup::default(),
             inputs: half(&local.memory.inputs),
             summary_inputs: local.memory.summary_inputs.each_ref().map(half),

@@ -29,6 +29,8 @@ pub enum Question {
         term: Term,
         role: Role,
     },
+    /// The total of one piece of a chunk in a scan, as another node gave it.
+    Seed(Tree, BrickId),
     Boundary(BoundaryId),
     /// By a hash of its [`Subject`].
     Finding(Digest),
@@ -86,7 +88,7 @@ impl Question {
                 subtree.level
             }
             Self::Partial { term: Term::Results(_), .. } => u32::MAX,
-            Self::Partial { term: Term::Brick(_), .. } => 0,
+            Self::Partial { term: Term::Brick(_), .. } | Self::Seed(..) => 0,
             Self::Boundary(_) | Self::Finding(_) | Self::TableTiles(_) | Self::Halo(_) => 0,
             Self::FoundRim(..) => 1,
             Self::AgreedRim(_) => 2,
@@ -137,8 +139,24 @@ impl Answers {
         role: Role,
         make: impl Future<Output = Result<Partial>> + Send + 'static,
     ) -> BoxFuture<'static, Result<Partial>> {
-        let answer =
-            self.get(Question::Partial { tree, term, role }, make.map_ok(Answer::Partial).boxed());
+        self.partial_for(Question::Partial { tree, term, role }, make)
+    }
+
+    pub async fn seed(
+        &self,
+        tree: Tree,
+        piece: BrickId,
+        fetch: BoxFuture<'static, Result<Partial>>,
+    ) -> Result<Partial> {
+        self.partial_for(Question::Seed(tree, piece), fetch).await
+    }
+
+    fn partial_for(
+        &self,
+        question: Question,
+        make: impl Future<Output = Result<Partial>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<Partial>> {
+        let answer = self.get(question, make.map_ok(Answer::Partial).boxed());
         let partial = answer.map_ok(|answer| match answer {
             Answer::Partial(partial) => partial,
             _ => unreachable!("a question about a partial is answered with one"),

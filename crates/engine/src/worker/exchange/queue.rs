@@ -36,6 +36,9 @@ use crate::{
 /// The time that tasks which are ready get to take their next step, before the queue is judged.
 const SETTLING: Duration = Duration::from_millis(2);
 
+/// Fewer would leave nodes waiting for seeds, and more would keep seeds in the memo for longer.
+const COLUMNS_A_NODE: u64 = 4;
+
 /// A brick's place in the queue. Lower ones go first.
 pub type Rank = (u64, BrickId);
 
@@ -136,13 +139,14 @@ impl BrickQueue {
         let layout = self.plan.layout();
         let mut step = brick.0;
         // The pieces of a chunk take their totals in turn. So columns start at even intervals, with
-        // one under way for each node. Along time, all of them are under way in any case.
+        // a few under way for each node. Along time, all of them are under way in any case.
         if layout.cuts[axis].pieces() > 1 && axis != layout.time_axis {
             let (all, at) =
                 (layout.positions(&self.plan.formula().root().wanted), layout.position(brick));
             let across = (0..at.len()).filter(|&it| it != axis);
             let column = across.fold(0, |column, it| column * all.len(it) + at[it]);
-            step = column * all.len(axis) + at[axis] * self.context.routes.nodes().len() as u64;
+            let under_way = COLUMNS_A_NODE * self.context.routes.nodes().len() as u64;
+            step = column * all.len(axis) + at[axis] * under_way;
         }
         (if reverse { u64::MAX - step } else { step }, brick)
     }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join},
+};
 use halocline_core::{Action, BrickId, Counter, Digest, Result, error};
 use halocline_pass::Goal;
 
@@ -40,12 +43,15 @@ impl<'a> ScanOperator<'a> {
         let column = plan.column(operator, brick)?;
         let local = local_carries.as_ref().and_then(|local| local.carry(operator, brick));
         let must_ask = local.is_none() && column.has_carry(column.leaf());
-        let terms = [must_ask.then(|| Term::Carry(column.leaf())), column.seed().map(Term::Brick)];
         let tree = Tree { operator, column: column.id(), portion: Portion::All };
         let may_wait = self.axis == plan.time_axis() && column.seed().is_none();
         let asker =
             if may_wait && fetch == HaloFetch::Later { Asker::Rerun } else { Asker::Inputs };
-        let [asked, seed] = ColumnTree::new(self.exchange, tree)?.ask_both(terms, asker).await?;
+        let tree = ColumnTree::new(self.exchange, tree)?;
+        let asking = must_ask.then(|| tree.ask(Term::Carry(column.leaf()), asker));
+        let seeding = column.seed().map(|before| tree.seed(before));
+        let (asked, seed) = join(OptionFuture::from(asking), OptionFuture::from(seeding)).await;
+        let (asked, seed) = (asked.transpose()?, seed.transpose()?);
         let carry = asked.or(local);
         assert_eq!(carry.is_some(), column.has_carry(column.leaf()));
         if carry.is_some() {

@@ -75,7 +75,7 @@ impl<'a> ColumnTree<'a> {
     }
 
     /// Gets two terms at once.
-    pub async fn ask_both(
+    async fn ask_both(
         &self,
         terms: [Option<Term>; 2],
         asker: Asker,
@@ -231,11 +231,23 @@ impl<'a> ColumnTree<'a> {
         }
     }
 
+    /// Gets the total of a piece of a chunk in a scan, once for the next piece's total and its output.
+    pub async fn seed(&self, piece: BrickId) -> Result<Partial> {
+        let (exchange, tree) = (self.exchange.clone(), self.tree);
+        let asking = async move {
+            ColumnTree::new(&exchange, tree)?.ask(Term::Brick(piece), Asker::Summary).await
+        };
+        self.exchange.answers.seed(tree, piece, Box::pin(asking)).await
+    }
+
     /// Makes a brick's total.
     async fn make_leaf(&self, brick: BrickId, role: Role) -> Result<Partial> {
         let operator = self.tree.operator;
         let seed = match self.exchange.plan.column(operator, brick)?.seed() {
-            Some(before) => Some(self.ask(Term::Brick(before), Asker::Summary).await?),
+            Some(before) if self.reduction().is_some() => {
+                Some(self.ask(Term::Brick(before), Asker::Summary).await?)
+            }
+            Some(before) => Some(self.seed(before).await?),
             None => None,
         };
         match self.reduction() {
