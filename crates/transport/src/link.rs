@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    frame::{Assembler, Frame, Message},
+    frame::{Assembler, BURST_BYTES, FRAME_BYTES, Frame, Message},
     outbox::Outbox,
 };
 
@@ -73,8 +73,11 @@ impl<Call> Link<Call> {
         if !mem::replace(&mut state.used, true) {
             self.wake_watch.notify_one();
         }
+        let has_frames = state.outbox.has_frames();
         drop(state);
-        self.wake_writer.notify_one();
+        if has_frames {
+            self.wake_writer.notify_one();
+        }
         result
     }
 
@@ -110,7 +113,7 @@ impl<Call> Link<Call> {
         mut stream: impl AsyncRead + Unpin,
         mut receive: impl FnMut(Message) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut assembler = Assembler::default();
+        let (mut assembler, mut unbroken_bytes) = (Assembler::default(), 0);
         loop {
             let message = assembler.read(&mut stream).await?;
             {
@@ -122,7 +125,11 @@ impl<Call> Link<Call> {
                 // A long message is arriving. Keep ticking, so that its sender gets pings meanwhile.
                 None if assembler.is_busy() => {
                     self.update(|_| {});
-                    yield_now().await;
+                    unbroken_bytes += FRAME_BYTES;
+                    if unbroken_bytes >= BURST_BYTES {
+                        unbroken_bytes = 0;
+                        yield_now().await;
+                    }
                 }
                 None => {}
             }
@@ -131,7 +138,7 @@ impl<Call> Link<Call> {
 
     async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
-            let batch = self.state.lock().outbox.batch();
+            let batch = self.state.lock().outbox.burst();
             if batch.is_empty() {
                 self.wake_writer.notified().await;
             } else {

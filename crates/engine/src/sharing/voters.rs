@@ -107,7 +107,8 @@ impl Voters {
     }
 
     pub(super) async fn take(&self, reader: NodeId, name: StretchName) -> Option<Vec<Bytes>> {
-        self.ask(reader, TakeStretch { name }).await?
+        let tiles = self.ask(reader, TakeStretch { name }).await??;
+        Some(tiles.into_iter().map(|tile| tile.0).collect())
     }
 
     fn peer(&self, id: NodeId) -> Option<&Peer> {
