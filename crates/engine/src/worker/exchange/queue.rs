@@ -232,6 +232,9 @@ impl BrickQueue {
         let _working = self.mark(rank, |it| &mut it.working);
         let _turn = self.loads.acquire().await;
         drop(roomless);
+        if self.is_reading_cheap() && reads.iter().all(|(_, source, _)| source.own().is_some()) {
+            return None;
+        }
         let mut loaded = Vec::new();
         for (array, source, cells) in reads {
             let tiles = source.load(&cells, self.plan.time_axis()).await.ok()?;
@@ -239,6 +242,15 @@ impl BrickQueue {
             loaded.push(tiles);
         }
         Some((loaded, room))
+    }
+
+    /// Whether the cores hold the work up, and a fast disk could as well read a brick again. Tiles
+    /// that wait in memory cost more CPU than that.
+    fn is_reading_cheap(&self) -> bool {
+        let Context { local, resources, .. } = &*self.context;
+        let load = local.store.load();
+        let is_large = !resources.output_account().priority().is_small();
+        is_large && load.borrow().is_disk_fast() && !load.borrow().is_disk_bound()
     }
 
     /// Waits for room in the queue's order. None if the brick would take most of it, or if another
