@@ -14,9 +14,6 @@ pub(crate) const HEADER_BYTES: usize = 13;
 /// With its header, a full frame fills four TLS records exactly.
 pub(crate) const FRAME_BYTES: usize = (64 << 10) - HEADER_BYTES;
 
-/// About what a connection reads or writes in one system call, before it lets other tasks run.
-pub(crate) const BURST_BYTES: usize = 4 * FRAME_BYTES;
-
 /// The most calls in progress on one connection. Further callers wait.
 pub(crate) const CALLS: usize = 1 << 14;
 

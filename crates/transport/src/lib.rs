@@ -7,7 +7,6 @@
 //! - [`Transport::serve`] answers peers, and passes other connections on as [`Clients`].
 
 mod answer;
-mod buffered;
 mod caller;
 mod certificate;
 mod constrained;
@@ -28,7 +27,6 @@ use halocline_core::{Result, error};
 use halocline_platform::{Channel, Handler, Network};
 use tokio::{net::TcpListener, time::Instant};
 
-pub use buffered::BufferedSocket;
 use caller::Pool;
 pub use certificate::Certificate;
 pub use constrained::constrained_ca;

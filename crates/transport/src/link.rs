@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    frame::{Assembler, BURST_BYTES, FRAME_BYTES, Frame, Message},
+    frame::{Assembler, Frame, Message},
     outbox::Outbox,
 };
 
@@ -73,11 +73,8 @@ impl<Call> Link<Call> {
         if !mem::replace(&mut state.used, true) {
             self.wake_watch.notify_one();
         }
-        let has_frames = state.outbox.has_frames();
         drop(state);
-        if has_frames {
-            self.wake_writer.notify_one();
-        }
+        self.wake_writer.notify_one();
         result
     }
 
@@ -113,7 +110,7 @@ impl<Call> Link<Call> {
         mut stream: impl AsyncRead + Unpin,
         mut receive: impl FnMut(Message) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (mut assembler, mut unbroken_bytes) = (Assembler::default(), 0);
+        let mut assembler = Assembler::default();
         loop {
             let message = assembler.read(&mut stream).await?;
             {
@@ -125,11 +122,7 @@ impl<Call> Link<Call> {
                 // A long message is arriving. Keep ticking, so that its sender gets pings meanwhile.
                 None if assembler.is_busy() => {
                     self.update(|_| {});
-                    unbroken_bytes += FRAME_BYTES;
-                    if unbroken_bytes >= BURST_BYTES {
-                        unbroken_bytes = 0;
-                        yield_now().await;
-                    }
+                    yield_now().await;
                 }
                 None => {}
             }
@@ -138,7 +131,7 @@ impl<Call> Link<Call> {
 
     async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
-            let batch = self.state.lock().outbox.burst();
+            let batch = self.state.lock().outbox.batch();
             if batch.is_empty() {
                 self.wake_writer.notified().await;
             } else {

@@ -22,7 +22,6 @@ use tokio_util::{
 };
 
 use crate::{
-    BufferedSocket,
     answer::answer,
     caller::HANDSHAKE,
     socket,
@@ -42,7 +41,7 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const USE_HTTPS: &str = "This node takes plain HTTP only from its own machine. Use https://.\n";
 
 /// A client's connection: plain from loopback, or TLS from anywhere.
-pub type ClientStream = Either<TcpStream, Box<TlsStream<BufferedSocket>>>;
+pub type ClientStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// The connections that are not from peers. Dropping it closes the port, to peers too.
 #[must_use]
@@ -128,8 +127,8 @@ impl Door {
             match self.tls.accept(socket).await? {
                 (Visitor::Client, stream) => Either::Right(Box::new(stream)),
                 (Visitor::Peer, stream) => {
-                    socket::tune(stream.get_ref().0.socket(), start.elapsed());
-                    let socket = stream.get_ref().0.socket().as_fd().try_clone_to_owned().ok();
+                    socket::tune(stream.get_ref().0, start.elapsed());
+                    let socket = stream.get_ref().0.as_fd().try_clone_to_owned().ok();
                     tokio::spawn(answer(
                         stream,
                         socket,

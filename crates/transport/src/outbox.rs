@@ -1,11 +1,11 @@
 //! The messages that wait for one connection, and the order in which their frames leave.
 //!
 //! Turns alternate between the shortest messages and the oldest. So a small message waits for a
-//! few frames at most, and no stream of small ones can starve a large one.
+//! frame or two at most, and no stream of small ones can starve a large one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::frame::{BURST_BYTES, FRAME_BYTES, Frame, HEADER_BYTES, Kind, Message};
+use crate::frame::{FRAME_BYTES, Frame, HEADER_BYTES, Kind, Message};
 
 /// It holds at most one message for each call in progress.
 #[derive(Default)]
@@ -21,11 +21,6 @@ impl Outbox {
         self.by_call.is_empty()
     }
 
-    /// Whether it has a message or a signal to send.
-    pub fn has_frames(&self) -> bool {
-        !(self.signals.is_empty() && self.is_empty())
-    }
-
     pub fn push(&mut self, message: Message) {
         self.insert(message, false);
     }
@@ -36,7 +31,7 @@ impl Outbox {
 
     /// Makes sure that something is about to be sent.
     pub fn ping(&mut self) {
-        if !self.has_frames() {
+        if self.signals.is_empty() && self.is_empty() {
             self.signals.push(Message::signal(Kind::Ping, 0));
         }
     }
@@ -47,16 +42,7 @@ impl Outbox {
     }
 
     /// The frames for one write.
-    pub fn burst(&mut self) -> Vec<Frame> {
-        let (mut frames, mut bytes) = (Vec::new(), 0);
-        while bytes < BURST_BYTES && self.has_frames() {
-            frames.extend(self.batch().into_iter().inspect(|frame| bytes += frame.body.len()));
-        }
-        frames
-    }
-
-    /// One turn of the shortest messages, and one of the oldest.
-    pub(crate) fn batch(&mut self) -> Vec<Frame> {
+    pub fn batch(&mut self) -> Vec<Frame> {
         let mut frames: Vec<_> = self.signals.drain(..).map(|mut signal| signal.cut()).collect();
         let mut bytes = 0;
         while bytes < FRAME_BYTES

@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
 use crate::{
-    BufferedSocket, Certificate, Secrets,
+    Certificate, Secrets,
     release::{FAMILY, Release},
 };
 
@@ -95,25 +95,18 @@ impl Tls {
         })
     }
 
-    pub async fn connect(
-        &self,
-        socket: TcpStream,
-    ) -> io::Result<client::TlsStream<BufferedSocket>> {
+    pub async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<TcpStream>> {
         let connector = TlsConnector::from(self.caller.clone());
-        let socket = BufferedSocket::new(socket);
         let mut stream = connector.connect(peer_name(), socket).await.map_err(explain)?;
         self.release.check(stream.get_ref().1.alpn_protocol().map(Vec::from), &mut stream).await?;
-        let (socket, session) = stream.get_mut();
-        allow_bursts(socket, session);
         Ok(stream)
     }
 
     pub async fn accept(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Visitor, server::TlsStream<BufferedSocket>)> {
-        let start =
-            LazyConfigAcceptor::new(Acceptor::default(), BufferedSocket::new(socket)).await?;
+    ) -> io::Result<(Visitor, server::TlsStream<TcpStream>)> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let hello = start.client_hello();
         let offers =
             |prefix: &[u8]| hello.alpn().into_iter().flatten().any(|it| it.starts_with(prefix));
@@ -128,17 +121,9 @@ impl Tls {
         if matches!(visitor, Visitor::Peer) {
             let agreed = stream.get_ref().1.alpn_protocol().map(Vec::from);
             self.release.check(agreed, &mut stream).await?;
-            let (socket, session) = stream.get_mut();
-            allow_bursts(socket, session);
         }
         Ok((visitor, stream))
     }
-}
-
-/// A link flushes each burst before it writes the next, so TLS needs no limit of its own.
-fn allow_bursts<Side>(socket: &mut BufferedSocket, session: &mut rustls::ConnectionCommon<Side>) {
-    socket.note_peer();
-    session.set_buffer_limit(None);
 }
 
 /// Puts the refusal that an operator can cure into plain words.

@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     local::health::PeerHealth,
     timeouts,
-    wire::{Call, Message, Ping, decode_reply},
+    wire::{Call, Message, Ping},
 };
 
 /// How often a call is sent to a live peer that leaves it unanswered. One that
@@ -85,7 +85,7 @@ impl Peers {
                 account.add(counter, bytes.len() as u64);
             }
         }
-        let reply = decode_reply(&bytes)?;
+        let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)??;
         self.health.lock().note_heard(peer.id);
         Ok(reply)
     }

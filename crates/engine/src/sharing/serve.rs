@@ -1,10 +1,11 @@
 //! Answering the other voters. No answer needs a turn or a core, or starts a read.
 
+use bytes::Bytes;
 use halocline_core::{NodeId, Result};
 
 use crate::{
     local::LocalNode,
-    wire::{AwaitStretch, ClaimStretch, FindStretch, Slice, TakeStretch},
+    wire::{AwaitStretch, ClaimStretch, FindStretch, TakeStretch},
 };
 
 pub async fn claim(local: &LocalNode, call: ClaimStretch) -> Result<NodeId> {
@@ -26,7 +27,7 @@ pub async fn wait(local: &LocalNode, call: AwaitStretch) -> Result<bool> {
     Ok(local.shared_reading.shelf.wait_for(call.name).await.is_some())
 }
 
-pub async fn take(local: &LocalNode, call: TakeStretch) -> Result<Option<Vec<Slice>>> {
+pub async fn take(local: &LocalNode, call: TakeStretch) -> Result<Option<Vec<Bytes>>> {
     local.platform.host.reached("stretch.before_send");
-    Ok(local.shared_reading.shelf.take(call.name).map(|it| it.into_iter().map(Slice).collect()))
+    Ok(local.shared_reading.shelf.take(call.name))
 }

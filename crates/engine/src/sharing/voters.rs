@@ -107,8 +107,7 @@ impl Voters {
     }
 
     pub(super) async fn take(&self, reader: NodeId, name: StretchName) -> Option<Vec<Bytes>> {
-        let tiles = self.ask(reader, TakeStretch { name }).await??;
-        Some(tiles.into_iter().map(|tile| tile.0).collect())
+        self.ask(reader, TakeStretch { name }).await?
     }
 
     fn peer(&self, id: NodeId) -> Option<&Peer> {

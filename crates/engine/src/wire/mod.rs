@@ -8,7 +8,6 @@ mod job;
 mod policy;
 mod probe;
 mod stripes;
-mod reply;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,7 +17,7 @@ use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, reply::*, stripes::*};
+pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, stripes::*};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -159,7 +158,7 @@ calls! {
     Control AwaitStretch { name: StretchName } -> bool;
 
     /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
-    Bulk TakeStretch { name: StretchName } -> Option<Vec<Slice>>;
+    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>;
 
     /// Has a striped shard's holder give one of its voters a stretch of its source.
     Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes>;
