@@ -39,7 +39,6 @@ pub struct Services {
     pub totals: Totals,
     pub peers: Peers,
     pub memory: Memory,
-    pub loads: crate::source::Loads,
     pub shared_reading: SharedReading,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
@@ -67,7 +66,6 @@ impl LocalNode {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::divide(settings.memory_bytes),
             shared_reading: SharedReading::new(settings.memory_bytes),
-            loads: Default::default(),
             oversized: Notify::new(),
             lifetime: errand(0),
             platform,

@@ -7,7 +7,6 @@
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
-mod loads;
 mod open;
 mod rebuild;
 mod relay;
@@ -23,7 +22,6 @@ use tokio::time::timeout;
 
 use self::rebuild::Rebuilder;
 pub use self::{
-    loads::{Loads, SharedLoad},
     open::{LoadedBrick, OpenBrick},
     rebuild::Places,
     relay::{Feed, Relay},

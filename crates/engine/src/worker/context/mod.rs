@@ -82,7 +82,7 @@ impl Context {
             stripes: Stripes::new(&local, id, &spec.stripes, &placement, account),
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             sources: Sources::new(&local, &plan, nodes, spec, account),
-            scheduler: Scheduler::new(&local, *spec.reads.values().next().unwrap_or(&id.stage)),
+            scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),
             sent_spec,

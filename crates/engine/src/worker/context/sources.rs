@@ -142,11 +142,6 @@ impl Sources {
         self.source(&manifest, account).shared_with(voters).open(entry).await
     }
 
-    /// The stages that made its arrays.
-    pub fn stages(&self) -> Vec<StageId> {
-        self.arrays.values().copied().collect()
-    }
-
     /// Has later passes over a brick use these tiles.
     pub fn note_loaded(&self, array: Stored, brick: BrickId, tiles: &Arc<LoadedBrick>) {
         let mut loaded = self.loaded.lock();

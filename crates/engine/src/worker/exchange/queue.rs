@@ -18,7 +18,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::try_join_all};
-use halocline_core::{Action, BrickId, Digest, Region, Result, Scan, Stored};
+use halocline_core::{Action, BrickId, Region, Result, Scan, Stored};
 use halocline_store::Brick;
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
@@ -28,7 +28,7 @@ use tokio::{
 use super::summaries::grace;
 use crate::{
     local::Reservation,
-    source::{LoadedBrick, OpenBrick, SharedLoad},
+    source::{LoadedBrick, OpenBrick},
     timeouts,
     worker::{context::Context, plan::FormulaPlan},
 };
@@ -87,7 +87,7 @@ impl Drop for Mark {
 /// One of the output's bricks at the head of the queue. It leaves when this is dropped.
 pub struct Ticket<'a> {
     queue: &'a BrickQueue,
-    _loaded: Arc<SharedLoad>,
+    _loaded: Option<(Vec<Arc<LoadedBrick>>, Reservation)>,
     queued: Mark,
 }
 
@@ -119,7 +119,7 @@ impl BrickQueue {
         let head = (2 * local.memory.kept_tiles.bytes() / brick_bytes).max(cores as u64 + 4);
         let may_share =
             local.settings.sharing.covers(context.resources.output_account().priority());
-        (may_share || own >= 2 * head).then(|| Self {
+        (!scans.is_empty() && (may_share || own >= 2 * head)).then(|| Self {
             context: context.clone(),
             plan: plan.clone(),
             scans,
@@ -135,9 +135,7 @@ impl BrickQueue {
     }
 
     pub fn rank(&self, brick: BrickId) -> Rank {
-        let Some((_, &Scan { axis, reverse, .. })) = self.scans.last_key_value() else {
-            return (brick.0, brick);
-        };
+        let (_, &Scan { axis, reverse, .. }) = self.scans.last_key_value().expect("it has a scan");
         let layout = self.plan.layout();
         let mut step = brick.0;
         // The pieces of a chunk take their totals in turn. So columns start at even intervals, with
@@ -166,20 +164,14 @@ impl BrickQueue {
         drop(self.state.subscribe().wait_for(holds).await);
     }
 
-    /// The cells of a brick that the formula reads of each array.
-    fn wanted(&self, brick: BrickId) -> Result<BTreeMap<Stored, Region>> {
-        let (plan, mut wanted) = (&self.plan, BTreeMap::<_, Region>::new());
+    async fn open(&self, brick: BrickId) -> Result<Vec<Read>> {
+        let (Self { context, plan, .. }, mut wanted) = (self, BTreeMap::<_, Region>::new());
         for operator in plan.formula().in_pass(&[plan.root()]) {
             if let Action::Read(array) = plan.operator(operator).action {
                 let cells = plan.cells_made(operator, brick)?;
                 wanted.entry(array).and_modify(|it| *it = it.hull(&cells)).or_insert(cells);
             }
         }
-        Ok(wanted)
-    }
-
-    async fn open(&self, brick: BrickId) -> Result<Vec<Read>> {
-        let (context, wanted) = (&self.context, self.wanted(brick)?);
         let account = context.resources.output_account();
         let open = |(array, cells)| async move {
             let opening =
@@ -208,23 +200,17 @@ impl BrickQueue {
     /// with this node is loaded only if it `is_summarised` here.
     pub async fn join(&self, brick: BrickId, is_summarised: bool) -> Option<Ticket<'_>> {
         let rank = self.rank(brick);
-        let (Context { local, sources, .. }, wanted) = (&*self.context, self.wanted(brick).ok()?);
-        let load = local.loads.want(Digest::of_value(&(sources.stages(), &wanted, rank)));
         let sets: [Set; 3] = [|it| &mut it.queued, |it| &mut it.roomless, |it| &mut it.unloaded];
         let [queued, roomless, _unloaded] = sets.map(|set| self.mark(rank, set));
         if !self.is_cold(brick).await {
             return None;
         }
         self.until(|state| state.queued.range(..rank).nth(self.head - 1).is_none()).await;
-        if !self.scans.is_empty() || Arc::strong_count(&load) > 1 {
-            load.get_or_init(|| self.load(brick, is_summarised, roomless)).await;
-        }
-        if let Some(Some((loaded, _))) = load.get() {
-            for (&array, tiles) in wanted.keys().zip(loaded) {
-                sources.note_loaded(array, brick, tiles);
-            }
-        }
-        Some(Ticket { queue: self, _loaded: load, queued })
+        Some(Ticket {
+            queue: self,
+            _loaded: self.load(brick, is_summarised, roomless).await,
+            queued,
+        })
     }
 
     /// None leaves each pass to read for itself, and to meet any failure.
@@ -250,8 +236,9 @@ impl BrickQueue {
             return None;
         }
         let mut loaded = Vec::new();
-        for (_, source, cells) in reads {
+        for (array, source, cells) in reads {
             let tiles = source.load(&cells, self.plan.time_axis()).await.ok()?;
+            self.context.sources.note_loaded(array, brick, &tiles);
             loaded.push(tiles);
         }
         Some((loaded, room))
