@@ -25,9 +25,14 @@ pub const PING: Duration = seconds(15);
 /// The silence after which another replica is asked as well.
 pub const HEDGE_SILENCE: Duration = millis(300);
 /// The same for a large job's work, whose cells may hold a first ping up. The second passes them.
-pub const LONG_HEDGE_SILENCE: Duration = millis(1400);
+const LONG_HEDGE_SILENCE: Duration = millis(1400);
 /// The silence after which a call fails.
 pub const CALL_SILENCE: Duration = seconds(5);
+
+/// The silence after which another node is asked for some of a job's work.
+pub const fn work_silence(is_small_job: bool) -> Duration {
+    if is_small_job { HEDGE_SILENCE } else { LONG_HEDGE_SILENCE }
+}
 
 /// The silence after which a coordinator looks for substitutes for one of this many workers.
 /// Among many nodes, one is more likely to be late by chance.

@@ -14,7 +14,8 @@ pub struct DiskMeter(Arc<Mutex<Dial>>);
 pub struct DiskLoad {
     /// The bytes that have been read or written.
     pub bytes: u64,
-    /// The time for which at least one call has been open.
+    /// The time for which at least one read or write has been open. Syncs are left out, since a disk
+    /// that waits for one may have room for more work.
     pub busy: Duration,
     /// The age of the oldest call that is still open.
     pub longest_call: Duration,
@@ -27,6 +28,8 @@ struct Dial {
     /// When `busy` was last brought up to date.
     counted: Option<Instant>,
     calls: u64,
+    /// The reads and writes that are open.
+    transfers: u32,
     /// When each open call began, by its number.
     open: BTreeMap<u64, Instant>,
 }
@@ -35,17 +38,28 @@ struct Dial {
 pub(crate) struct DiskCall {
     meter: DiskMeter,
     number: u64,
-    bytes: u64,
+    /// None unless it is a read or a write.
+    bytes: Option<u64>,
 }
 
 impl DiskMeter {
-    /// Opens a call that moves this many bytes.
+    /// Opens a read or a write of this many bytes.
     pub(crate) fn call(&self, bytes: usize) -> DiskCall {
+        self.open(Some(bytes as u64))
+    }
+
+    /// Opens any other call, such as a sync.
+    pub(crate) fn other_call(&self) -> DiskCall {
+        self.open(None)
+    }
+
+    fn open(&self, bytes: Option<u64>) -> DiskCall {
         let mut dial = self.0.lock();
         let (now, number) = (dial.advance(), dial.calls);
         dial.calls += 1;
+        dial.transfers += u32::from(bytes.is_some());
         dial.open.insert(number, now);
-        DiskCall { meter: self.clone(), number, bytes: bytes as u64 }
+        DiskCall { meter: self.clone(), number, bytes }
     }
 
     /// The figures since the node started.
@@ -62,7 +76,8 @@ impl Drop for DiskCall {
         let mut dial = self.meter.0.lock();
         dial.advance();
         dial.open.remove(&self.number);
-        dial.bytes += self.bytes;
+        dial.transfers -= u32::from(self.bytes.is_some());
+        dial.bytes += self.bytes.unwrap_or(0);
     }
 }
 
@@ -70,7 +85,7 @@ impl Dial {
     /// Counts the time up to now, which it gives.
     fn advance(&mut self) -> Instant {
         let now = Instant::now();
-        if let Some(counted) = self.counted.replace(now).filter(|_| !self.open.is_empty()) {
+        if let Some(counted) = self.counted.replace(now).filter(|_| self.transfers > 0) {
             self.busy += now - counted;
         }
         now
@@ -84,7 +99,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn calls_that_overlap_count_once_and_idle_time_not_at_all() {
+    async fn calls_that_overlap_count_once_and_syncs_not_at_all() {
         let (meter, second) = (DiskMeter::default(), Duration::from_secs(1));
         let first = meter.call(5);
         advance(second).await;
@@ -94,7 +109,8 @@ mod tests {
         drop(first);
         assert_eq!(meter.load(), DiskLoad { bytes: 5, busy: 2 * second, longest_call: second });
         drop(next);
+        let _sync = meter.other_call();
         advance(second).await;
-        assert_eq!(meter.load(), DiskLoad { bytes: 12, busy: 2 * second, ..DiskLoad::default() });
+        assert_eq!(meter.load(), DiskLoad { bytes: 12, busy: 2 * second, longest_call: second });
     }
 }

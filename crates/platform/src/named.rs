@@ -41,13 +41,13 @@ pub(crate) struct NamedDisk(pub Arc<dyn Disk>, pub DiskMeter);
 
 impl Disk for NamedDisk {
     fn open(&self, path: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let _call = self.1.call(0);
+        let _call = self.1.other_call();
         let file = named("open", path, self.0.open(path, access))?;
         Ok(Arc::new(NamedFile { file, path: path.to_owned(), meter: self.1.clone() }))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        let _call = self.1.call(0);
+        let _call = self.1.other_call();
         named("create", path, self.0.create_dir(path))
     }
 
@@ -60,12 +60,12 @@ impl Disk for NamedDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let _call = self.1.call(0);
+        let _call = self.1.other_call();
         named("rename", format_args!("{from} to {to}"), self.0.rename(from, to))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        let _call = self.1.call(0);
+        let _call = self.1.other_call();
         named("link", format_args!("{from} to {to}"), self.0.link(from, to))
     }
 
@@ -78,7 +78,7 @@ impl Disk for NamedDisk {
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        let _call = self.1.call(0);
+        let _call = self.1.other_call();
         named("sync", path, self.0.sync_dir(path))
     }
 
@@ -125,12 +125,12 @@ impl File for NamedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _call = self.meter.call(0);
+        let _call = self.meter.other_call();
         named("sync", &self.path, self.file.sync())
     }
 
     fn sync_all(&self) -> io::Result<()> {
-        let _call = self.meter.call(0);
+        let _call = self.meter.other_call();
         named("sync", &self.path, self.file.sync_all())
     }
 

@@ -29,6 +29,11 @@ pub trait Panel: Sync {
         Vec::new()
     }
 
+    /// How long a witness may be silent before the next is asked too.
+    fn max_silence(&self) -> Duration {
+        timeouts::HEDGE_SILENCE
+    }
+
     /// The further time that a node gets if it is late, but neither silent nor known to be slow.
     fn grace(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
@@ -157,7 +162,7 @@ impl Canvass<'_> {
         let impatience = self.peers.impatience(wait.unwrap_or_default(), || self.panel.grace());
         let slowness = |peer: &Peer| self.peers.slowness(peer.id).boxed();
         let slowness = select_all(Vec::from_iter(awaited.iter().map(slowness)));
-        let silence = |peer| self.peers.silence(peer, timeouts::HEDGE_SILENCE).boxed();
+        let silence = |peer| self.peers.silence(peer, self.panel.max_silence()).boxed();
         let silence = select_all(Vec::from_iter(awaited.iter().map(silence)));
         tokio::select! {
             biased;

@@ -1,6 +1,6 @@
 //! Getting a witness's opinion, or learning that it cannot give one.
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
@@ -37,6 +37,10 @@ impl Panel for Checkers<'_> {
         spares
             .sort_by_cached_key(|it| (!it.alive, peers.is_slow(it.peer.id), it.sanction.is_some()));
         spares.into_iter().take(SPARES).map(|member| member.peer.clone()).collect()
+    }
+
+    fn max_silence(&self) -> Duration {
+        timeouts::work_silence(self.crosscheck.account.priority().is_small())
     }
 
     fn grace(&self) -> BoxFuture<'_, ()> {

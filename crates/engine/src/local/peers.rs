@@ -176,8 +176,8 @@ impl Peers {
             (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.is_slow(peer.id))
         });
         let awaits_work = Into::<Message>::into(call.clone()).awaits_work();
-        let silence = match awaits_work && !account.priority().is_small() {
-            true => timeouts::LONG_HEDGE_SILENCE,
+        let silence = match awaits_work {
+            true => timeouts::work_silence(account.priority().is_small()),
             false => timeouts::HEDGE_SILENCE,
         };
         let mut waiting = peers.iter();

@@ -41,7 +41,7 @@ const COST_OF_REPLACING: f64 = 0.2;
 /// A node keeps its shards until it has lost this part of the stage's time, in case it recovers.
 const LEAST_LOSS: f64 = 0.05;
 /// A low rate may be bad luck, until it has cost this many more seconds.
-const PROOF: f64 = 0.5;
+const PROOF: f64 = 1.0;
 /// A slow node keeps this percentage of its share of new arrays, so that its recovery will show.
 const LEAST_PACE: u16 = 10;
 
@@ -75,6 +75,7 @@ struct Lag {
 /// What the median node shows. Times are in seconds.
 struct Usual {
     rates: [Option<f64>; Resource::ALL.len()],
+    long_call: f64,
     longest_wait: f64,
 }
 
@@ -146,7 +147,10 @@ impl Speeds {
         let Some(usual) = self.usual() else { return };
         let remembered = PART_REMEMBERED * (now - self.started).as_secs_f64();
         self.memory = LEAST_MEMORY.max(remembered).max(usual.longest_wait);
-        self.mark_late(&usual);
+        // If this node has itself been held up, reports may be waiting for it.
+        if passed < 1.5 * timeouts::STAFFING_PERIOD.as_secs_f64() {
+            self.mark_late(&usual);
+        }
         let paces = Vec::from_iter(self.tracks.values().map(|track| track.slow_pace(&usual)));
         // If many seem slow, then the work is uneven, or all of them are overloaded.
         let are_few = 3 * paces.iter().flatten().count() <= paces.len() + 1;
@@ -162,7 +166,7 @@ impl Speeds {
             });
             match track.lag {
                 Some(Lag { pace, .. }) if !was_slow => {
-                    tracing::info!(%node, pace, gauges = ?track.gauges, usual = ?usual.rates, "a node is slow")
+                    tracing::info!(%node, pace, "a node is slow")
                 }
                 None if was_slow => tracing::info!(%node, "a node is no longer slow"),
                 _ => {}
@@ -189,7 +193,8 @@ impl Speeds {
         let rates = std::array::from_fn(|at| {
             median(heard().filter_map(|(track, _)| track.gauges[at].rate())).filter(|_| is_large)
         });
-        Some(Usual { rates, longest_wait })
+        let long_call = median(heard().map(|(track, _)| track.long_call))?;
+        Some(Usual { rates, long_call, longest_wait })
     }
 
     /// If more than two are overdue, the delay is a forwarder's, or this node's own.
@@ -256,8 +261,7 @@ impl Speeds {
     /// The pace, in percent, of each node that is slow but has not stopped.
     pub fn slow_paces(&self) -> BTreeMap<NodeId, u16> {
         let pace = |(&node, track): (&NodeId, &Track)| {
-            let Lag { pace, .. } =
-                track.lag.filter(|it| it.pace > 0.0 && it.lost >= 2.0 * PROOF)?;
+            let Lag { pace, .. } = track.lag.filter(|it| it.pace > 0.0 && it.lost >= PROOF)?;
             Some((node, LEAST_PACE.max((pace * f64::from(USUAL_PACE)) as u16)))
         };
         self.tracks.iter().filter_map(pace).collect()
@@ -277,10 +281,13 @@ impl Track {
         let pace = |((gauge, rate), resource): ((&Gauge, Option<f64>), Resource)| {
             let evidence = (resource.caution() * LEAST_MEMORY).max(usual.longest_wait) / 2.0;
             let pace = gauge.rate_over(evidence)? / rate?;
+            // A disk also moves little if it is asked for little at a time, but its calls are then short.
+            let is_underused =
+                matches!(resource, Resource::Disk) && self.long_call <= usual.long_call;
             // A slow node is given little to do, so it must show that it has recovered.
             let is_slow = match self.lag {
                 Some(_) => pace < resource.recovered_pace(),
-                None => pace < resource.slow_pace() && gauge.is_bottleneck(),
+                None => pace < resource.slow_pace() && gauge.is_bottleneck() && !is_underused,
             };
             is_slow.then_some(pace)
         };
