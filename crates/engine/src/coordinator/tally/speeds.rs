@@ -42,6 +42,12 @@ const COST_OF_REPLACING: f64 = 0.2;
 const LEAST_LOSS: f64 = 0.05;
 /// A low rate may be bad luck, until it has cost this many more seconds.
 const PROOF: f64 = 1.0;
+/// A verdict moves every call that is queued at the node. So a pace above this must last
+/// [`timeouts::AVOIDANCE`] first, and any other must outlast a batch of reports, unless no node has
+/// more than a few bricks.
+const CLEARLY_SLOW: f64 = 0.35;
+const BATCH: Duration = Duration::from_millis(20);
+const FEW_BRICKS: f64 = 8.0;
 /// A slow node keeps this percentage of its share of new arrays, so that its recovery will show.
 const LEAST_PACE: u16 = 10;
 
@@ -61,6 +67,8 @@ struct Track {
     is_late: bool,
     /// Whether its last report showed work, with more to come.
     is_busy: bool,
+    /// Since when it has seemed slow.
+    doubted: Option<Instant>,
     lag: Option<Lag>,
 }
 
@@ -154,9 +162,16 @@ impl Speeds {
         let paces = Vec::from_iter(self.tracks.values().map(|track| track.slow_pace(&usual)));
         // If many seem slow, then the work is uneven, or all of them are overloaded.
         let are_few = 3 * paces.iter().flatten().count() <= paces.len() + 1;
+        let is_small = self.tracks.values().all(|track| track.bricks() <= FEW_BRICKS);
         for ((node, track), pace) in self.tracks.iter_mut().zip(paces) {
             let was_slow = track.lag.is_some();
-            track.lag = pace.filter(|_| are_few || was_slow).map(|pace| {
+            track.doubted = pace.map(|_| track.doubted.unwrap_or(now));
+            let doubted_for = now - track.doubted.unwrap_or(now);
+            let has_lasted = |pace: f64| match pace > CLEARLY_SLOW {
+                true => doubted_for >= timeouts::AVOIDANCE,
+                false => doubted_for >= BATCH || is_small,
+            };
+            track.lag = pace.filter(|&pace| was_slow || are_few && has_lasted(pace)).map(|pace| {
                 let lost = match track.lag {
                     Some(lag) => lag.lost + passed * (1.0 - pace),
                     None if pace == 0.0 => usual.longest_wait,

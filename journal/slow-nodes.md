@@ -1,0 +1,59 @@
+# Judging a node against its peers
+
+**Problem.** One slow disk cost far more than a dead node. On the rig a cumsum took 19 s healthy, 77 s with one disk at a tenth of its rate, and 30 s with one that stalled.
+A substitute came only after 3 s plus four times the quickest replica's time. The same fixed 3 s also fired in healthy jobs, whose totals merely queued: a long mean read six copies
+where it needs three. A stalled disk put small jobs' p99 at 3.5 to 4.2 s. A very slow node never finished, so its pace was never measured.
+
+## What to measure
+
+| Option | Judgement. Only the last was built |
+|---|---|
+| Bricks finished | A slow node's halos and totals hold all the others to its own speed |
+| The time that each call takes | In a long job that is the length of a queue, and on 300 nodes an asker has few calls to each peer |
+| A disk's rate in its heartbeats | They come every 3 s on 300 nodes, and say nothing of how much work is left |
+| One rate for all of a node's work | With shared reading, the voter that reads for the others looks slow |
+| **Bytes for each busy second, of the disk and of the cores apart, in the reports that a coordinator has anyway** | |
+
+The disk's meter counts all jobs, so that one job cannot make the disk look slow to another. A low rate counts only while the stage is waiting for that resource.
+
+## Two remedies
+
+*Going round* a node costs little, so it follows the verdict at once. *Replacing* it makes twelve shards again, so it waits for a projected finish a fifth later than the others'.
+The slow node keeps its tasks and is still asked for its votes, which is how its recovery shows.
+
+A late call in a stage is now hedged, or sent again, only once no node has worked for 2 s. Each node may make eight such hedges, and earns one a second.
+The old rule for shards remains for what no meter sees, such as a slow link. It now starts from the median node's time, since one quick shard had caused substitutes in healthy jobs.
+
+## Figures
+
+These are **single runs** of a debug build on the rig's `even`, at a quarter of its size and rates, with an eighth of each output checked. Other work kept the machine's load between 100 and 160.
+Each cell has the seconds before and after the mends below. None includes the last of those, and the parts were not timed by themselves.
+
+| | Healthy | One disk at a tenth | At a quarter | A disk stalls | Slow cores |
+|---|---|---|---|---|---|
+| cumsum | 14.6, 15.0 | 19.3, 19.8 | 23.3, 19.4 | 18.3, 22.0 | 43.6, 21.4 |
+| mean | 7.1, **16.3** | 11.0, 12.0 | 11.4, **17.2** | 8.4, 13.8 | 26.9 before |
+| smooth | 17.0, 16.0 | 20.5 before | | 22.6 before | |
+
+At full size, before the mends, a cumsum took 12.0 s healthy and 19.7 s with the slow disk. It read 2.2 sources against 1.1, of which borrowing explains a quarter.
+
+Ten small jobs a second on 12 nodes had a p99 of 0.19 s as a disk stalled, 0.35 s as a node was paused, and 0.60 s with a disk at a tenth. Each is one run, before the mends and the client's hedge.
+In the simulator, a healthy job of over three minutes has no hedge and no substitute.
+
+## What went wrong
+
+- **A window of a fixed 1.5 s.** In the simulator, with disks that take a second over each write, healthy nodes were found slow several times a second. The window is now at least three of the median node's longest calls.
+- **Waiting for three bricks before comparing rates** found a slow disk after 4.3 s in a cumsum, and 6 s in a smoothing. With 8 MiB as the other condition, it takes 1.3 to 1.6 s.
+- **Peers that had just begun counted as idle,** so a large job had a small job's patience for its first half second. A verdict that lasted 60 ms moved every queued call, which was 319 hedges.
+- **Reads ahead were taken off the time on the cores,** which flattered the nodes that read. With that, and a bar of 40%, a healthy mean on a machine at a load of 136 got twelve substitutes.
+- **Syncs counted as busy time.** On a jammed disk that all nodes shared, those with few calls open looked slow, and a healthy scan along longitude got 24 substitutes. It took 30 s, and then 14.
+- **Going round is not always cheap.** A mean queues all its votes at the start, so a wrong verdict of under a second moved 670 of them. That is the table's 16.3. A verdict must now last before it counts.
+- **A first ping queues behind cells,** so a large job's work now waits for the second before it hedges.
+
+## What to do next
+
+1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.
+2. **Cancel the loser.** A losing call is dropped, but its node finishes the work, and so does the loser of a race for a shard. A worker has no way to stop one task.
+3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
+4. **Remember between jobs.** Each job finds the node again, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
+5. **Measure links.** A slow link still waits for the old rule. A paused node under a forwarder is found only by its silence, and a paused coordinator only by the catalog.
