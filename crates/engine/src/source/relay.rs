@@ -33,9 +33,12 @@ use crate::{
 };
 
 /// The stretches that one pass has on their way.
-pub const STRETCHES_AHEAD: usize = 4;
+pub const STRETCHES_AHEAD: usize = 8;
 /// The stretches by which one pass may be ahead of another.
 const WINDOW: usize = 3 * STRETCHES_AHEAD;
+/// The stretches by which the holder may be ahead of both keepers. With more, its own reads and writes
+/// fill the disk at the start of a job, while the links stand idle.
+const HOLDERS_LEAD: usize = 2;
 /// How long voters wait for one that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -70,10 +73,9 @@ struct State {
 }
 
 impl Relay {
-    /// The most that is held for one pass.
+    /// The most that one pass holds. Its holder's window comes on top.
     pub fn memory_bytes(&self) -> u64 {
-        let stretches = if matches!(self, Self::Here(_)) { WINDOW } else { STRETCHES_AHEAD };
-        stretches as u64 * STRETCH_BYTES
+        STRETCHES_AHEAD as u64 * STRETCH_BYTES
     }
 
     /// A stretch's stored tiles, unchecked. None if the holder cannot give them in good time.
@@ -130,7 +132,7 @@ impl Feed {
         }
     }
 
-    /// Starts to read a stretch, unless the window is full.
+    /// Starts to read a stretch, unless its taker is too far ahead.
     fn begin(
         &self,
         state: &mut State,
@@ -141,6 +143,12 @@ impl Feed {
         if state.laggards.contains(&taker) {
             return Some(self.read(stretch.clone()));
         }
+        let others = &self.voters - &[taker].into();
+        let lead = state.kept.iter().filter(|(_, left, _)| *left == others).count();
+        if taker == self.local.me().id && lead >= HOLDERS_LEAD && !others.is_subset(&state.laggards)
+        {
+            state.laggards.extend(has_waited.then_some(&others)?);
+        }
         if state.kept.len() == self.window {
             if has_waited {
                 state.laggards.extend(state.kept[0].1.iter().filter(|&&voter| voter != taker));
@@ -150,7 +158,7 @@ impl Feed {
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }
         let reading = self.read(stretch.clone());
-        state.kept.push_back((stretch.clone(), &self.voters - &[taker].into(), reading.clone()));
+        state.kept.push_back((stretch.clone(), others, reading.clone()));
         Some(reading)
     }
 
