@@ -101,3 +101,28 @@ round at 7c28190 showed no clear change, and smoothing was slower (1.47 and 1.23
 | Mapping bricks | At most 7%, and a bad sector becomes a signal |
 | Bricks half as long in time | Halos are a sixth to a quarter of a smoothing's CPU on these VMs, and would shrink by 40% on `wide`. Carries would double. Not measured |
 | Reading a new array directly in its first job | It moves the cost of filling the cache to the second |
+
+## With shared reading
+
+A cumsum's roofline in today's format is about 180 ms a GiB for each voter, which is 2 cycles a cell at 3 GHz. Five nodes at 542b0b4 with a cached deep array took 1.6 s a GiB for all three, or 6 cycles a cell.
+With shared reading on the rig, before and after its scheduler, they took 6.0 to 7.3 s, and sent about a GiB for each GiB of cells. These are milliseconds a GiB on the async thread, which had 60% of all samples:
+
+| Bridge and shaping | `writev` | AES | Copies | `epoll_wait` | The rig's own `readlink` | `recv` | Tokio | Allocator | rustls | Page faults |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 494 | 362 | 319 | 295 | 239 | 237 | 228 | 276 | 192 | 122 | 118 |
+
+Each change below was a switch in one optimised build. The figures are CPU seconds a GiB, taken in turn at a load of 100 to 150.
+
+| Change, by itself | Three runs |
+|---|---|
+| None | 5.22 5.29 6.42 |
+| A buffer of 256 KiB under TLS, held only while it has bytes | 6.06 5.06 5.64 |
+| Writes and yields of 256 KiB, and not of one or two frames | 5.17 4.91 4.93 |
+| Waking a link's writer only when it has frames | 5.44 5.53 5.34 |
+| Replies encoded at their exact size, and tiles left in the reply | 5.64 5.06 5.94 |
+| All four | 5.39 5.39 6.51 |
+| All four, and turns of up to 48 tiles | 5.23 5.08 5.54 |
+| All four, and stretches three times as long | 4.48 5.12 4.78 |
+
+**The four together gained nothing that this noise could show,** so they were committed as 73e1e3b and removed again. CPU was not halved.
+Try longer stretches and longer writes first, on a quiet machine and with an eye on `thin`. The cost seems to be in wake-ups and calls more than in copies.

@@ -84,9 +84,5 @@ So a node does without the queue if the first brick that it uses is in the page 
 
 ## What is left
 
-- A scan along an axis whose chunks are cut into pieces, such as the rig's longitude, still reads its source 4.8 to 5.0 times. Its totals follow each other within
-  a chunk, so a short queue would starve it, and idle nodes hedge while they wait for the end of that line.
-- That chain of three steps read the long axis 17 times before these changes, and still reads it nine times. The fill's totals, the boundaries and the output take three each.
-- Holding quick nodes back has been measured only on twelve nodes, with room for about six bricks.
-- The other two voters cannot yet take a brick's kept tiles, so shared reading can bring these scans down to two readings, and not to one. One run with it read 2.48.
+- [loaded-bricks.md](loaded-bricks.md) replaces the kept tiles. They served only their own node, so shared reading still read 2.48 copies. Without it, a scan along longitude read 4.9, and the chain of three steps nine.
 - [rims.md](rims.md) weighs the ways to end a smoothing's second reading.
