@@ -40,6 +40,10 @@ At full size, before the mends, a cumsum took 12.0 s healthy and 19.7 s with the
 Ten small jobs a second on 12 nodes had a p99 of 0.19 s as a disk stalled, 0.35 s as a node was paused, and 0.60 s with a disk at a tenth. Each is one run, before the mends and the client's hedge.
 In the simulator, a healthy job of over three minutes has no hedge and no substitute.
 
+With all the mends, at a load of 130 to 250, a healthy cumsum took 13.7 s and a smoothing 14.4 s, with no hedge. With the slow disk, the cumsum took 21.5 s, and a mean 15.3 s.
+**Healthy means still took 15.0 and 21.5 s,** with 166 and 621 hedges, and nine substitutes in the second. Their nodes were briefly taken to have stopped. A mean with a disk at a quarter took 18.1 s, and went round no node.
+Small jobs' p99 was 0.42 s with a stall. With a pause it was 0.36 s, but **3.8 and 9.1 s** in two runs beside two rigs and a build, which were slow before the pause too.
+
 ## What went wrong
 
 - **A window of a fixed 1.5 s.** In the simulator, with disks that take a second over each write, healthy nodes were found slow several times a second. The window is now at least three of the median node's longest calls.
@@ -56,4 +60,5 @@ In the simulator, a healthy job of over three minutes has no hedge and no substi
 2. **Cancel the loser.** A losing call is dropped, but its node finishes the work, and so does the loser of a race for a shard. A worker has no way to stop one task.
 3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
 4. **Remember between jobs.** Each job finds the node again, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
-5. **Measure links.** A slow link still waits for the old rule. A paused node under a forwarder is found only by its silence, and a paused coordinator only by the catalog.
+5. **Time a healthy mean on a quiet machine.** It may count as a small stage in `Speeds::judge`, which looks only at the output's bricks. Use the size of the source there.
+6. **Measure links.** A slow link still waits for the old rule. A paused node under a forwarder is found only by its silence, and a paused coordinator only by the catalog.
