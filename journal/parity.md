@@ -13,7 +13,7 @@ One voter, the *holder*, stores a shard. The other two are the *keepers* of a st
 |---|---|---|
 | The catalog (`state/places.rs` there) | Each place is a replica set of one member, which lists its stripe's other places. States, bytes, moves and garbage needed no change | One set with ten places. Every use of a node's state would have needed a place too |
 | Planning (`coordinator/stripes.rs`) | Holders are evened out by bytes, then stripes, and keepers are matched to them. Stripes stay within groups of 12 to 23 nodes | Stripes of neighbouring shards. They store 1.35 copies and not 1.44, but their keepers' links would be uneven |
-| One reading (`source/relay.rs`) | The holder reads for whoever asks first. A voter may be twelve stretches ahead, and waits 2 s for a laggard | Shared reading's claims. They need a copy on each voter, and keepers seldom have one |
+| One reading (`source/relay.rs`) | The holder reads for whoever asks first. A voter may be 32 stretches ahead, and waits 2 s for a laggard | Shared reading's claims. They need a copy on each voter, and keepers seldom have one |
 | Votes (`coordinator/tally/stripes.rs`) | A keeper has a task at each member, so ballots, excuses and substitutes work as before. A shard in a stripe needs one receipt | One task for a stripe. Every rule about who owes a vote would have had a second case |
 | The same bytes | Each voter reports an *imprint*, which is a sum of hashes of its stored tiles | The holder's signature. Only keepers need one, since each checks its own sums and the two must agree |
 | Rebuilding (`source/rebuild.rs`) | The reader does it, once the holder fails, is silent or is slow. It asks the catalog for the places then | Keepers that rebuild for others. A node that serves tiles must wait for no other |
@@ -22,6 +22,29 @@ One voter, the *holder*, stores a shard. The other two are the *keepers* of a st
 
 Only a job's very first try at its last stage plans stripes. Any repeat, or another coordinator, makes copies from what the holders have.
 
+## What it gains
+
+On the rig a job reads 1.01 sources, writes 1.44 outputs and sends 2.02 sources, as calculated. These are multiples of the limit, with a 32nd of each output checked.
+**Other work kept the machine's load between 85 and 165,** and the rows were not timed in turn, nor against copies. The targets are 1.3 and 1.25 on `even`, and 1.2 on `fat`.
+
+| Stretches on their way; the window | `even`, cumsum | ffill | `fat`, cumsum | ffill |
+|---|---|---|---|---|
+| 4; 12. It read up to 1.24 sources | 1.77 1.89 | 1.60 1.45 | | |
+| 8; 24, and the holder at most 2 ahead (22f4fab) | 1.71 1.69 1.73 | 1.56 1.54 1.54 | 1.60 1.51 1.63 | 1.28 1.40 1.50 |
+| 8; 32 | 1.55 1.55 | 1.47 1.41 | | |
+| 8; 32, with `--memory 1GiB` | 1.56 1.54 | 1.26 1.45 | 1.33 1.22 | 1.24 1.23 |
+
+The last two rows ran with the first one's reservations of memory. A keeper's pass now reserves 2.5 MB more than there, and a holder's 2.5 MB less, which has not been timed.
+An unoptimised build, at loads of 130 to 270, took from 1.35 to 4.1. In some of those runs healthy nodes were judged slow, and stripes dissolved.
+
+What stands between this and the targets, from each node's disk and link sampled twice a second:
+
+- **The links, for a cumsum on `even`.** Each node receives 256 MB and sends 235 to 280, which alone is 1.1 limits. They run at about four fifths of their rate, so a cumsum takes as long as an ffill.
+- **The start.** With the default memory, some nodes receive nothing for 2 s, and others read nothing. Most of that goes with 1 GiB. So a node's twelve passes probably do not all fit its buffers, and the others wait for the missing one.
+  Reserve a stripe's passes together, or make them smaller.
+- **The end.** The last second or more runs below half the rate, as the largest members finish alone. Giving each member a share of the link by what it has left should shorten that.
+
+**A wrong guess.** The slow start was first blamed on holders that ran ahead and filled their disks. Holding them back made every run on `even` slower. Lost packets were not the cause either: TCP counted no timeout.
 
 ## What must come before it is turned on
 
@@ -34,7 +57,7 @@ Only a job's very first try at its last stage plans stripes. Any repeat, or anot
 4. **Who gets it:** `--protect`, `halocline protect`, the rule by links and disks, and the protection and bytes on disk in `info`. A job still reserves room for three copies.
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
    A stripe that commits after several drains were accepted can also leave one of them with nowhere to go.
-6. **Memory.** Rows and rebuilding have budgets of 5/16 and 2/16 of `--memory`, on top of the others.
+6. **Memory.** Rows and rebuilding have budgets of 5/16 and 2/16 of `--memory`, on top of the others. A holder's windows are in no budget, and each can take 20 MB.
 7. **Pictures** (`reader/sample.rs`) fail while a holder is down. Each run of a degraded read asks the catalog and fetches its row's index again.
 8. **Speed.** A scan that uses the tree reads a striped brick again for its total. On a striped source, any of the three voters may be the one to summarise a brick, and not just its holder.
    Planning ignores slow nodes' paces. Reads with nodes down, repair and kills in mid-job have not been timed.

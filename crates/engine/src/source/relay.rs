@@ -35,10 +35,7 @@ use crate::{
 /// The stretches that one pass has on their way.
 pub const STRETCHES_AHEAD: usize = 8;
 /// The stretches by which one pass may be ahead of another.
-const WINDOW: usize = 3 * STRETCHES_AHEAD;
-/// The stretches by which the holder may be ahead of both keepers. With more, its own reads and writes
-/// fill the disk at the start of a job, while the links stand idle.
-const HOLDERS_LEAD: usize = 2;
+const WINDOW: usize = 4 * STRETCHES_AHEAD;
 /// How long voters wait for one that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -143,12 +140,6 @@ impl Feed {
         if state.laggards.contains(&taker) {
             return Some(self.read(stretch.clone()));
         }
-        let others = &self.voters - &[taker].into();
-        let lead = state.kept.iter().filter(|(_, left, _)| *left == others).count();
-        if taker == self.local.me().id && lead >= HOLDERS_LEAD && !others.is_subset(&state.laggards)
-        {
-            state.laggards.extend(has_waited.then_some(&others)?);
-        }
         if state.kept.len() == self.window {
             if has_waited {
                 state.laggards.extend(state.kept[0].1.iter().filter(|&&voter| voter != taker));
@@ -158,7 +149,7 @@ impl Feed {
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }
         let reading = self.read(stretch.clone());
-        state.kept.push_back((stretch.clone(), others, reading.clone()));
+        state.kept.push_back((stretch.clone(), &self.voters - &[taker].into(), reading.clone()));
         Some(reading)
     }
 
