@@ -45,6 +45,10 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
         if not isinstance(given, xr.DataArray):
             given = xr.DataArray(np.asarray(given), dims=getattr(given, "dims", dim))
         found.setdefault(str(given.dims[0]), {})[dim] = given
+    for to, lists in found.items():
+        labels = [it[to].variable for it in lists.values() if to in it.coords]
+        if not all(it.equals(labels[0]) for it in labels):
+            raise Invalid(f"the lists' coordinates differ on {to!r}; give them the same labels")
     return found
 
 

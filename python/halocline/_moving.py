@@ -60,7 +60,7 @@ class Moving(Builder):
         """Repeats the cells along the dimensions that only `other` has."""
         others = [str(name) for name in other.coords if name not in other.dims]
         everywhere = other.drop_vars(others).isin([]) == 0
-        return self._itself.where(everywhere, self._itself).transpose(..., *map(str, other.dims))
+        return self._itself.where(everywhere, self._itself).transpose(*map(str, other.dims), ...)
 
     def roll(self, shifts: Indexers = None, /, roll_coords: bool = False, **more: int) -> Plan:
         """Shifts cells, and brings those that fall off one end back at the other."""

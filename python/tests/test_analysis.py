@@ -84,6 +84,7 @@ AS_TYPED: dict[str, Call] = {
     "transpose some": lambda x: x.transpose("lon", ...).ffill("time"),
     "expand_dims": lambda x: x[0].expand_dims("time").expand_dims(depth=[0, 5], axis=-1),
     "broadcast_like": lambda x: x.max("lon").broadcast_like(x),
+    "wider": lambda x: x.drop_vars("basin").min("time").broadcast_like(x.max("lat")),
     "strides": lambda x: x[5:300:7, ::-1, -2:3:-3],
     "a stride of labels": lambda x: x.sel(time=slice("2007-02", "2007-09", 10)).thin(lon=3),
     "lists": lambda x: x.isel(time=[399, 0, 0, -5], lat=2, lon=np.array([4, 1])),
@@ -257,7 +258,64 @@ def test_times_and_lengths_follow_an_archive(
     check(client[output], (DATA * due).sum("time", min_count=1) / due.sum() + 400)
 
 
+def test_coarsen_leaves_out_missing_labels(client: halocline.Client) -> None:
+    data = xr.DataArray(np.arange(6.0), {"floor": ("x", [N, 40, 10, 20, N, N])}, "x")
+    check(client.put(fresh(), data).coarsen(x=2).mean(), data.coarsen(x=2).reduce(np.mean))
+
+
+def test_coarsen_does_not_round_times(client: halocline.Client) -> None:
+    hours = ("time", np.array([1 << 23, (1 << 23) + 1], "f4"), {"units": "hours since 1000-01-01"})
+    stored = client.put(fresh(), xr.DataArray([1.0, 2.0], {"time": hours}, "time"))
+    assert stored.coarsen(time=2).mean().compute().time.dt.minute.item() == 30
+
+
+def test_concat_spreads_no_label_of_one_part(sst: halocline.Array) -> None:
+    x = sst.assign_coords(lead=("time", np.arange(400)))
+    for parts in ([x[:2], x[3]], [x[3], x[:2]]):
+        assert set(halocline.concat(parts, "time").coords) == set(DATA.coords)
+
+
+def test_interp_keeps_the_units_of_labels(sst: halocline.Array) -> None:
+    attrs = {"units": "degrees_north", "actual_range": [-90, 90]}
+    x = sst.assign_coords(lat=("lat", DATA.lat.values, attrs))
+    assert x.interp(lat=[0.5]).lat.attrs == {"units": "degrees_north"}
+
+
+@NEWEST
+def test_a_density_is_not_labelled_as_a_salinity(sst: halocline.Array) -> None:
+    import gsw  # noqa: PLC0415 - only the newest environment has it.
+
+    salinity = sst.assign_attrs(units="g/kg", standard_name="sea_water_absolute_salinity")
+    assert not {"units", "standard_name"} & set(gsw.sigma0(salinity, sst).attrs)
+
+
+@pytest.mark.parametrize("dtype", ["int64", "uint64"])
+def test_extremes_of_huge_integers(client: halocline.Client, dtype: str) -> None:
+    cells = np.array([[1, 2, 0, 2], [3, 1, 1, 4]], dtype) + (1 << 60)
+    x = client.put(fresh(), xr.DataArray(cells, {"b": [10, 20, 30, 40]}, ("a", "b")))
+    assert x.argmax("b").values.tolist() == [1, 3]
+    assert x.idxmin("b").values.tolist() == [30, 20]
+
+
+def test_a_span_between_dates_is_no_date(sst: halocline.Array) -> None:
+    last, first = sst.idxmax("time"), sst.idxmin("time")
+    assert " since " in (last + 1).attrs["units"]
+    for span in (last - first, last / 7, sst.coordinate("time") / 1e9):
+        assert not {"units", "calendar"} & set(span.attrs)
+
+
+def test_dates_meet_only_on_one_clock(sst: halocline.Array) -> None:
+    when = sst.idxmax("time").assign_attrs(units="days since 2000-01-01")
+    assert (when < when.assign_attrs(units="days since 2000-1-1 00:00:00")).dtype == bool
+    later = when.assign_attrs(units="days since 2001-01-01")
+    for mixed in (when < later, halocline.concat([when, later], "run"), when.fillna(later)):
+        with pytest.raises(Invalid, match="count dates differently"):
+            mixed.explain()
+
+
 REFUSED: dict[str, Call] = {
+    "count dates differently": lambda x: x.coordinate("time") == x.idxmax("time"),
+    "coordinates differ on 'at'": lambda x: x.isel(lat=TRACK.j, lon=TRACK.i[::-1]),
     "does not run on the cluster": lambda x: np.nextafter(x, 1),
     "index 20 is outside": lambda x: x.isel(lon=[0, 20]),
     "cannot select on 'lon'": lambda x: x.sel(lon=[0, 1]),

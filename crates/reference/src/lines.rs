@@ -5,6 +5,7 @@ use serde::Deserialize;
 use crate::{
     Array, Calendar, Coordinate, DType, Error, Result,
     coordinate::Groups,
+    dtype::Cell,
     error::require,
     moves::{Dim, on_line},
     number::Number::Float,
@@ -109,10 +110,12 @@ impl Array {
     pub(crate) fn extreme_at(&self, op: &str, dim: &str) -> Result<Self> {
         let axis = self.axis(dim)?;
         let labels = self.positions(axis, op.starts_with("idx"));
-        let cells = self.remake_lines(axis, |line: Vec<f64>, _| {
-            let best = crate::reduce::best(&op[3..], line.iter().copied());
-            vec![line.iter().position(|&it| Some(it) == best).map_or(f64::NAN, |x| labels[x])]
-        });
+        let label = |place: Option<usize>| vec![place.map_or(f64::NAN, |x| labels[x])];
+        let cells = if self.dtype.is_float() {
+            self.remake_lines(axis, |line, _| label(first_best::<f64>(&op[3..], &line)))
+        } else {
+            self.remake_lines(axis, |line, _| label(first_best::<i128>(&op[3..], &line)))
+        };
         let found = self.with_cells(DType::Float64, &cells).without(axis);
         found.astype(if op.starts_with("idx") { DType::Float64 } else { DType::Int64 })
     }
@@ -217,4 +220,9 @@ fn fit(x: &[f64], mut y: Vec<f64>, degree: usize) -> Vec<f64> {
         older = std::mem::replace(&mut p, next);
     }
     total
+}
+
+fn first_best<T: Cell>(fold: &str, line: &[T]) -> Option<usize> {
+    let best = crate::reduce::best(fold, line.iter().copied());
+    line.iter().position(|&it| Some(it) == best)
 }

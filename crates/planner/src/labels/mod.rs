@@ -9,13 +9,16 @@ use std::{
 };
 
 use halocline_core::{
-    Attrs, Coord, CoordValues, Labels, Region, Result, Schema, attrs_bytes, drop_ranges, ensure,
-    error,
+    Attrs, Coord, CoordValues, DType, Labels, Region, Result, Schema, attrs_bytes, drop_ranges,
+    ensure, error,
 };
-use halocline_formats::{Meaning, label, positions, same_but_for_nanoseconds};
+use halocline_formats::{Meaning, is_time, label, positions, same_but_for_nanoseconds};
 
-pub use self::moved::exact_floats;
+pub use self::moved::{exact_floats, float_type};
 use crate::{Source, types::Weak};
+
+/// The attributes that make numbers dates.
+const CLOCK: [&str; 2] = ["units", "calendar"];
 
 /// A value's labels.
 #[derive(Clone, Default)]
@@ -258,6 +261,33 @@ impl Described {
     /// For a result that is a truth or a count.
     pub fn drop_units(&mut self) {
         Arc::make_mut(&mut self.attrs).shift_remove("units");
+    }
+
+    /// For a result that is no date, even if its operands' cells are.
+    pub fn drop_clock(&mut self) {
+        if is_time(&self.attrs) {
+            Arc::make_mut(&mut self.attrs).retain(|name, _| !CLOCK.contains(&name.as_str()));
+        }
+    }
+
+    /// Refuses arrays whose cells are dates, unless a number means the same date in each.
+    pub fn check_clocks<'a>(arrays: impl Iterator<Item = &'a Self>) -> Result<()> {
+        let mut clocks = arrays.filter(|it| is_time(&it.attrs)).map(|it| {
+            let mut attrs = (*it.attrs).clone();
+            attrs.retain(|name, _| CLOCK.contains(&name.as_str()));
+            let values = CoordValues::Numbers(DType::Int8, vec![0, 1].into());
+            let ticks = Coord { name: "tick".into(), dims: vec!["tick".into()], values, attrs };
+            View::new(ticks, Region::of_shape(&[2]))
+        });
+        let Some(first) = clocks.next() else { return Ok(()) };
+        let Some(other) = clocks.find(|it| first.check_equal(it).is_err()) else { return Ok(()) };
+        let [a, b] = [first, other]
+            .map(|it| Vec::from_iter(it.coord.attrs.values().map(ToString::to_string)).join(", "));
+        Err(error!(
+            Invalid,
+            "the arrays count dates differently: {a} in one and {b} in the other; convert one, and \
+             give it the other's units with assign_attrs"
+        ))
     }
 
     /// Takes the attributes of another operand, and drops those on which the two disagree.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use halocline_core::{
     Coord, CoordValues, DType, Region, Result, drop_ranges, ensure, error, limits,
 };
-use halocline_formats::{Meaning, positions, time_step};
+use halocline_formats::{Meaning, is_time, positions, time_step};
 
 use super::{Described, View, numbers};
 use crate::{
@@ -107,7 +107,7 @@ impl Described {
         Ok(())
     }
 
-    /// Gives each block of cells the mean of its labels. Text has none, and is dropped.
+    /// Gives each block of cells the mean of the labels that it has. Text has none, and is dropped.
     pub fn coarsen(&mut self, dim: &str, window: u64) -> Result<()> {
         let is_text = |view: &View| matches!(view.coord.values, CoordValues::Text(_));
         self.coords.retain(|view| view.axis(dim).is_none() || !is_text(view));
@@ -120,12 +120,11 @@ impl Described {
             let mean = |mut point: Vec<u64>| {
                 point[axis] *= window;
                 let (first, count) = (old.place(&point), window.min(len - point[axis]));
-                let sum: f64 = (0..count).map(|x| cells[(first + x * stride) as usize]).sum();
-                Weak::Float(sum / count as f64)
+                let block = (0..count).map(|x| cells[(first + x * stride) as usize]);
+                let known = block.filter(|label| !label.is_nan());
+                Weak::Float(known.clone().sum::<f64>() / known.count() as f64)
             };
-            let is_narrow = matches!(coord.values, CoordValues::Numbers(DType::Float32, _));
-            let dtype = if is_narrow { DType::Float32 } else { DType::Float64 };
-            coord.values = written(dtype, new.points().map(mean));
+            coord.values = written(float_type(&coord), new.points().map(mean));
             *view = View::new(coord, new);
         }
         Ok(())
@@ -134,7 +133,12 @@ impl Described {
     /// The labels of arrays that are laid end to end along a dimension that each has.
     pub fn joined(parts: &[Value], dim: &str) -> Result<Self> {
         let mut across = Vec::from_iter(parts.iter().map(|part| part.labels.clone()));
-        across.iter_mut().for_each(|labels| labels.drop_along(dim));
+        // What varies along `dim` in one part must not be taken from another as true of them all.
+        let all = parts.iter().flat_map(|part| &part.labels.coords);
+        let along = all.filter(|view| view.axis(dim).is_some());
+        let along = Vec::from_iter(along.map(|view| view.coord.name.clone()));
+        across.iter_mut().for_each(|labels| labels.drop_coords(&along));
+        Self::check_clocks(across.iter())?;
         let mut labels = across[0].clone();
         labels.merge_coords(across[1..].iter(), &parts[0].dims())?;
         across.iter().for_each(|other| labels.drop_disputed(other));
@@ -160,6 +164,14 @@ fn check_bytes(bytes: u64) -> Result<()> {
     let most = limits::LABEL_BYTES as u64;
     ensure!(bytes <= most, Invalid, "the coordinates would pass the limit of {} MiB", most >> 20);
     Ok(())
+}
+
+/// The type of floats that are made from a coordinate. float32 would round a time by minutes.
+pub fn float_type(coord: &Coord) -> DType {
+    match coord.values {
+        CoordValues::Numbers(DType::Float32, _) if !is_time(&coord.attrs) => DType::Float32,
+        _ => DType::Float64,
+    }
 }
 
 /// A coordinate's numbers, if float64 holds them.

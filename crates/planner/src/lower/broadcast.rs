@@ -6,6 +6,7 @@ use super::{Lowering, regrid::Axis};
 use crate::{
     graph::{Frame, Id},
     groups::Groups,
+    labels::Described,
     types::{self, Weak},
     value::Value,
 };
@@ -77,6 +78,7 @@ impl Lowering<'_> {
     ) -> Result<(Value, Vec<Term>)> {
         let arrays: Vec<_> =
             [input].into_iter().chain(arguments.iter().filter_map(|one| one.array())).collect();
+        Described::check_clocks(arrays.iter().map(|array| &array.labels))?;
         let mut result = self.host(&arrays)?;
         let mut frame = result.frame(&mut self.graph);
         let mut spread =
@@ -143,6 +145,7 @@ impl Lowering<'_> {
         let table = argument.array().ok_or_else(|| {
             error!(Invalid, "groups meet an array with a dimension {:?}, not a number", groups.name)
         })?;
+        Described::check_clocks([&input.labels, &table.labels].into_iter())?;
         let (lookup, dims) = (groups.lookup(&input, table)?, input.dims());
         for dim in table.dims().iter().filter(|&dim| *dim != groups.name) {
             ensure!(

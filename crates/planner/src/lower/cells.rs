@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
+use halocline_formats::is_time;
 
 use super::{
     Lowering,
@@ -34,6 +35,13 @@ impl Lowering<'_> {
             },
             Some(array) if with.reflected => value.labels.attrs = array.labels.attrs.clone(),
             _ => {}
+        }
+        let are_dates = is_time(&own_labels.attrs)
+            && argument.array().is_some_and(|it| is_time(&it.labels.attrs));
+        match op.function {
+            Function::Add | Function::Subtract if !are_dates => {}
+            Function::Minimum | Function::Maximum => {}
+            _ => value.labels.drop_clock(),
         }
         if compares(op.function) {
             value.labels.drop_units();

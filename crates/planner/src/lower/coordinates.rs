@@ -36,7 +36,14 @@ impl Lowering<'_> {
         let (dtype, cells, attrs) = match part {
             Some(part) => (DType::Int64, date_part(&coord, part)?.into(), Attrs::new()),
             None if time_step(&coord)?.is_some() => {
-                (DType::Float64, float_bytes(since_epoch(&coord)?), Attrs::new())
+                let mut attrs = Attrs::new();
+                if is_time(&coord.attrs) {
+                    attrs.insert("units".into(), "nanoseconds since 1970-01-01".into());
+                    attrs.extend(
+                        coord.attrs.get("calendar").map(|it| ("calendar".into(), it.clone())),
+                    );
+                }
+                (DType::Float64, float_bytes(since_epoch(&coord)?), attrs)
             }
             None => (*dtype, cells.clone(), coord.attrs.clone()),
         };

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use halocline_core::{
-    Action, Coord, CoordValues, Cut, DType, Function, Index, LineKind, Lines, Polyfit, Pools,
-    Quantile, Region, Result, Transform, ensure, limits,
+    Action, Coord, Cut, DType, Fold, Function, Index, LineKind, Lines, Polyfit, Pools, Quantile,
+    Region, Result, Totals, Transform, ensure, limits,
 };
-use halocline_formats::time_step;
 
 use super::{
     Lowering,
+    broadcast::{Argument, Term},
     coordinates::{float_bytes, index, index_of, since_epoch},
     regrid::{Axis, List},
 };
@@ -18,7 +18,7 @@ use crate::{
     grids::Columns,
     groups::Groups,
     inline,
-    labels::{exact_floats, numbers},
+    labels::{exact_floats, float_type, numbers},
     types::{self, Weak},
     value::Value,
 };
@@ -216,16 +216,21 @@ impl Lowering<'_> {
         labelled: bool,
     ) -> Result<Value> {
         let along = vec![value.along(dim)?];
+        if matches!(value.schema.dtype, DType::Int64 | DType::UInt64) {
+            // Lines are float64, which would make ties. So this finds the first that is the extreme.
+            let fold = if greatest { Fold::Max } else { Fold::Min };
+            let totals = Totals { dims: vec![dim.into()], ..Totals::default() };
+            let best = Argument::Array(Box::new(self.reduce(value.clone(), fold, &totals)?));
+            let (value, [best]) = self.broadcast(value, [&best])?;
+            let own = Term::Cells(value.operator);
+            let is_best = value.frame(&mut self.graph).binary(Function::Equal, own, best)?;
+            return self.extreme(&value.with(&self.graph, is_best), dim, true, labelled);
+        }
         let (mut labels, mut dtype, mut attrs) = (None, DType::Int64, Arc::default());
         if labelled {
             let coord = index_of(value, dim)?;
             labels = Some(exact_floats(&coord)?.into());
-            let is_narrow = matches!(coord.values, CoordValues::Numbers(DType::Float32, _));
-            dtype = if is_narrow && time_step(&coord)?.is_none() {
-                DType::Float32
-            } else {
-                DType::Float64
-            };
+            dtype = float_type(&coord);
             attrs = Arc::new(coord.attrs);
         }
         let (kind, inputs) = (LineKind::Extreme { greatest, labels }, vec![value.operator]);

@@ -20,7 +20,7 @@ impl Lowering<'_> {
         ensure!(given == arity, Invalid, "{name} takes {arity} operands, not {given}");
         ensure!(position < arity, Invalid, "{name} has no position {position}");
         let others = others.iter().map(|it| self.argument(it)).collect::<Result<Vec<_>>>()?;
-        let (value, mut terms) = self.broadcast_all(input, &Vec::from_iter(&others))?;
+        let (mut value, mut terms) = self.broadcast_all(input, &Vec::from_iter(&others))?;
         terms.insert(position, Term::Cells(value.operator));
 
         let mut frame = value.frame(&mut self.graph);
@@ -42,6 +42,10 @@ impl Lowering<'_> {
         }
         let exact = frame.map(named.function(), &arguments)?;
         let operator = frame.cast(exact, output)?;
+        // TEOS-10 gives another quantity, which the salinity's name and units do not describe.
+        if matches!(named.types, Types::Wide) {
+            value.labels.attrs = Default::default();
+        }
         Ok(value.with(&self.graph, operator))
     }
 

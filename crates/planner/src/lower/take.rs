@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use halocline_core::{
-    Coord, DType, Function, Interp, InterpMethod, Pad, PadMode, Result, Take, ensure, error,
+    Coord, DType, Function, Interp, InterpMethod, Pad, PadMode, Result, Take, drop_ranges, ensure,
+    error,
 };
 use halocline_formats::Meaning;
 
@@ -144,7 +145,12 @@ impl Lowering<'_> {
         bare.schema.dtype = DType::Float64;
         let mut result = self.listed(&bare, &lists)?;
         for (_, target) in &targets {
-            result.labels.insert(target.clone(), lists[0].indices.len() as u64);
+            let (mut target, own) = (target.clone(), index_of(value, &target.name)?);
+            if target.attrs.is_empty() {
+                target.attrs = own.attrs;
+                drop_ranges(&mut target.attrs);
+            }
+            result.labels.insert(target, lists[0].indices.len() as u64);
         }
         let operator = self.between(value, &result, &spans, &[])?;
         let result = self.filled(result, value, operator);
