@@ -32,7 +32,12 @@ Only the first column's answers were checked. The simulator's tests check the ot
 | Deep, along longitude | 3.47 (2.7) | 2.35 (1.70) | 2.40 (1.34) | `thin` 3.60 |
 
 Loaded tiles take a quarter of `--memory`. That is about a third of a node's share on the rig. **An array four times as large was not run.** In the simulator, with room for 8 of a node's 110 bricks,
-each voter reads each brick once.
+each voter reads each brick once. The long axis with `--memory 128MiB` and bricks of under 9 MB stood in for a larger array, in an optimised build, with answers checked.
+The readings held up better than the times, which a load of 230 to 270 may explain:
+
+| cumsum | ffill, on `half` | The chain | Along longitude |
+|---|---|---|---|
+| 2.94 (1.58) | 2.43 (1.50) | 2.70 (1.95) | 2.83 (1.72) |
 
 **It costs CPU.** On a quiet machine with fast disks, a cold `lab` cumsum on one-thread nodes went from 1.70, 1.67 and 1.81 s to 1.87, 2.02 and 2.46, over commits that include this one.
 So a node loads nothing while its cores are the limit and its disk is fast. In a debug build at a load of 150, CPU seconds a GiB were:
