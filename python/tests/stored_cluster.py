@@ -20,7 +20,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster
-from support import sea, write_series
+from support import lengthen_log, sea, write_series
 
 ARCHIVES = Path(__file__).parent / "stored"
 #: Voters find each other by address, so a stored cluster keeps its ports. A new one has this port
@@ -87,7 +87,7 @@ def fill(cluster: Cluster, scratch: Path) -> tuple[dict[str, xr.DataArray], dict
 
 def force_snapshot(cluster: Cluster, client: halocline.Client) -> None:
     """Lengthens the catalog's log, so that the archive has a snapshot and the entries after it."""
-    client.put("filler", xr.DataArray([0], attrs={"filler": "x" * (5 << 20)}))
+    lengthen_log(client)
     client.delete("filler", purge=True)
     while len(list(cluster.dir.glob("node*/catalog/snapshot"))) < NODES:
         time.sleep(0.1)

@@ -26,6 +26,13 @@ def run(plan: halocline.Plan) -> halocline.Array:
     return plan.submit(fresh()).result()
 
 
+def lengthen_log(client: halocline.Client) -> None:
+    """Stores `filler`, which has enough labels for every voter to write a snapshot."""
+    # A piece of labels that is repeated would be logged only once.
+    text = "".join(map(str, range(900_000)))[: 5 << 20]
+    client.put("filler", xr.DataArray([0], attrs={"filler": text}))
+
+
 def pause(pid: int) -> None:
     """Stops a process, and waits until it has. On a busy machine it runs on for a while."""
     os.kill(pid, signal.SIGSTOP)

@@ -10,11 +10,11 @@ import time
 from pathlib import Path
 
 import pytest
-import xarray as xr
 
 import halocline
 from conftest import Cluster
 from secure import tls_connection
+from support import lengthen_log
 
 GUIDE = Path(__file__).resolve().parents[2] / "docs" / "operating.md"
 
@@ -86,8 +86,7 @@ def test_a_backup_that_is_put_over_the_folders_is_restored_or_refused(
     own_cluster.run("up")
     own_cluster.run("rm", "sst", "--purge")
     with halocline.connect(own_cluster.dir) as client:
-        # This lengthens the log until each voter writes its first snapshot.
-        client.put("filler", xr.DataArray([0], attrs={"filler": "x" * (5 << 20)}))
+        lengthen_log(client)
     deadline = time.monotonic() + 60
     while not all((folder / "catalog" / "snapshot").exists() for folder in folders):
         assert time.monotonic() < deadline
