@@ -1,4 +1,4 @@
-//! Links that carry only so many bytes a second, each behind a queue in which urgent calls go first.
+//! Links that carry only so many bytes a second, each behind one queue.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,6 +17,7 @@ pub struct SlowLinks(Mutex<State>);
 #[derive(Default)]
 struct State {
     bytes_a_second: Option<u64>,
+    honours_priority: bool,
     links: BTreeMap<String, Link>,
 }
 
@@ -40,6 +41,11 @@ impl SlowLinks {
     /// Delays all that one machine sends over its limited link, as others' traffic would.
     pub fn lag(&self, addr: &str, lag: Duration) {
         self.0.lock().links.entry(addr.into()).or_default().lag = lag;
+    }
+
+    /// Lets urgent calls go ahead of the others in each queue, as Linux does by default.
+    pub fn honour_priority(&self) {
+        self.0.lock().honours_priority = true;
     }
 
     /// The bytes that the links have carried while they were limited.
@@ -70,7 +76,8 @@ impl SlowLinks {
                 let book =
                     |free: &mut Option<Instant>| *free.insert(now.max(free.unwrap_or(now)) + time);
                 let end = book(&mut link.free);
-                (if is_urgent { book(&mut link.free_for_urgent) } else { end }) + link.lag
+                let goes_first = is_urgent && state.honours_priority;
+                (if goes_first { book(&mut link.free_for_urgent) } else { end }) + link.lag
             };
             sleep_until(arrival).await;
         }

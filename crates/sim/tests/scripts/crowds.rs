@@ -111,14 +111,25 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
 #[test]
 fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
     let cluster = Cluster::new(Setup::new(0));
-    play(&cluster, async |client, _| {
+    cluster.net.slow_links().honour_priority();
+    read_cells_over_slow_links(&cluster);
+}
+
+#[test]
+#[should_panic(expected = "the leader was deposed")]
+fn open_readers_of_cells_on_slow_links_that_ignore_priority_leave_the_leader_in_place() {
+    read_cells_over_slow_links(&Cluster::new(Setup::new(0)));
+}
+
+fn read_cells_over_slow_links(cluster: &Cluster) {
+    play(cluster, async |client, _| {
         for name in ["b", "c", "d"] {
             committed(client, client.upload(name, crate::noise(3)).await).await;
         }
-        let leader = crate::voters(&cluster).await[0];
+        let leader = crate::voters(cluster).await[0];
         cluster.net.slow_links().limit(125_000);
         cluster.sleep(30 * SECOND).await;
-        assert_eq!(crate::voters(&cluster).await[0], leader, "slow links alone change nothing");
+        assert_eq!(crate::voters(cluster).await[0], leader, "slow links alone change nothing");
         let crowd = |node| {
             cluster.ask(node, async |engine| {
                 let read = async |name| {
