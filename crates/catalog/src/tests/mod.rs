@@ -6,6 +6,7 @@ mod calls;
 mod chaos;
 mod crowds;
 mod door;
+mod elections;
 pub(crate) mod fixtures;
 mod formats;
 mod founding;
