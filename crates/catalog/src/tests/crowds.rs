@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use halocline_platform::sim::Calls;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -19,11 +20,17 @@ async fn crowd(seed: u64) -> Rig {
 pub(super) async fn crowd_of(nodes: usize, relays: usize, seed: u64) -> Rig {
     let mut rig = Rig::new(seed, nodes);
     rig.config.relays = relays;
+    gather(&mut rig).await;
+    rig
+}
+
+/// Starts every node at once, and waits until each knows all the others.
+async fn gather(rig: &mut Rig) {
+    let nodes = rig.machines.len();
     rig.start_all(0..nodes).await;
     rig.healthy().await;
     let knows_all = |at| rig.node(at).members().iter().filter(|it| it.alive).count() == nodes;
     until("every list is whole", async || (0..nodes).all(knows_all).then_some(())).await;
-    rig
 }
 
 async fn calls_during(rig: &Rig, work: impl Future) -> u64 {
@@ -43,13 +50,28 @@ async fn hundreds_join_at_once_and_then_heartbeat_about_a_hundred_times_a_second
 
 #[tokio::test(start_paused = true)]
 async fn relays_add_a_hop_to_each_heartbeat_and_nothing_to_the_leaders_calls() {
-    let rig = crowd(8).await;
-    let joining = rig.net.messages() / 2 / NODES as u64;
-    assert!(joining <= 30, "joining took {joining} calls a node");
-    let leader = rig.machines[rig.by_rank().await[0]].addr();
-    let idle = calls_during(&rig, sleep(seconds(20))).await / 20;
-    assert!(idle <= 260, "an idle cluster made {idle} calls a second");
-    let led = rig.net.calls_of(leader, sleep(seconds(20))).await.values().sum::<u64>() / 20;
+    let mut rig = Rig::new(8, NODES);
+    let (net, leader) = (rig.net.clone(), rig.machines[0].addr().to_owned());
+    let led_joining = net.calls_of(&leader, gather(&mut rig)).await;
+    let joining = net.messages() / 2;
+    let led_idle = net.calls_of(&leader, sleep(seconds(20))).await;
+    let idle = net.messages() / 2 - joining;
+
+    let ranks = rig.by_rank().await;
+    assert_eq!(ranks[0], 0, "the founder leads");
+    let is_voter = |addr: &str| ranks[..5].iter().any(|&at| rig.machines[at].addr() == addr);
+    let relays = Vec::from_iter(led_idle.keys().map(|it| &it.0).filter(|from| !is_voter(from)));
+    assert_eq!(relays.len(), RELAYS);
+    let hops = |calls: &Calls| -> u64 {
+        let is_hop = |(from, to): &(String, String)| relays.contains(&from) || relays.contains(&to);
+        calls.iter().filter(|(ends, _)| is_hop(ends)).map(|(_, count)| count).sum()
+    };
+    // Apart from the hops between the relays and the leader, the limits are those without relays.
+    let [all, rest] = [joining, joining - hops(&led_joining)].map(|calls| calls / NODES as u64);
+    assert!(all <= 30 && rest <= 20, "joining took {all} calls a node, {rest} without the hops");
+    let [all, rest] = [idle, idle - hops(&led_idle)].map(|calls| calls / 20);
+    assert!(all <= 260 && rest <= 140, "{all} idle calls a second, {rest} without the hops");
+    let led = led_idle.values().sum::<u64>() / 20;
     assert!(led <= 140, "its leader had {led} calls a second");
 }
 

@@ -43,7 +43,7 @@ mod workers;
 
 pub use disk::{DiskFaults, Drive};
 pub use machine::Machine;
-pub use network::{Net, NetFaults};
+pub use network::{Calls, Net, NetFaults};
 pub use slow_links::SlowLinks;
 pub use tree::Snapshot;
 

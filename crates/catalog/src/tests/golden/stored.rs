@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Digest, NodeId, ShardId};
+use halocline_core::{Digest, NodeId, ShardId, StageId};
 use rmpv::Value;
 use serde::{Deserialize, de::IgnoredAny};
 
@@ -91,6 +91,11 @@ fn the_shards_that_earlier_releases_stored_unpacked_keep_their_sets_hashes_and_s
     #[derive(Deserialize)]
     struct OldState {
         groups: BTreeMap<ReplicaSetId, OldSet>,
+        versions: BTreeMap<StageId, OldVersion>,
+    }
+    #[derive(Deserialize)]
+    struct OldVersion {
+        shards: BTreeMap<u32, ReplicaSetId>,
     }
     #[derive(Deserialize)]
     struct OldSet {
@@ -108,7 +113,14 @@ fn the_shards_that_earlier_releases_stored_unpacked_keep_their_sets_hashes_and_s
             let packed = encode(&decode::<State>(&sample.bytes).unwrap());
             let state: State = decode(&packed).unwrap();
             state.assert_invariants();
-            for (id, old) in decode::<OldState>(&sample.bytes).unwrap().groups {
+            let OldState { groups, versions } = decode(&sample.bytes).unwrap();
+            for (cells, old) in versions {
+                let hash = |(index, set)| (index, groups[&set].shards[&cells.shard(index)].page);
+                let hashes = BTreeMap::from_iter(old.shards.into_iter().map(hash));
+                assert_eq!(state.locate(cells, None).unwrap().manifests, hashes, "{file}");
+            }
+            for (id, old) in groups {
+                assert!(!old.keepers.is_empty(), "{file}: no node shows the shards of {id:?}");
                 let shards = old.shards.iter().map(|(&id, shard)| ((id, shard.page), shard.bytes));
                 let shards: (Vec<_>, Vec<_>) = shards.unzip();
                 for &node in old.keepers.keys() {
