@@ -35,6 +35,8 @@ pub struct Client<'a> {
     pub(crate) ledger: RefCell<Ledger>,
     rng: RefCell<Rng>,
     always_reuses: Cell<bool>,
+    /// The node that gets every request, if they are not to go to random ones.
+    pub entry: Cell<Option<usize>>,
     /// What its random plans come from.
     pub(crate) draw: draw::Drawer,
 }
@@ -48,6 +50,7 @@ impl<'a> Client<'a> {
             rng: RefCell::new(rng),
             draw: draw::plan,
             always_reuses: Cell::new(false),
+            entry: Cell::new(None),
         }
     }
 
@@ -68,7 +71,7 @@ impl<'a> Client<'a> {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let node = self.rng.borrow_mut().usize(..self.cluster.machines.len());
-        self.cluster.ask(node, request).await
+        self.cluster.ask(self.entry.get().unwrap_or(node), request).await
     }
 
     /// Asks until the answer is one that trying again would not change.

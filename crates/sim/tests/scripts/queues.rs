@@ -1,6 +1,11 @@
 //! More jobs than the nodes have room for.
 
-use futures::future::join_all;
+use std::cell::Cell;
+
+use futures::{
+    future::{join, join_all},
+    lock::Mutex,
+};
 use halocline_catalog::{Job, Version};
 use halocline_engine::Progress;
 use halocline_sim::{Client, Cluster, Setup};
@@ -54,5 +59,58 @@ fn the_queue_outlives_the_leader_that_kept_it() {
             committed(client, job).await;
         }
         cluster.boot(leader);
+    });
+}
+
+#[test]
+fn cancelled_jobs_and_those_of_lost_coordinators_give_up_their_room() {
+    let cluster = slow_cluster();
+    play(&cluster, async |client, source| {
+        let voters = voters(&cluster).await;
+        let jobs = flood(client, &source).await;
+        join_all(jobs.iter().step_by(2).map(|job| client.cancel(job))).await;
+        cluster.machines[voters[1]].crash();
+        cluster.pause(voters[0], true);
+        for job in jobs.into_iter().skip(1).step_by(2) {
+            committed(client, job).await;
+        }
+        cluster.boot(voters[1]);
+        cluster.pause(voters[0], false);
+        halocline_sim::repaired(client).await;
+        join_all(flood(client, &source).await.iter().map(|job| client.cancel(job))).await;
+    });
+}
+
+#[test]
+fn jobs_that_quiet_coordinators_start_unasked_starve_no_waiting_job() {
+    const NODES: usize = 20;
+    let cluster = Cluster::new(Setup { nodes: NODES, work_delay: SECOND / 4, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        let (submitting, has_ended) = (Mutex::new(()), Cell::new(false));
+        let submit = async |node| {
+            let _alone = submitting.lock().await;
+            client.entry.set(Some(node));
+            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+            client.entry.set(None);
+            job
+        };
+        let one_at_a_time = async |node| {
+            cluster.sleep(SECOND / 2 * node as u32).await;
+            for _ in 0..6 {
+                client.wait(&submit(node).await).await;
+                if has_ended.get() {
+                    return;
+                }
+            }
+            panic!("a waiting job was starved");
+        };
+        let three_at_once = async {
+            cluster.sleep(SECOND / 2 * NODES as u32).await;
+            let last = join_all([0; 3].map(&submit)).await.pop().unwrap();
+            assert!(progress(&cluster, &last).await.place > 0);
+            committed(client, last).await;
+            has_ended.set(true);
+        };
+        join(join_all((1..NODES).map(one_at_a_time)), three_at_once).await;
     });
 }

@@ -1,6 +1,6 @@
 //! Which waiting jobs may start, and in what order the rest stand. It needs no clock and no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{JobId, NodeId};
 
@@ -11,6 +11,8 @@ use crate::wire::Claim;
 const USERS_ROOM: u32 = ROOM / 4 * 3;
 /// After so many jobs have passed the one that has waited longest, room is kept for that one.
 const MOST_PASSES: u32 = 3;
+/// No room can be kept from jobs that start unasked. After so many of those, it starts without room.
+const MOST_UNASKED_PASSES: usize = 8;
 
 /// The waiting ones among these claims, in the order in which they are offered room.
 ///
@@ -34,6 +36,10 @@ pub fn in_order<'a>(claims: impl IntoIterator<Item = &'a Claim>) -> Vec<&'a Clai
 pub struct Line {
     /// How many jobs have started since the one that had waited longest did.
     passes: u32,
+    /// How many newer jobs have started in that time without asking.
+    unasked_passes: usize,
+    /// The jobs of the last round.
+    known: BTreeSet<JobId>,
 }
 
 impl Line {
@@ -43,14 +49,19 @@ impl Line {
         claims.iter().filter(|it| it.is_running).for_each(|claim| taken.add(claim));
         let mut waiting = in_order(claims.iter().copied());
         let oldest = waiting.iter().map(|claim| claim.job).min();
-        let is_due = self.passes >= MOST_PASSES;
+        let known = std::mem::replace(&mut self.known, claims.iter().map(|it| it.job).collect());
+        let unasked = claims.iter().filter(|it| it.is_running && !known.contains(&it.job));
+        self.unasked_passes += unasked.filter(|it| Some(it.job) > oldest).count();
+        let is_overdue = self.unasked_passes >= MOST_UNASKED_PASSES;
+        let is_due = is_overdue || self.passes >= MOST_PASSES;
         if is_due {
             waiting.sort_by_key(|claim| Some(claim.job) != oldest);
         }
         let mut place = 0;
         for claim in waiting {
             let (is_oldest, has_share) = (Some(claim.job) == oldest, taken.user_has_room(claim));
-            let starts = has_share && taken.all.has_room(claim, ROOM);
+            let starts =
+                (has_share && taken.all.has_room(claim, ROOM)) || (is_oldest && is_overdue);
             if starts || (is_oldest && is_due && has_share) {
                 taken.add(claim);
             } else if is_oldest && is_due {
@@ -61,7 +72,7 @@ impl Line {
             places.insert(claim.job, if starts { 0 } else { place });
         }
         if oldest.is_none_or(|job| places[&job] == 0) {
-            self.passes = 0;
+            (self.passes, self.unasked_passes) = (0, 0);
         }
         places
     }
