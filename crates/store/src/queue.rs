@@ -19,6 +19,8 @@ const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 4;
 const MEMORY: Duration = Duration::from_millis(200);
 /// Cores that are this busy, as a share of how busy the disk is, have no time for sparing it.
 const BUSY_CORES: f64 = 0.9;
+/// A slow disk that is this busy is spared in any case, since its few bytes cost the cores little.
+const BUSY_SLOW_DISK: f64 = 0.6;
 /// A lower share than this says nothing of the work that is about to begin.
 const RESTING: f64 = 0.05;
 /// Bytes a second.
@@ -54,6 +56,7 @@ impl Load {
     pub fn is_disk_bound(&self) -> bool {
         let [disk_busy, cores_busy, _] = self.averages();
         cores_busy <= BUSY_CORES * disk_busy.max(RESTING)
+            || (disk_busy >= BUSY_SLOW_DISK && !self.is_disk_fast())
     }
 
     /// Whether it costs the disk little to read more than a pass turns out to need.
@@ -177,9 +180,10 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn the_disk_is_the_limit_only_while_cores_have_time_to_spare() {
+    async fn a_fast_disk_is_the_limit_only_while_cores_have_time_to_spare() {
         let load = watch::Sender::new(Load::new(2));
         let (_read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
+        drop(AtDisk::new(&load, 1, 1 << 40));
         sleep(2 * MEMORY).await;
         assert!(load.borrow().is_disk_bound());
         let second_step = OnCore::new(&load);
@@ -188,6 +192,17 @@ mod tests {
         drop(second_step);
         sleep(2 * MEMORY).await;
         assert!(load.borrow().is_disk_bound());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_disk_is_the_limit_whenever_it_is_busy() {
+        let load = watch::Sender::new(Load::new(1));
+        let (read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
+        sleep(2 * MEMORY).await;
+        assert!(load.borrow().is_disk_bound());
+        drop(read);
+        sleep(MEMORY).await;
+        assert!(!load.borrow().is_disk_bound());
     }
 
     #[tokio::test(start_paused = true)]

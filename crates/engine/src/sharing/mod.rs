@@ -19,13 +19,16 @@ pub mod serve;
 mod shelf;
 mod voters;
 
+use std::sync::Arc;
+
 use halocline_core::StageId;
 
 use self::{claims::Claims, shelf::Shelf};
 pub use self::{scheduler::Scheduler, voters::Voters};
 
-/// The part of a node's memory that its shelf may take, if nothing else has reserved it.
+/// The part of a node's memory that its shelf may take for each run, of up to so many.
 const SHELF_DIVISOR: u64 = 8;
+const SHELF_RUNS: u64 = 3;
 /// A referee remembers one reader for so many bytes of shelf, which outlasts what they have read.
 const BYTES_A_CLAIM: u64 = 16 << 10;
 
@@ -33,12 +36,27 @@ const BYTES_A_CLAIM: u64 = 16 << 10;
 pub struct SharedReading {
     shelf: Shelf,
     claims: Claims,
+    bytes_a_run: u64,
+    /// Each run that is reading holds this too.
+    runs: Arc<()>,
 }
 
 impl SharedReading {
     pub fn new(memory_bytes: u64) -> Self {
-        let shelf_bytes = memory_bytes / SHELF_DIVISOR;
-        Self { shelf: Shelf::new(shelf_bytes), claims: Claims::new(shelf_bytes / BYTES_A_CLAIM) }
+        let bytes_a_run = memory_bytes / SHELF_DIVISOR;
+        let shelf_bytes = SHELF_RUNS * bytes_a_run;
+        Self {
+            bytes_a_run,
+            runs: Arc::default(),
+            shelf: Shelf::new(shelf_bytes),
+            claims: Claims::new(shelf_bytes / BYTES_A_CLAIM),
+        }
+    }
+
+    /// Fits the shelf into the memory that is `unreserved`, but leaves it half of one run's room.
+    fn trim_shelf(&self, unreserved: u64) {
+        let runs = Arc::strong_count(&self.runs) as u64 - 1;
+        self.shelf.shrink_to(unreserved.min(runs * self.bytes_a_run).max(self.bytes_a_run / 2));
     }
 
     /// Drops all that was kept for a stage.

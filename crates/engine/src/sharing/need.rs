@@ -152,7 +152,7 @@ impl Need {
         let (shared, claimant) = (&voters.local.shared_reading, voters.local.me().id);
         // A taker may hear that this node is the reader before this node does.
         self.promise = Some(shared.shelf.promise(name, self.bytes(), voters.others()));
-        shared.shelf.shrink_to(voters.local.memory.unreserved());
+        shared.trim_shelf(voters.local.memory.unreserved());
         self.elsewhere = Elsewhere::Claiming;
         let claim = ClaimStretch { name, claimant, failed: self.failed };
         if let Some(referee) = voters.referee(self.turn) {

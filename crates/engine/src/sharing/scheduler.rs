@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::OptionFuture,
     stream::{self, BoxStream},
 };
@@ -85,7 +85,9 @@ impl Scheduler {
         let events = state.events.as_ref().and_then(|it| it.upgrade()).unwrap_or_else(|| {
             let (events, received) = mpsc::unbounded_channel();
             let reports = Reports { events: events.downgrade(), reads: Arc::default() };
-            self.runtime.spawn(keep(Agenda::new(&self.local, self.stage.job, reports), received));
+            let keeping = keep(Agenda::new(&self.local, self.stage.job, reports), received);
+            let counted = self.local.shared_reading.runs.clone();
+            self.runtime.spawn(keeping.map(|()| drop(counted)));
             events
         });
         *state = State { events: Some(events.downgrade()), passes: state.passes + 1 };
