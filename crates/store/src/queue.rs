@@ -52,6 +52,11 @@ impl Load {
         self.waiting.get(&job).map_or(0.0, |&bytes| bytes as f64 / enough)
     }
 
+    /// The same for all other jobs together.
+    pub fn backlog_besides(&self, job: u64) -> f64 {
+        self.waiting.keys().filter(|&&other| other != job).map(|&other| self.backlog(other)).sum()
+    }
+
     /// Whether it is the disk that holds work up, and not the cores.
     pub fn is_disk_bound(&self) -> bool {
         let [disk_busy, cores_busy, _] = self.averages();
@@ -210,6 +215,7 @@ mod tests {
         let load = watch::Sender::new(Load::new(2));
         let _write = AtDisk::new(&load, 1, 2 * BUSY_BYTES);
         assert_eq!([1, 2].map(|job| load.borrow().backlog(job)), [2.0, 0.0]);
+        assert_eq!([1, 2].map(|job| load.borrow().backlog_besides(job)), [0.0, 2.0]);
         for _ in 0..1000 {
             let _read = AtDisk::new(&load, 2, 4 * BUSY_BYTES);
             sleep(BUSY_TIME).await;

@@ -297,7 +297,10 @@ impl Agenda {
     fn read_again(&mut self) {
         while self.has_spare_time(1.0) {
             let is_idle = self.backlog() == 0.0;
-            let ranked = self.due().filter_map(|(need, reporter)| match need.open()? {
+            // Time that other jobs can use is not spare, except to a job that goes ahead of them.
+            let is_wanted = self.load.borrow().backlog_besides(self.job.0) >= 1.0;
+            let allowed = self.due().filter(|(need, _)| !is_wanted || need.is_urgent());
+            let ranked = allowed.filter_map(|(need, reporter)| match need.open()? {
                 Claiming => Some((0, need, reporter)),
                 Unclaimed => Some((1, need, reporter)),
                 BeingRead | Ready(_) => Some((2, need, reporter)),

@@ -97,6 +97,12 @@ impl Need {
         (self.tiles.is_none() && self.read.is_none()).then_some(self.elsewhere)
     }
 
+    /// Whether its job goes ahead of large ones.
+    pub fn is_urgent(&self) -> bool {
+        let priority = self.voters.account.priority();
+        priority.is_small() || priority.is_medium()
+    }
+
     /// Whether it was dealt to this node.
     pub fn is_own(&self) -> bool {
         self.voters.is_own(self.turn)
