@@ -46,7 +46,7 @@ pub enum Supplied {
 }
 
 /// All that a scan met before a brick.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Carry {
     /// The total of the chunks before the brick.
     pub carry: Option<Partial>,

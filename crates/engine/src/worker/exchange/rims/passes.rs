@@ -15,7 +15,7 @@ use super::ArrayRims;
 use crate::{
     wire::{HaloTimes, Partial, StoredTile},
     worker::{
-        exchange::{Exchange, stencils::ask_for_halo},
+        exchange::{Exchange, scans::ScanOperator, stencils::ask_for_halo},
         inputs::{BrickInputs, Part, Supplied},
     },
 };
@@ -105,6 +105,9 @@ impl<'a> RimPasses<'a> {
                     Input::Table(tables.fetch(operator, gather, &demand.cells, account).await?)
                 }
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
+                    let carry = ScanOperator::new(self.exchange, operator)
+                        .fill_in(inputs.brick(), carry.clone())
+                        .await?;
                     let [carry, seed] = [&carry.carry, &carry.seed].map(|partial| {
                         partial.as_ref().map(|it| narrowed(it, layout, scan.axis, whole, &cells))
                     });
