@@ -158,7 +158,7 @@ calls! {
     Control AwaitStretch { name: StretchName } -> bool;
 
     /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
-    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>;
+    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>, SharedBytesSent;
 
     /// Has a striped shard's holder give one of its voters a stretch of its source.
     Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes>;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use halocline_core::{Region, Result};
+use halocline_core::{Counter, Region, Result};
 use halocline_pass::TileSource;
 use halocline_store::{Brick, Contents, Entry};
 
@@ -53,6 +53,7 @@ impl OpenBrick {
             self.read_ahead(&mut positions.into_iter());
             self.arriving.concat().await
         };
+        self.source.account.add(Counter::BricksLoaded, 1);
         let Self { entry, contents, .. } = self;
         Ok(Arc::new(LoadedBrick { entry, contents, tiles: tiles.into_iter().collect() }))
     }

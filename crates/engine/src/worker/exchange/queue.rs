@@ -27,7 +27,7 @@ use tokio::{
 
 use super::summaries::grace;
 use crate::{
-    local::Reservation,
+    local::{Reservation, Sharing},
     source::{LoadedBrick, OpenBrick},
     timeouts,
     worker::{context::Context, plan::FormulaPlan},
@@ -187,7 +187,9 @@ impl BrickQueue {
             let reads = self.open(brick).await.unwrap_or_default();
             let is_cold =
                 move || reads.iter().any(|it| !it.1.own().is_some_and(Brick::seems_cached));
-            let is_cold = self.context.local.workers().io(is_cold).await;
+            let local = &self.context.local;
+            let is_cold =
+                local.workers().io(is_cold).await || local.settings.sharing == Sharing::Always;
             if is_cold {
                 sleep(SETTLING).await;
             }

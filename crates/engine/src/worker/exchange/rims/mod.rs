@@ -13,7 +13,9 @@ mod passes;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use halocline_core::{Action, BrickId, DType, Digest, Region, Result, Rim, RimSide, error};
+use halocline_core::{
+    Action, BrickId, Counter, DType, Digest, Region, Result, Rim, RimSide, error,
+};
 use halocline_kernels::tile;
 use halocline_store::SliceName;
 
@@ -94,6 +96,7 @@ impl ArrayRims {
         let checking = move || (checksum(&held.reply) == held.checksum, held.reply.clone());
         let (is_intact, reply) = context.compute_for_exchange(checking).await;
         crosscheck.ensure_intact(is_intact, "a halo").await?;
+        context.resources.exchange_account().add(Counter::HalosFromRims, 1);
         Ok(Some(reply))
     }
 
