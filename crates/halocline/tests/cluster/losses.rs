@@ -92,19 +92,22 @@ async fn substitutes_take_the_copies_of_stalled_replicas() {
 #[tokio::test]
 async fn a_quick_restart_copies_nothing() {
     let (mut lab, sea) = start("").await;
-    let files = |lab: &Lab| -> Vec<_> {
+    let files = |lab: &Lab, time: fn(&fs::Metadata) -> std::io::Result<_>| -> Vec<_> {
         let paths = (0..lab.size()).flat_map(|node| lab.files(node));
-        let describe = |file: fs::Metadata| (file.ino(), file.modified().unwrap());
+        let describe = |file: fs::Metadata| (file.ino(), time(&file).ok());
         paths.map(|path| (describe(path.metadata().unwrap()), path)).collect()
     };
-    let (before, pid) = (files(&lab), lab.cluster.nodes[3].pid);
+    let (created, pid) = (files(&lab, fs::Metadata::created), lab.cluster.nodes[3].pid);
     lab.kill(&[3]).await;
     assert!(lab.verify(&sea).await.copies_unreachable > 0);
+    // `verify` records its checks in these times, so they are compared between its two runs.
+    let modified = files(&lab, fs::Metadata::modified);
     lab.up("").await;
     lab.settle().await;
     assert_ne!(lab.cluster.nodes[3].pid, pid);
+    assert_eq!(files(&lab, fs::Metadata::modified), modified);
     lab.check_copies(&sea).await;
-    assert_eq!(files(&lab), before);
+    assert_eq!(files(&lab, fs::Metadata::created), created);
 }
 
 async fn old_disks_catch_up(mut lab: Lab, first: Stored, pair: [usize; 2], blackout: bool) {
