@@ -46,6 +46,9 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--nodes", type=int, default=7)
         command.add_argument("--brick-bytes", default=bricks, help=f"(default {bricks})")
         command.add_argument("--kinds", nargs="+", choices=EVERY_KIND, default=kinds)
+        command.add_argument(
+            "--as-if-large", action="store_true", help="share reading and store rims at any size"
+        )
     for command, options in [(recorder, Load), (faults, Load), (sweeper, Sweep)]:
         for field in fields(options):
             text = f"{_HELP[field.name]} (default {field.default})"
@@ -70,7 +73,9 @@ def main() -> int:
     args.dir.mkdir(parents=True)
     path = args.dir / "history.jsonl"
     folder = args.dir / "cluster"
-    with running(args.binary, folder, args.nodes, args.brick_bytes, args.kinds) as cluster:
+    with running(
+        args.binary, folder, args.nodes, args.brick_bytes, args.kinds, args.as_if_large
+    ) as cluster:
         timing = Load(seconds=work.seconds, seed=work.seed, patience=work.patience)
         nemesis = Nemesis(cluster, args.kinds, timing) if args.kinds else None
         if isinstance(work, Sweep):

@@ -9,6 +9,8 @@ from history.checker.ledger import Ledger, Violation
 from history.checker.oracle import Oracle
 from history.log import NO_REPLY, STEPS, Json, kinds_of
 
+LARGE_PATHS = ("shared_bytes_sent", "halos_from_rims", "bricks_loaded")
+"""The stats of work that only large jobs do by default."""
 _LEAST = {
     **{f"steps checked: {op}": 1 for op in STEPS},
     "versions checked": 40,
@@ -85,7 +87,7 @@ def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
     for number, job in ledger.jobs.items():
         cause = f" ({job['error']['kind']})" if job["state"] == "failed" and job["error"] else ""
         yield f"jobs: {job['state']}{cause}"
-        events = ("hedges", "stand_ins", "disagreements")
+        events = ("hedges", "stand_ins", "disagreements", *LARGE_PATHS)
         yield from (f"jobs: with {event}" for event in events if job["stats"].get(event))
         if len({seen["coordinator"] for _, seen in ledger.sightings[number]} - {None}) > 1:
             yield "jobs: seen to change coordinator"

@@ -15,6 +15,7 @@ from history.log import Json
 from history.recorder.wire import Wire
 
 _SETTINGS = ["--dead-after", "6s", "--threads", "1"]
+_AS_IF_LARGE = ["--sharing", "always", "--rims", "always"]
 SCRUB_SECONDS = 20
 HALF_DEAD_KINDS = ("fail-disk", "read-only-disk", "stall-disk", "empty-disk", "close-port")
 """Faults in which a node's process runs on, and sends heartbeats. They need six nodes."""
@@ -147,14 +148,24 @@ class Cluster:
 
 @contextmanager
 def running(
-    binary: str, folder: Path, nodes: int, bricks: str = "1KiB", kinds: Sequence[str] = ()
+    binary: str,
+    folder: Path,
+    nodes: int,
+    bricks: str = "1KiB",
+    kinds: Sequence[str] = (),
+    as_if_large: bool = False,
 ) -> Iterator[Cluster]:
-    """With `bricks` of `auto`, the cluster chooses their size. `kinds` are the faults to come."""
+    """With `bricks` of `auto`, the cluster chooses their size. `kinds` are the faults to come.
+
+    `as_if_large` gives small arrays the shared reading, rims and loaded bricks of large ones.
+    """
     cluster = Cluster(binary, folder.resolve())
     cluster.files.mkdir()
     locations = cluster.files / "locations.toml"
     locations.write_text(f'[[location]]\nurl = "file://{cluster.files}"\nwrite = true\n')
     settings = _SETTINGS if bricks == "auto" else [*_SETTINGS, "--brick-bytes", bricks]
+    if as_if_large:
+        settings = [*settings, *_AS_IF_LARGE]
     if "rot" in kinds:
         settings = [*settings, "--scrub-interval", f"{SCRUB_SECONDS}s"]
     if set(kinds) & set(HALF_DEAD_KINDS):
