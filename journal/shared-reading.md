@@ -1,11 +1,108 @@
 # Shared reading
 
 **Problem.** A cold scan took 3.2 times its disks' limit at any speed of link, because each of three voters read its own copy.
+[The first scheduler](#the-first-scheduler) for sharing that reading still took 2.1 to 2.3 limits on the rig's `even`, and a cumsum read 1.4 sources where links could have spared it all but one.
 
-**State.** It is built, and is **switched off**. It takes a third off a cumsum on the rig's `even`, and halves a cummax on `fat`, but it can slow a job on `thin`.
-The hidden node flag `--sharing when-useful` turns it on. With `--sharing always` small and cached jobs share too, as they do in the simulator's seeds from 1,000,000,000 on.
+**State.** It is on. The hidden node flag `--sharing never` turns it off. With `--sharing always` small and cached jobs share too, as they do in the simulator's seeds from 1,000,000,000 on.
 
-## The design
+## The agenda
+
+The first scheduler gave each stretch to whoever came first, and knew only of the four passes that were running. But a node has about eleven shards, so a brick's voters seldom run it at the same moment.
+One read the whole brick, and the others later had nothing to do but take it. Their disks then had spare time, and could spend it only on reading the same bytes again.
+
+So a brick's stretches are now dealt out among its voters, and each is the referee of its own third, which it claims without a message. One task for each run (`sharing/agenda.rs`) sees every pass, also those that wait for a turn.
+Spare time on the disk goes first to stretches that nobody has claimed, then to the node's own third of later bricks, and only then to a second reading. The link likewise takes early what later passes will need.
+A stretch is 1 MiB of cells, so it has the same name however each copy is compressed, and a node that has no copy can name it.
+
+**One rule says when to share:** while the cores have been less than nine tenths as busy as the disk, over the last 0.2 s, or a disk of under 100 MB/s has been busy for 60% of that time. It is applied at every read. A brick that is cached, a small job and a lone copy never come to the agenda.
+
+**Memory.** Early stretches have budgets of 3/32 of `--memory`. The shelf takes an eighth for each of up to three runs, but past a sixteenth only what no budget has handed out.
+A node's peak was 200 to 335 MiB of 512 in one scan, and 472 and 537 with four jobs.
+
+### What it gains
+
+These are multiples of the limit on the rig at full size, with a 64th of each output checked. **Each is one run,** of one of several builds, and none was timed in turn with the first scheduler.
+The machine's load was 12 to 130. At 225 to 300, or with a debug build at about 140, the three scans took 2.3 to 4.9 limits on `even`.
+
+| | `thin` | `half` | `even` | `fat` |
+|---|---|---|---|---|
+| cumsum | 2.50 | 2.17 | 1.89, 1.90, 1.93 | |
+| ffill | 2.50 | | 1.86 | |
+| cummax | 2.77, 2.83 | 2.63 | 1.78 when quiet; 2.28 | 1.26 with disks of half the rate; 1.31 |
+| mean | | | 3.29; 5.14 in a burst of load | |
+
+On 30 nodes a cumsum took 2.04 when the machine was quiet, and 2.83 when it was not. With four times the bytes on each of five nodes, and the same `--memory`, a cummax took **4.96 and 2.57**.
+It wrote 8.3 and 4.8 outputs, and the second run counted seven substitutes, although no node had been slowed. Its median node took 2.1 limits. So the multiples have not been shown to hold at that size.
+
+### Several jobs at once
+
+A cumsum, an ffill, a cummax and a smoothing at half the size took 28.1 s in turn, and read 5.5 sources. Together they took 41.6 s and read 8.1, since each job saw spare time while the others filled the disk.
+Now no large job reads a stretch a second time while others have a backlog, and together they took 29.1 s and read 5.8.
+Both figures include two changes that were not timed by themselves. A slow disk that is busy is spared whatever the cores do, and the shelf grows with the runs. A trace of three jobs had shown
+each node reading 55 to 170 MB of its 680 alone, and losing 20 to 70 to evictions.
+
+### What each part gains
+
+These are single runs at full size, while other work kept the machine's load between 45 and 160. Like runs differed by 4%, so smaller differences mean nothing.
+Most used disks of 16 or 20 MB/s, to keep that load from setting the time. A cummax on `even` is the hardest case, since it needs disks and links to be full at once.
+
+| Change | Job | Limits without it; with it | Sources read | Kept |
+|---|---|---|---|---|
+| Dealing, and early reads, against the first scheduler | cumsum, `even` | 2.15; 1.93 | 1.4; 1.06 | Yes |
+| The same | cummax, `even` | 2.26; 2.00 | 2.1; 1.73 | Yes |
+| Eight takes at once, two from a node, for four | cummax, `even` | 2.00; 1.92 | 1.73; 1.67 | Yes |
+| The same, for four with one from a node | cummax, `thin` | 2.68; **2.77** | 2.49; 2.56 | |
+| Sixteen, for eight | cummax, `even` | 1.85; 1.82 | 1.57; 1.56 | No: `thin` took 2.97 |
+| Taking early | cummax, `even` | 1.90; 1.84 | 1.66; 1.56 | Yes |
+| A pass waits for 30 disk tasks, not 8, before it reads for itself | cummax, `even` | 1.86; 1.76, but also 1.84; 1.85 | 1.58; 1.54 | Yes |
+| Twice the room for early reads | cummax, `even` | 1.92; 2.20 | 1.67; 1.83 | No |
+| Shards in rounds, in each of which no node has two | cummax, `even` | 1.84; 1.86 | 1.56; 1.58 | No, although it saved 35 MiB |
+| A link that is behind takes the latest stretches first | cummax, `thin` and `even` | 2.89; 2.76, and 1.79; 1.87 | 2.57; 2.51, and 1.56; 1.58 | No |
+
+The last two were a few lines each, and were not committed.
+
+### Direct reads, or the page cache
+
+A test program filled the cache from 24 files of 12 MiB in pieces of 450 kB, and read them again. These are milliseconds of CPU a GiB, in two runs.
+
+| Read by | The first reading | Each later one |
+|---|---|---|
+| `sendfile` of the whole file, which copies nothing out | 99, 109 | 69, 68 |
+| Plain reads on six threads | 493, 491 | 184, 204 |
+| `fadvise` of each piece, and then a read | 825, 872 | 303, 330 |
+| Direct reads | 190, 184 | Nothing is cached |
+
+Direct reads with a cache of our own are the cheapest for one job. But that cache would hold about 100 MiB, where the page cache holds gigabytes, so most cached jobs would become cold ones.
+So they are still used only for [a source that the page cache could not keep](cold-reads.md). Otherwise a shared stretch is read with `fadvise`, which is dear, but happens only while cores have time.
+Once the cores are the limit, and the disk does over 100 MB/s, whole bricks are loaded with `sendfile`. Before that rule, a cummax's later runs on `bare` took 4.2 to 5.7 CPU seconds against 3.4 to 3.7.
+
+Reading directly at first, and filling the cache in a second job or in idle time, was not built. The one makes a second job slower than the first, and the other reads what nobody may want.
+
+**The price.** A job that shares leaves each node with only part of the source in its cache. In one sequence on `bare`, jobs read 2.08, 0.92 and 0 sources from the disk, against 3, 0 and 0.
+So the second job on an array is slower than it was, and the benchmarks now warm a source with three jobs.
+
+### What went wrong
+
+- **The first rule stopped sharing when cores were two thirds as busy as the disk.** On an overloaded machine, waiting for a core counts as busy, and some nodes read a third of their bytes alone.
+- **Slow writes hid spare time.** When the real disk under the rig held writes up, reads could have gone on, but the job always had a backlog. A cummax took 2.6 limits with its disks half idle.
+  Disks with separate caps for reads and writes would do the same. So two reads may run whenever every pass is waiting. Its four pairs of runs were too noisy to give a figure: three were faster, and one 2% slower.
+- **The probe of the page cache loaded what it missed,** so a brick that was opened often came to seem cached. It now uses `mincore`.
+- **Lockstep was the wrong suspect.** Links stood idle for a job's first two seconds, but putting shards in rounds gained no time.
+
+## What to do next
+
+First find why healthy nodes got substitutes in the larger array, and why a mean reads 2.2 to 3.1 sources. All of a mean's passes are summaries, which claim every stretch at once and never read early.
+That is the likely cause, and is untested.
+
+1. **Fill the links.** In a cummax on `even` they carry about four fifths of their rate, and light nodes finish a tenth before heavy ones. A reader could serve the taker that is furthest behind first.
+2. **Race the link less on `thin`.** About 30 of a node's 80 MB of takes were also read by its disk, and halos share that link. The number of takes should follow the link's measured rate.
+3. **Steer a second job to what is cached.** `File::seems_cached` could take a range, and a cached stretch be claimed at once.
+4. **Try spinning disks.** Skipping two stretches in three may cost them as much as reading on. Dealing several in a row would mend that, but the rig has no seek time to show it.
+5. **Move the scrub and served tiles to stretches.** The prefetching in `real/stream.rs`, and lending cores, could then go.
+
+## The first scheduler
+
+It is at fd4834d, and bba3ead removed it. This part describes it as it was.
 
 A pass's tiles are cut into *stretches* of up to 640 KiB as stored, and twelve are on their way at once.
 
@@ -23,7 +120,7 @@ Every node gives turns to its bricks in the same order, the *lineup*.
 A stage shares only if three direct reads of 1 MiB each come slower than 50 MB/s a core, and never a brick that is cached. Sharing pauses after a pass that left the disk idle for half its time.
 That pause has not been measured by itself.
 
-## What it gains
+### What it gains
 
 These are seconds on the rig at full size, with the sources read in brackets. A 32nd of each output was exact, and eight rows of each mean agreed with NumPy. Other work kept the machine's load between 60 and 320,
 and **most cells are one run**. The column for no sharing has the manual's earlier figures, apart from the 22.0 and the 25.8. Only those and the 17.7 were timed in turn, at the highest load.
@@ -37,7 +134,7 @@ and **most cells are one run**. The column for no sharing has the manual's earli
 
 The 33.9 and the 27.4 ran while five rigs shared the machine's one real disk, and were not repeated. Small jobs beside large ones, ffill, `half` and a slow disk were not measured.
 
-### On a quiet machine
+#### On a quiet machine
 
 These are seconds at 78c6a8e with sharing on, in three runs, with only these two rigs running. An eighth of each main job's output was exact.
 They were not timed in turn with sharing off, whose figures are in [the manual](../docs/performance.md).
@@ -48,9 +145,8 @@ They were not timed in turn with sharing off, whose figures are in [the manual](
 | `thin` | **24.1** 18.5 18.2 | 19.5 19.7 19.1 | 11.0 10.2 10.2 | 30.5 29.6 29.6 | 10.1 10.1 10.7 |
 
 No median on `thin` is now slower than without sharing, so load probably caused most of the losses above. One cumsum was still a quarter slower.
-Do step 3 below first, since it may be all that the default needs.
 
-## What each part gains
+### What each part gains
 
 These are single runs at a quarter of the size and rates: `--shape time=256,depth=12,lat=192,lon=320 --disk 10`, with bricks of 4 MiB, stretches of 200 kB and a shelf of 16 MiB.
 That shape takes its carries from the tree. Each row after the second changes one thing in it.
@@ -72,21 +168,10 @@ At full size a write is 2 MiB, and the fourth row's rule took 15.1 s on `even` a
 On `thin`, a cumsum took 19.9 s with four turns on the link, 18.7 with two, which were kept, and 18.2 with one. Stretches of half the size gave 18.2, but did nothing for cummax.
 Seven passes at once, in place of four, gave 12.8 on `even` against 13.0.
 
-## What went wrong
+### What went wrong
 
 - **A busy disk is not reason enough.** At first any cold, large job shared. On `bare` that took about 7 CPU seconds a GiB against 3 to 5, and at full size 4.4 s against 3.7. Hence the timed reads.
   With them, at a quarter of the size, cold runs took 1.2 to 2.0 s against 1.0 to 2.7, and warm ones 1.2 to 3.5 against 1.0 to 2.3. That is too noisy to show a loss of 5%, and other work made some nodes find the disk slow.
 - **Two hints never reached the file.** The wrapper that names files in errors left them to the trait's defaults. Cached bricks were shared, and the kernel read a fifth more than was asked, which the rig refused.
   A lint now denies that. Only the table of gains, apart from its 18.7 and 13.1, and the runs with timed reads came after the fix.
 - **The simulator reads more than expected:** 1.67 copies, where the first guess for its test was under 1.6. Its bricks are one stretch each, so a disk often has spare time. The test asks for under 2.
-
-## What to do next
-
-1. **Mend `thin`.** There a cummax has under 10 s of work for each disk, and takes 13. The likely cause is that a pass waits for a stretch on the link, while its disk has read all the others ahead and stands idle.
-   In `Voters::get`, let the disk's spare time also race a `TakeStretch` that is under way, once the pass is waiting for that stretch. Then take fewer stretches from a link that keeps losing.
-2. **Keep room on the link for halos and totals.** They queue behind stretches on the bulk channel. On `thin` a mean and a smoothing each counted about 190 hedges, and a mean on `even` 52.
-3. **Time both ways in turn on a quiet machine,** on all five settings and with `--jobs day` and `--warm`. Then change the default in `local/settings.rs`, and rewrite the manual's figures and the opening of `ARCHITECTURE.md`.
-4. **Lift the limit on the disk's speed.** A disk that reads over 400 MB/s never shares, even when it is the bottleneck. The choice is also made when a brick is opened, which is up to sixty bricks early.
-   Making it at the first read, from how busy the disk and the cores are, would replace both the timed reads and the pause.
-5. **Mind the page cache.** After a shared job each node has cached a third of the source, and nothing steers the next job's claims to the node that has a stretch.
-6. **Share the other passes.** A smoothing still reads 4.1 copies, and passes for halos have no lineup. On the long axis, the pass for a total keeps its tiles for its own node alone.
