@@ -156,6 +156,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_value_on_a_high_shelf_outlasts_many_on_a_low_one() {
+        let (memo, stop) = (Memo::<u8, u64>::new(64), CancellationToken::new());
+        for key in 0..100 {
+            memo.get((key, u32::from(key == 0)), &stop, ready(Ok(0)).boxed()).0.await.unwrap();
+        }
+        assert!(memo.has(&0) && !memo.has(&1) && memo.has(&99));
+    }
+
+    #[tokio::test]
     async fn only_a_failure_of_the_plan_is_remembered() {
         let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
         let get = |key, made| memo.get((key, 0), &stop, ready(made).boxed()).0;

@@ -125,7 +125,7 @@ impl<'a> ScanOperator<'a> {
             }
         };
         let total = match role {
-            Role::Author => totals.get_or_make(key, making).await?,
+            Role::Author => totals.make_once(brick, key, making).await?,
             Role::Witness => making.await?,
         };
         let total = Partial { rounds, ..total };
