@@ -326,3 +326,16 @@ A node now refuses to conclude such a total, and another is asked. A script make
 | Seed 1616's expected failure | Rightly gone, since the seed passed at e84b099, and `endings.rs` scripts its fault |
 | `overwrite` in the simulator, the recorder and `lab.put` | As strict. Their writes were meant to replace, and the simulator's had never been guarded. None of them tries the new refusal under faults |
 | The checker's excuse for a refused resubmit in place | It follows the manual, and still needs an archive that is later than the job. Planted refusals now cover that case |
+
+## Later changes to tests, read by someone else
+
+| Test | Verdict |
+|---|---|
+| `a_quick_restart_copies_nothing` (ac612c7) | As strict about copying: a new or replaced file fails it at any time. It would now miss a rewrite in place, except between the two runs of `verify` |
+| The filler of the backup's test and of `stored_cluster.py` | As strict. It is still 5 MiB, and every voter must still write a snapshot |
+| The cost of joining (42dcb9f) | As strict without relays. **Still weakened for the default**, which is held to 30 and 260 calls. The old 20 and 140 apply only without the relays' hops |
+| Readers on slow links (84228d8) | As strict. The expected failure is back on the old links, and priority is honoured only where a test asks |
+| The stored fields of earlier releases (42dcb9f) | As strict. Both maps of shards that are skipped are compared by value |
+| `--as-if-large` (8a5ef19) | Stricter. It is off in the old runs, no rule changed, and the new run must reach all three paths |
+| `--basetemp` in `test_hangs.py` | As strict. No limit or assertion changed |
+| `a_long_scan_reads_each_total_once_...` | Unchanged. It failed rightly under load, and [the product is fixed](bugs/long-scan-made-totals-again.md) |
