@@ -276,6 +276,7 @@ impl Client {
         }
         let body = Box::pin(self.attempt(&second, call, 2 * PING)).await.ok()?;
         self.nodes.failed(first, Instant::now());
+        self.nodes.answered(&second);
         Some(body)
     }
 
