@@ -132,6 +132,7 @@ impl<'a> StageDriver<'a> {
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
         driver.costs.slow_paces.extend(tally.speeds.slow_paces());
+        tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
         let has_dissent_over_totals = tally.has_dissent_over_totals();
         StageOutcome { result, outvoted: tally.outvoted(), has_dissent_over_totals }
     }

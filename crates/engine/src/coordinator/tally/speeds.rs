@@ -234,6 +234,11 @@ impl Speeds {
         median(sound.clone().map(length)).zip(median(sound.map(|it| length(it) / it.bricks())))
     }
 
+    /// The nodes whose reports are overdue.
+    pub fn late(&self) -> impl Iterator<Item = NodeId> {
+        self.tracks.iter().filter(|(_, track)| track.is_late).map(|(&node, _)| node)
+    }
+
     pub fn is_slow(&self, node: NodeId) -> bool {
         self.tracks.get(&node).is_some_and(|track| track.lag.is_some())
     }

@@ -54,6 +54,11 @@ impl Tally<'_> {
         self.further_tasks.values().sum()
     }
 
+    /// The nodes that the stage has stopped waiting for, though they may not count as down yet.
+    pub fn late_nodes(&self) -> impl Iterator<Item = &Peer> {
+        self.speeds.late().map(|node| self.roll.peer(node))
+    }
+
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
         let want = self.want(shard)?;
         let (order, racks) = (self.order(shard, want), self.racks());
