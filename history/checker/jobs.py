@@ -157,6 +157,14 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
     return 0 if purged or seen.end > ledger.first_sent(resubmit) else _finished_chunks(parent)
 
 
+def _lacked_pieces(ledger: Ledger, resubmit: Call, job: Json) -> bool:
+    """Whether each chunk may have had a piece on three nodes that were all down."""
+    start, end = ledger.first_sent(resubmit), ledger.ending(job["id"])[0].end
+    during = {it.args["kind"] for it in ledger.faults if it.start < end and start < it.end}
+    sides = zip(job["result"]["brick_shape"], job["result"]["chunks"], strict=True)
+    return "black-out" in during and any(brick < chunk for brick, chunk in sides)
+
+
 def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:
     owed, reused = owed_reuse(ledger, resubmit, job), job["stats"]["chunks_reused"]
     # A fault may put finished work out of reach, so all of it is owed only in peace.
@@ -165,5 +173,7 @@ def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:
     since = {fault.args["kind"] for fault in ledger.faults if fault.end >= sent}
     if ledger.in_peace(resubmit) and not in_peace and since - _SPARE_FILES:
         return  # Nothing repairs a failed job's work, and many disks may have gone since.
+    if _lacked_pieces(ledger, resubmit, job) and job["stats"]["bricks_reused"]:
+        return
     if reused < (owed if in_peace else min(owed, 1)):
         yield Violation("no-reuse", f"job {job['id']} reused {reused} of {owed} chunks: {resubmit}")
