@@ -79,8 +79,19 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [One source of a brick's bytes](one-source.md) | The node's disk or a peer, checked by the taker |
 | [Staffing a shard, and ending every job](attempts.md) | One function from a shard's wants to tasks, and one budget of attempts in the catalog |
 | [How often a job reads its source](readings.md) | One pass serves author and witness, and a scan's total shares its output's reading |
-| [Shared reading](shared-reading.md) | The first voter reads for all three. It is off until thin links, fast disks and small jobs are shown to lose nothing |
-| [Halos without a second reading](rims.md) | Stored rims, by calculation. They are not built |
+| [Shared reading](shared-reading.md) | One voter reads each stretch for all three, as far as the links allow |
+| [Halos without a second reading](rims.md) | Stored rims |
+| [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |
+| [Jobs on one source](convoys.md) | A convoy did not pay, and was removed |
+| [Parity](parity.md), [its rows](parity-rows.md) | Keepers fold the tiles that they compute. It is switched off |
+| [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
+| [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |
+| [Trusted checks](trusted-checks.md) | An option shares recently checked tiles unread |
+| [A lost leader](lost-leader.md) | Voters elect as soon as most of them miss it |
+| [Relays](relays.md) | Calls reach the leader through 24 nodes |
+| [A version's shards](shard-tables.md) | One packed record |
+| [Hosts](hosts.md) | Copies and voters are kept apart by their advertised host |
+| [An analyst's steps](analysis.md) | Functions by name, moves of cells, and whole lines |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |
@@ -88,6 +99,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Fault tests](fault-tests.md) | Real processes |
 | [Simulation](simulation.md) | The real catalog and engine, from seeds |
 | [History check](history-check.md) | What clients saw, against each promise |
+| [The data path](data-path-check.md), [the catalog](catalog-check.md), [the analysis steps](analysis-check.md) | A failing rerun, a starved job, and nine wrong answers |
 | [Checking whole plans](plan-checks.md) | Random steps, tried on the reference |
 | [Libraries and keys](libraries.md) | The code read against its libraries, and plans at the limits |
 | [Counts](scale-counts.md) | What a job costs as chunks multiply, and the naive designs |

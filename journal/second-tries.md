@@ -27,3 +27,9 @@ The finished bricks were still on the disks, but only a shard's replicas look fo
 
 Neither the test nor the engine has been changed. A mend would record who holds each finished shard when a job fails. A resubmit would make those nodes the shard's voters, and the present replicas its heirs.
 Asking them only for a further vote would raise the count without saving any work.
+
+## A rule that asked for too much
+
+A second `black-out` run broke `no-reuse` at 4493c740, for another cause. A `generate` was resubmitted while four of seven nodes were down. It linked all four bricks that were within reach, and the other two were wholly on dead nodes.
+Every chunk had a piece in one of those, so no engine could have reused a whole chunk. During a black-out, and only where chunks are cut into pieces, the checker now asks for one brick in place of one chunk.
+Planted cases cover that. The first run above still breaks the rule.

@@ -19,7 +19,7 @@ Each target of release 0.4.0, and how far it is met. "0.3.0" is 985bb77. Multipl
 | CI always ends, and says why | Met. No mismatch lay behind the old hang in 33 rounds of the large comparisons |
 | A stored cluster of 0.3.0 | Met, with three |
 | One source of a brick's bytes, and one way to put a node on a shard | Met. A whole-array read costs the nodes about 13% more CPU |
-| Every job ends | Met, with scripted faults. Of 2,200 seeds, 2,199 passed. In seed 757 a submit got no answer while a voter was cut off and the network stayed bad; the cause is not known |
+| Every job ends | Met, with scripted faults. Of 2,200 seeds, 2,199 passed. In seed 757 a submit got no answer while a voter was cut off and the network stayed bad; the cause was repeated labels in the log, and is fixed |
 | Repair does not wait for a stalled disk | Met. It takes 1.7 s, and the history check's seed 91004 passes unchanged, with no unexpected error |
 | Old bugs stay fixed | [146 of 149 scripts pass](regressions.md). Two fail on refusals that are meant, and one gives no verdict on 0.3.0 either |
 | The four jobs are no slower | Met within the noise, as below |
