@@ -32,4 +32,4 @@ Asking them only for a further vote would raise the count without saving any wor
 
 A second `black-out` run broke `no-reuse` at 4493c740, for another cause. A `generate` was resubmitted while four of seven nodes were down. It linked all four bricks that were within reach, and the other two were wholly on dead nodes.
 Every chunk had a piece in one of those, so no engine could have reused a whole chunk. During a black-out, and only where chunks are cut into pieces, the checker now asks for one brick in place of one chunk.
-Planted cases cover that. The first run above still breaks the rule.
+A second reader agreed that the old rule was wrong, and found the new one slightly loose, so the other bricks must also be enough to touch every chunk. Planted cases cover that. The first run above still breaks the rule.

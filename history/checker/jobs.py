@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -161,8 +162,12 @@ def _lacked_pieces(ledger: Ledger, resubmit: Call, job: Json) -> bool:
     """Whether each chunk may have had a piece on three nodes that were all down."""
     start, end = ledger.first_sent(resubmit), ledger.ending(job["id"])[0].end
     during = {it.args["kind"] for it in ledger.faults if it.start < end and start < it.end}
-    sides = zip(job["result"]["brick_shape"], job["result"]["chunks"], strict=True)
-    return "black-out" in during and any(brick < chunk for brick, chunk in sides)
+    array, stats = job["result"], job["stats"]
+    sides = list(zip(array["brick_shape"], array["chunks"], array["shape"], strict=True))
+    is_cut = any(brick < min(chunk, length) for brick, chunk, length in sides)
+    chunks_each = math.prod(math.ceil(brick / chunk) for brick, chunk, _ in sides)
+    touched: int = (stats["bricks_total"] - stats["bricks_reused"]) * chunks_each
+    return "black-out" in during and is_cut and touched >= int(stats["chunks_total"])
 
 
 def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:

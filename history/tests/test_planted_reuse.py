@@ -30,6 +30,7 @@ def test_no_reuse_is_excused_only_if_files_have_gone_since(
     [
         ("black-out", True, 1, set()),
         ("black-out", True, 0, {"no-reuse"}),
+        ("black-out", True, 999, {"no-reuse"}),
         ("black-out", False, 1, {"no-reuse"}),
         ("kill", True, 1, {"no-reuse"}),
     ],
@@ -39,7 +40,7 @@ def test_a_piece_of_a_chunk_is_enough_only_during_a_black_out(
 ) -> None:
     resubmit = last(calls, "resubmit")
     for job in sightings(calls, resubmit.reply["output"], "committed"):
-        job["stats"] |= {"chunks_reused": 0, "bricks_reused": bricks}
+        job["stats"] |= {"chunks_reused": 0, "bricks_reused": bricks, "bricks_total": 1000}
         chunks = job["result"]["chunks"]
         job["result"]["brick_shape"] = [1] * len(chunks) if is_cut else chunks
     fault = Call("fault", {"kind": kind}, 0, resubmit.end, status=200)
