@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 
