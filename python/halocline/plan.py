@@ -211,6 +211,7 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         ttl: Ttl | None = None,
         trust_checks_within: Ttl | None = None,
         overwrite: bool = False,
+        protect: Literal["auto", "parity", "copies"] = "auto",
     ) -> Job:
         """Starts a job that commits the result as the next version of `output`.
 
@@ -218,7 +219,8 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         earlier work, for measuring. With a `ttl` such as `"7d"`, the result is removed that long
         after its commit. Without `overwrite`, it refuses to replace an imported or uploaded array,
         even one that it reads. With `trust_checks_within="7d"`, it shares earlier tiles unread if
-        they were written or checked so lately.
+        they were written or checked so lately. `protect` says whether the result survives the loss
+        of two nodes by `"copies"` or by `"parity"`. With `"auto"`, the cluster chooses.
         """
         if not isinstance(output, str):
             raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
@@ -227,6 +229,7 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
             reuse=reuse,
             ttl=ttl_text(ttl),
             overwrite=bool(overwrite),
+            protect=protect,
             **trusting(trust_checks_within),
         )
 

@@ -143,6 +143,7 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         coordinator: job.coordinator.map(|peer| node_url(&peer.addr)),
         progress: Progress { stage, stages, bricks_done, bricks_total, place },
         stats: Stats { seconds: job.stats.seconds, counts: job.stats.counts },
+        protection: job.stats.protection,
         result: None,
         error: None,
         unfinished: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halocline_core::{Error, Result, Schema, Step, error};
+use halocline_core::{Error, Protect, Result, Schema, Step, error};
 
 use super::{Call, Client, request_id};
 use crate::model::{ArrayInfo, Generate, Job, JobState, Plan, Planned, Resubmit, Submit};
@@ -26,6 +26,7 @@ impl Client {
             output: Some(output.into()),
             reuse: true,
             trust_checks_within: None,
+            protect: Protect::Auto,
             ttl: None,
             overwrite: false,
         }

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use futures::future::try_join_all;
 use halocline_catalog::{Job, JobState, Overwrite, User, Version};
-use halocline_core::{Digest, ErrorKind, JobId, Labels, Op, Program, Region, Result, Step, ensure};
+use halocline_core::{
+    Digest, ErrorKind, JobId, Labels, Op, Program, Protect, Region, Result, Step, ensure,
+};
 use halocline_engine::{Edit, Engine, Part, Request, Striping, Work};
 use halocline_planner::{Source, needs_labels, plan};
 use halocline_reference::{Array, draw};
@@ -105,6 +107,7 @@ impl<'a> Client<'a> {
         let request = Request {
             body: None,
             trust_checks_within: None,
+            protect: Protect::Auto,
             request_id: id.clone(),
             user: USER.into(),
             is_admin: false,

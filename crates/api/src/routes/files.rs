@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, extract::State};
 use halocline_catalog::{Overwrite, User};
-use halocline_core::{Key, Keys, Result, ensure, limits};
+use halocline_core::{Key, Keys, Protect, Result, ensure, limits};
 use halocline_engine::Work;
 use halocline_formats::{ExportedGrid, Question};
 use halocline_outside::Import;
@@ -49,8 +49,17 @@ pub async fn import(
     let ttl = ttl_if_given(request.ttl.clone())?;
     let (body, overwrite) = (hash_as_json(&request), Overwrite::asked(request.overwrite));
     let prepared = prepare(&api, &user, request).await;
-    let order =
-        Order { user, request_id, body, output, reuse: true, trust_checks_within, ttl, overwrite };
+    let order = Order {
+        user,
+        request_id,
+        body,
+        output,
+        reuse: true,
+        trust_checks_within,
+        protect: Protect::Auto,
+        ttl,
+        overwrite,
+    };
     let job = order.place(&api, prepared).await?;
     wait.on_new(&api, job).await
 }

@@ -6,8 +6,8 @@ use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
 use halocline_catalog::{self as catalog, Overwrite, Ttl, User};
 use halocline_core::{
-    DType, Digest, Field, JobId, Labels, Op, Program, Result, Schema, check_name, ensure, error,
-    is_unnamed, limits, unnamed,
+    DType, Digest, Field, JobId, Labels, Op, Program, Protect, Result, Schema, check_name, ensure,
+    error, is_unnamed, limits, unnamed,
 };
 use halocline_engine::{Request, Reservation, Work};
 use halocline_planner::Calculation;
@@ -36,6 +36,7 @@ pub struct Order {
     pub output: String,
     pub reuse: bool,
     pub trust_checks_within: Option<Duration>,
+    pub protect: Protect,
     pub ttl: Option<Ttl>,
     pub overwrite: Overwrite,
 }
@@ -55,8 +56,17 @@ impl Order {
     }
 
     async fn record(self, api: &Api, prepared: Result<(Origin, Work)>) -> Result<catalog::Job> {
-        let Self { trust_checks_within, user, request_id, body, output, reuse, ttl, overwrite } =
-            self;
+        let Self {
+            trust_checks_within,
+            user,
+            request_id,
+            body,
+            output,
+            reuse,
+            protect,
+            ttl,
+            overwrite,
+        } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
         let (User { name: user, admin: is_admin }, body) = (user, Some(body));
@@ -74,6 +84,7 @@ impl Order {
             description,
             reuse,
             trust_checks_within,
+            protect,
             ttl,
             overwrite,
             work,
@@ -189,6 +200,7 @@ pub async fn submit(
         steps,
         output,
         reuse,
+        protect,
         ttl,
         overwrite,
     } = submit;
@@ -198,8 +210,17 @@ pub async fn submit(
         derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let overwrite = Overwrite::asked(overwrite);
-    let order =
-        Order { user, request_id, body, output, reuse, trust_checks_within, ttl, overwrite };
+    let order = Order {
+        user,
+        request_id,
+        body,
+        output,
+        reuse,
+        trust_checks_within,
+        protect,
+        ttl,
+        overwrite,
+    };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await
@@ -230,6 +251,7 @@ pub async fn generate(
         output,
         reuse: true,
         trust_checks_within: None,
+        protect: Protect::Auto,
         ttl,
         overwrite,
     };
@@ -274,9 +296,18 @@ pub async fn resubmit(
     };
     let body = Digest::of_value(&(id, reuse));
     let (output, ttl, overwrite) = (first.output, first.ttl, Overwrite::repeating(&earlier));
-    let trust_checks_within = first.trust_checks_within;
-    let order =
-        Order { user, request_id, body, output, reuse, trust_checks_within, ttl, overwrite };
+    let (trust_checks_within, protect) = (first.trust_checks_within, first.protect);
+    let order = Order {
+        user,
+        request_id,
+        body,
+        output,
+        reuse,
+        trust_checks_within,
+        protect,
+        ttl,
+        overwrite,
+    };
     let job = order.place(&api, prepared).await?;
     drop(room);
     wait.on_new(&api, job).await

@@ -3,7 +3,7 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, Overwrite, User};
 use halocline_core::{
-    Attrs, BrickId, Digest, JobId, Key, Op, Packing, Result, ensure, error, limits, panics,
+    Attrs, BrickId, Digest, JobId, Key, Op, Packing, Protect, Result, ensure, error, limits, panics,
 };
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
@@ -68,8 +68,17 @@ pub async fn create_upload(
     let aim = edit::Aim { append_dim, region, variable, assume_same, key, overwrite };
     let prepared = edit::aim(&api, &output, aim, prepared).await;
     let overwrite = Overwrite::asked(overwrite);
-    let order =
-        Order { user, request_id, body, output, reuse: false, trust_checks_within, ttl, overwrite };
+    let order = Order {
+        user,
+        request_id,
+        body,
+        output,
+        reuse: false,
+        trust_checks_within,
+        protect: Protect::Auto,
+        ttl,
+        overwrite,
+    };
     let job = order.place(&api, prepared).await?;
     let parts = match job.state {
         JobState::Running => api.engine.ingest().upload_parts(job.id).await?,

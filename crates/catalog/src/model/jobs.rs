@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use halocline_core::{
-    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Region, Stage,
-    StageId, Stripe,
+    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Protect, Region,
+    Stage, StageId, Stripe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +114,9 @@ pub struct Submission {
     /// How lately a file must have been checked to be shared unread, unless that is left to each node.
     #[serde(default)]
     pub trust_checks_within: Option<Duration>,
+    /// The protection that its user asked for.
+    #[serde(default)]
+    pub protect: Protect,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.
@@ -254,6 +257,9 @@ pub struct Stats {
     pub seconds: BTreeMap<String, f64>,
     /// Where the time went.
     pub timing: crate::Timing,
+    /// The protection that a committed job chose for its output, and why, in words.
+    #[serde(default)]
+    pub protection: Option<String>,
 }
 
 /// A node's confirmation that it has synced a whole shard to its disk.

@@ -1,7 +1,8 @@
 //! Small jobs and their outcomes.
 
 use halocline_core::{
-    Action, DType, Digest, Formula, Layout, Op, Operator, Placement, Program, Schema, Stage, Stored,
+    Action, DType, Digest, Formula, Layout, Op, Operator, Placement, Program, Protect, Schema,
+    Stage, Stored,
 };
 
 use crate::{
@@ -35,6 +36,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         replacing: None,
         body: None,
         trust_checks_within: None,
+        protect: Protect::Auto,
     }
 }
 

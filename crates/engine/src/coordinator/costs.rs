@@ -120,7 +120,8 @@ impl Costs {
         ];
         let seconds =
             phases.map(|(name, time)| (name.into(), time.unwrap_or_default().as_secs_f64()));
-        Stats { counts, seconds: seconds.into(), timing: self.times.timing(&self.reports) }
+        let timing = self.times.timing(&self.reports);
+        Stats { counts, seconds: seconds.into(), timing, protection: None }
     }
 }
 

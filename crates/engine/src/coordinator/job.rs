@@ -16,6 +16,7 @@ use super::{
     budget::Budget,
     costs::{Costs, chunks_of},
     observers::Observers,
+    protection::Choice,
     roll::Roll,
     shards,
     stage::{StageDriver, StageOutcome},
@@ -24,7 +25,7 @@ use super::{
     turns::Turn,
 };
 use crate::{
-    local::{LocalNode, Striping, insist, user_number},
+    local::{LocalNode, insist, user_number},
     timeouts,
     wire::{Policy, Progress, RunId},
 };
@@ -74,6 +75,8 @@ pub struct JobDriver {
     failure: Option<Error>,
     /// The stripes that were planned for the output. None until its stage has first been tried.
     stripes: Option<Vec<Stripe>>,
+    /// The output's protection, which is chosen when its stage is first tried.
+    choice: Option<Choice>,
 }
 
 impl JobDriver {
@@ -93,6 +96,7 @@ impl JobDriver {
             started_over_from: 0,
             failure: None,
             stripes: None,
+            choice: None,
         }
     }
 
@@ -186,13 +190,14 @@ impl JobDriver {
     /// Whether the output is to be striped. Only a job's very first try at it is, since its workers
     /// keep the stripes that they were first told of.
     fn wants_stripes(&self) -> bool {
-        self.local.settings.striping == Striping::Always
-            && self.catalog().copies() as usize == Stripe::PARITIES + 1
-            && self.job.submission.may_be_striped()
+        matches!(self.choice, Some(Choice::Parity(_)))
             && (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None)
     }
 
     async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
+        if run.stage.index == self.last_stage() && self.choice.is_none() {
+            self.choice = Some(Choice::of(&self.local, &self.job.submission));
+        }
         if run.stage.index == self.last_stage() && self.wants_stripes() {
             setup.spec.stripes = stripes::of_stage(&self.local, &setup, &self.arrays);
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
@@ -239,13 +244,17 @@ impl JobDriver {
         let is_fair_race = self.costs.account.count(Counter::Substitutes) == 0
             && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let is_whole = |stripe: &&Stripe| stripe.shards().all(|index| shards.contains_key(&index));
+        let stripes = Vec::from_iter(self.stripes.iter().flatten().filter(is_whole).cloned());
+        let striped = stripes.iter().map(|stripe| stripe.members.len()).sum();
+        let all = shards.keys().filter(|&&index| !Stripe::is_parity(index)).count();
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
-            stripes: self.stripes.iter().flatten().filter(is_whole).cloned().collect(),
+            stripes,
             paces: self.costs.paces(is_fair_race),
         };
-        let stats =
+        let mut stats =
             self.costs.of_commit(&self.job.submission, shards.values().map(|it| &it.sealed));
+        stats.protection = self.choice.as_ref().map(|choice| choice.outcome(striped, all));
         self.local.platform.host.reached("job.before_commit");
         let verdict = self.finish(outcome, stats).await;
         self.local.platform.host.reached("job.after_commit");

@@ -24,6 +24,7 @@ mod job;
 mod observers;
 mod pace;
 mod place;
+mod protection;
 mod roll;
 mod shards;
 mod stage;

@@ -18,6 +18,8 @@ use crate::{local::LocalNode, timeouts, wire::StripePlan};
 const MOST_MEMBERS: usize = 8;
 /// The nodes outside a stripe, which can take over from two that are lost.
 const SPARES: usize = 2;
+/// The narrowest stripe has two members.
+pub const LEAST_NODES: usize = 2 + Stripe::PARITIES + SPARES;
 /// A node works on about twelve shards at once, and so keeps this many cores busy with one brick of each.
 const CORES_A_LANE: usize = 8;
 /// How often every shard is looked at again, unless nothing improves sooner.

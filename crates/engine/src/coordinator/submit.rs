@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use halocline_catalog::{Input, Job, LabelsRef, Overwrite, Source, Submission, Ttl, Version};
 use halocline_core::{
-    Digest, Error, ErrorKind, Labels, Op, Program, Result, Schema, Stage, check_name,
+    Digest, Error, ErrorKind, Labels, Op, Program, Protect, Result, Schema, Stage, check_name,
 };
 
-use super::{Edit, arrays::shards_read};
+use super::{Edit, arrays::shards_read, protection};
 use crate::coordinator::Coordinator;
 
 /// A job, as a user asks for it.
@@ -29,6 +29,8 @@ pub struct Request {
     pub reuse: bool,
     /// See [`Submission::trust_checks_within`].
     pub trust_checks_within: Option<Duration>,
+    /// The protection that the output is to have.
+    pub protect: Protect,
     /// How long the output is to stay, unless that is left to the policy.
     pub ttl: Option<Ttl>,
     /// The archives that it may replace.
@@ -104,6 +106,7 @@ impl Coordinator {
             ttl,
             overwrite,
             trust_checks_within,
+            protect,
             work,
         } = request;
         check_name(&output)?;
@@ -145,8 +148,10 @@ impl Coordinator {
             overwrite: Some(overwrite),
             replacing: None,
             trust_checks_within,
+            protect,
             body,
         };
+        protection::check(&self.local, &submission)?;
         let (job, located) = match submission.input.sources().first() {
             Some(first) => {
                 let shards = shards_read(&submission, 0);

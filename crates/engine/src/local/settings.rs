@@ -21,7 +21,7 @@ pub struct Settings {
     pub lines: usize,
     /// When a brick's voters share the reading of it.
     pub sharing: Sharing,
-    /// Which outputs get parity in place of copies, of the jobs that this node coordinates.
+    /// Which outputs get parity in place of copies, of the jobs that leave that to this node.
     pub striping: Striping,
     /// Which bricks have their outermost cells stored again, for their neighbours' stencils.
     pub rims: Rims,

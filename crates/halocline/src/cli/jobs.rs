@@ -212,6 +212,7 @@ fn details(job: &Job) -> String {
         ("coordinator", job.coordinator.clone()),
         ("took", seconds(job).map(|seconds| format!("{seconds:.3} s"))),
         ("version", job.result.as_ref().map(|array| array.version.to_string())),
+        ("protection", job.protection.clone()),
         ("error", job.error.as_ref().map(|failure| failure.message.clone())),
     ];
     let known = optional.into_iter().filter_map(|(name, value)| Some((name, value?)));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use halocline_core::Step;
+use halocline_core::{Protect, Step};
 use halocline_protocol::check_unique_keys;
 use serde_json::Value;
 
@@ -45,6 +45,9 @@ struct Target {
     /// Replace an imported or uploaded array
     #[arg(long)]
     overwrite: bool,
+    /// How the output survives the loss of two nodes: by copies, by parity, or as the cluster chooses
+    #[arg(long, default_value_t, value_name = "auto|parity|copies")]
+    protect: Protect,
     #[command(flatten)]
     running: Running,
     #[command(flatten)]
@@ -96,7 +99,7 @@ impl Derive {
 
 impl Target {
     async fn run(self, plan: Plan, client: &Client, out: Output) -> Result<()> {
-        let Self { output, explain, overwrite, running, trust, life: Life { ttl } } = self;
+        let Self { output, explain, overwrite, protect, running, trust, life: Life { ttl } } = self;
         if explain {
             let planned = client.explain(&plan).await?;
             out.show(&planned, explanation(&planned));
@@ -111,6 +114,7 @@ impl Target {
             output,
             reuse,
             trust_checks_within: trust.trust_checks_within,
+            protect,
             ttl,
             overwrite,
         };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{DType, Field, Step};
+use halocline_core::{DType, Field, Protect, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,6 +46,10 @@ pub struct Submit {
     /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust_checks_within: Option<String>,
+    /// The output's protection: `parity`, `copies`, or `auto` unless given.
+    #[serde(default, skip_serializing_if = "Protect::is_auto")]
+    #[schema(value_type = String)]
+    pub protect: Protect,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
     /// Replaces the output although it was imported or uploaded.
@@ -122,6 +126,8 @@ pub struct Job {
     pub progress: Progress,
     /// What it cost. Filled in when it ends.
     pub stats: Stats,
+    /// The protection that it chose for its output, and why, in words. Filled in when it commits.
+    pub protection: Option<String>,
     /// The version that it committed.
     pub result: Option<ArrayInfo>,
     /// Why it failed.

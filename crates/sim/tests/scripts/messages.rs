@@ -12,7 +12,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_catalog::Overwrite;
-use halocline_core::{ErrorKind, Op};
+use halocline_core::{ErrorKind, Op, Protect};
 use halocline_engine::{Edit, Engine, Request, Work};
 use halocline_platform::{Channel, Handler, sim::NetFaults};
 use halocline_sim::{Client, Cluster, Setup, repaired};
@@ -158,6 +158,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
             let request = Request {
                 body: None,
                 trust_checks_within: None,
+                protect: Protect::Auto,
                 request_id: request_id.into(),
                 user: "analyst".into(),
                 is_admin: false,

@@ -7,7 +7,7 @@ use std::sync::{
 
 use fastrand::Rng;
 use halocline_catalog::{DesiredState, Job, JobState, Overwrite};
-use halocline_core::Labels;
+use halocline_core::{Labels, Protect};
 use halocline_engine::{Request, Work};
 use halocline_sim::{Client, Cluster, Setup, repaired};
 
@@ -22,6 +22,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
     let request = Request {
         body: None,
         trust_checks_within: None,
+        protect: Protect::Auto,
         request_id: "again".into(),
         user: job.submission.user.clone(),
         is_admin: false,

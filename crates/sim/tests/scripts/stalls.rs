@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::{join, join_all};
 use halocline_catalog::{JobState, Overwrite, Version};
-use halocline_core::{JobId, Program, Step};
+use halocline_core::{JobId, Program, Protect, Step};
 use halocline_engine::{Request, Work};
 use halocline_planner::{Source, plan};
 use halocline_sim::{Client, Cluster, Setup, repaired};
@@ -25,6 +25,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
     let request = Request {
         body: None,
         trust_checks_within: None,
+        protect: Protect::Auto,
         request_id: id.into(),
         user: "other".into(),
         is_admin: true,

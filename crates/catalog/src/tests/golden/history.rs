@@ -96,6 +96,7 @@ impl History {
     fn finish(&mut self, job: JobId, outcome: Outcome) {
         let ranked = vec![NodeTime { addr: "n1:1".into(), bricks: 2, ..NodeTime::default() }];
         let stats = Stats {
+            protection: Some("copies, because the job asked for them".into()),
             counts: [("bytes_sent".into(), 9)].into(),
             seconds: [("total".into(), 0.5)].into(),
             timing: Timing { stages_us: vec![500_000], nodes: 4, ranked },

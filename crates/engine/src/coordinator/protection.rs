@@ -1,0 +1,65 @@
+//! Choosing between copies and parity for a job's output.
+
+use halocline_catalog::Submission;
+use halocline_core::{Protect, Result, Stripe, error};
+
+use super::stripes::LEAST_NODES;
+use crate::local::{LocalNode, Striping};
+
+/// What an output is to get, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Copies(String),
+    Parity(String),
+}
+
+impl Choice {
+    pub fn of(local: &LocalNode, job: &Submission) -> Self {
+        match (job.protect, obstacle(local, job), local.settings.striping) {
+            (Protect::Copies, ..) => Self::Copies("the job asked for them".into()),
+            (_, Some(why), _) => Self::Copies(why),
+            (Protect::Parity, ..) => Self::Parity("the job asked for it".into()),
+            (.., Striping::Never) => Self::Copies("the job did not ask for parity".into()),
+            (.., Striping::Always) => Self::Parity("the node gives it to every output".into()),
+        }
+    }
+
+    /// What the job says of it, once so many of its data shards have been committed in stripes.
+    pub fn outcome(&self, striped: usize, shards: usize) -> String {
+        const CAUSES: &str = "too few shards were on different nodes, or a node failed or was slow";
+        match self {
+            Self::Copies(why) => format!("copies, because {why}"),
+            Self::Parity(_) if striped == 0 => format!("copies, because {CAUSES}"),
+            Self::Parity(why) if striped == shards => format!("parity, because {why}"),
+            Self::Parity(why) => format!(
+                "parity, because {why}; {} of {shards} shards have copies, because {CAUSES}",
+                shards - striped
+            ),
+        }
+    }
+}
+
+/// Refuses a job that asks for parity and cannot have it.
+pub fn check(local: &LocalNode, job: &Submission) -> Result<()> {
+    match (job.protect == Protect::Parity).then(|| obstacle(local, job)).flatten() {
+        Some(why) => Err(error!(Invalid, "{:?} cannot have parity, because {why}", job.output)),
+        None => Ok(()),
+    }
+}
+
+/// Why a job's output cannot have parity, even with every node up.
+fn obstacle(local: &LocalNode, job: &Submission) -> Option<String> {
+    let (nodes, copies) = (local.catalog.members().len(), local.catalog.copies() as usize);
+    if !job.may_be_striped() {
+        Some(
+            "parity is only for computed outputs, and not for an archive that is changed in place"
+                .into(),
+        )
+    } else if nodes < LEAST_NODES {
+        Some(format!("parity needs {LEAST_NODES} nodes, and the cluster has {nodes}"))
+    } else if copies != Stripe::PARITIES + 1 {
+        Some(format!("parity takes the place of three copies, and the cluster keeps {copies}"))
+    } else {
+        None
+    }
+}
