@@ -47,5 +47,6 @@ pub use config::{Config, Notice, Permit, RELAYS};
 pub use format::{FORMAT, FormatMark};
 pub use link::is_sealed;
 pub use model::*;
+pub use view::Cache;
 #[doc(hidden)]
 pub use wire::parses_as_record;

@@ -3,7 +3,7 @@
 use halocline_catalog::{NodeStatus, Phase, Sanction, Status};
 use halocline_core::{ErrorKind, Result, ensure};
 
-use crate::{Client, workload::NAMES};
+use crate::{Client, decode_stripes, workload::NAMES};
 
 /// Waits until every node is back, and every version has three good copies.
 pub async fn repaired(client: &Client<'_>) {
@@ -106,6 +106,7 @@ pub async fn audit(client: &Client<'_>) {
         client.read(&version, &version.schema.region).await;
         client.read_labels(&version).await;
     }
+    decode_stripes(client).await;
 
     for name in NAMES {
         client.remove(name, true).await;

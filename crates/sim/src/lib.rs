@@ -13,6 +13,7 @@ mod audit;
 mod client;
 mod cluster;
 mod copies;
+mod decoder;
 mod faults;
 mod files;
 mod ledger;
@@ -31,6 +32,7 @@ pub use audit::{audit, repaired, settled};
 pub use client::{Client, user};
 pub use cluster::{Cluster, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup};
 pub use copies::watch_copies;
+pub use decoder::decode_stripes;
 use fastrand::Rng;
 use futures::{
     FutureExt,

@@ -1,5 +1,7 @@
 //! Reading a brick, from its own file and its layers.
 
+mod forms;
+
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use halocline_core::{Counter, DType, Digest, Region, Result, ShardId, Tiling, copy_cells, ensure};
@@ -79,6 +81,8 @@ pub struct Brick {
     /// Its own file, then its layers.
     parts: Vec<Part>,
     index: Index,
+    /// Empty until they are first needed.
+    stored_hashes: Vec<Digest>,
     conditions: Arc<Conditions>,
     account: Account,
     on_damage: Box<dyn Fn() + Send>,
@@ -127,6 +131,7 @@ impl Brick {
         Ok(Self {
             parts: vec![own],
             index,
+            stored_hashes: Vec::new(),
             conditions,
             account,
             on_damage,

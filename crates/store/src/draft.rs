@@ -14,7 +14,7 @@ use halocline_platform::{Access, Account, Activity, DIRECT_ALIGN, File};
 use crate::{
     Buffer, Contents, Entry, Key, RimCutter, RimTerms, Store,
     index::{Extent, Index},
-    record::v1::Footer,
+    record::v1::{self, Footer},
 };
 
 /// A buffer goes to the disk once it holds this much.
@@ -27,6 +27,8 @@ fn buffer_bytes() -> usize {
 /// Collects a brick's tiles, in any order. It does no I/O.
 pub struct Packer {
     index: Index,
+    /// The hash of each tile's bytes, by number.
+    stored_hashes: Vec<Digest>,
     compress: bool,
     buffer: Buffer,
     /// The place in the file of the buffer's first byte.
@@ -47,7 +49,8 @@ impl Packer {
             Contents { dtype, tiling, tiles, total_hashes: Vec::new(), slabs: Vec::new() };
         let index = Index { contents, extents, layers: Vec::new() };
         let (rim, decoded, latest) = Default::default();
-        Self { index, compress, buffer, offset: 0, len: 0, rim, decoded, latest }
+        let stored_hashes = vec![Digest::default(); count];
+        Self { index, stored_hashes, compress, buffer, offset: 0, len: 0, rim, decoded, latest }
     }
 
     /// Whether another tile may be added before the next write.
@@ -96,6 +99,7 @@ impl Packer {
         assert!(self.index.extents[number].bytes.is_empty(), "tile {number} was added twice");
         self.index.contents.tiles[number] = hash;
         self.index.extents[number] = Extent { file: 0, bytes: start..start + len as u64 };
+        self.stored_hashes[number] = tile::hash(&self.buffer[self.len..][..len]);
         self.len += len;
         self.latest = Some(number);
     }
@@ -112,7 +116,8 @@ impl Packer {
 
     /// The rest of the file, which ends in the index, and its offset. Every tile must have been added.
     fn end(mut self) -> (Buffer, u64) {
-        let index = self.index.encode(self.offset + self.len as u64);
+        let mut index = v1::encode_stored_hashes(&self.stored_hashes);
+        index.extend(self.index.encode(self.offset + self.len as u64));
         let len = (self.len + index.len()).next_multiple_of(DIRECT_ALIGN);
         if len > self.buffer.len() {
             let tiles = std::mem::replace(&mut self.buffer, Buffer::new(len));
@@ -216,6 +221,15 @@ impl Draft {
 
     pub(crate) fn index(&mut self) -> &mut Index {
         &mut self.packer.as_mut().expect("a draft is dropped after an error").index
+    }
+
+    /// Takes a tile that lies in a layer, with the hashes of its cells and of its bytes.
+    pub(crate) fn share(&mut self, position: &[u64], extent: Extent, cells: Digest, bytes: Digest) {
+        let Packer { index, stored_hashes, .. } =
+            self.packer.as_mut().expect("a draft is dropped after an error");
+        let number = index.contents.number(position);
+        index.extents[number] = extent;
+        (index.contents.tiles[number], stored_hashes[number]) = (cells, bytes);
     }
 
     /// Records [`Contents::slabs`].

@@ -1,11 +1,13 @@
 //! The layout of a brick's file, and its index.
 //!
 //! ```text
-//! encoded tiles, in the order made | zeros | index | footer
+//! encoded tiles, in the order made | zeros | hashes of the encoded tiles | index | footer
 //! ```
 //!
 //! The zeros make the file a whole number of blocks. A brick's hash covers its decoded cells, so
 //! copies of a brick are the same brick however each replica compressed it.
+//!
+//! Releases before 0.4.0 wrote no hashes of encoded tiles, and take them for more of the zeros.
 
 use std::{ops::Range, sync::Arc};
 
@@ -110,6 +112,15 @@ impl Part {
         let tile_bytes = stat.size.checked_sub(Footer::BYTES as u64 + index_bytes);
         let tile_bytes = tile_bytes.ok_or_else(cut_short)?;
         Ok(Self { path, file, stat, tile_bytes, index_bytes, id: footer.index_hash })
+    }
+
+    /// Reads the hash of each tile's bytes, given the file's own index. They are zeros if it has none.
+    pub fn read_stored_hashes(&self, index: &Index) -> Result<Vec<Digest>> {
+        let own = index.extents.iter().filter(|extent| extent.file == 0);
+        let gap = self.tile_bytes - own.map(|extent| extent.bytes.end).max().unwrap_or(0);
+        let len = gap.min(v1::stored_hashes_bytes(index.extents.len()) as u64);
+        let bytes = bytes_before(&*self.file, self.tile_bytes, len)?;
+        v1::decode_stored_hashes(&bytes, index.extents.len())
     }
 
     /// Opens a file and reads its index.

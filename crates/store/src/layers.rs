@@ -33,7 +33,7 @@ pub struct Inheritance {
 impl Draft {
     /// Takes over tiles of an earlier brick. Call it before adding any others.
     /// Those in a file that is known to be damaged are read, checked and copied, and not shared.
-    pub async fn inherit(&mut self, Inheritance { brick, tiles }: Inheritance) -> Result<()> {
+    pub async fn inherit(&mut self, Inheritance { mut brick, tiles }: Inheritance) -> Result<()> {
         let (ours, theirs) = (&self.index().contents, brick.contents());
         ensure!(
             tiles.iter().all(|position| is_same_tile(ours, theirs, position)),
@@ -48,6 +48,7 @@ impl Draft {
 
         let (store, shard, files) = (self.store(), self.shard(), shared.clone());
         let linking = store.blocking(move |store| {
+            brick.stored_hashes()?;
             store.link_layers(&brick, shard, files.into_iter()).map(|()| brick)
         });
         let mut brick = linking.await?;
@@ -62,9 +63,9 @@ impl Draft {
                 continue;
             };
             extent.file = place + 1;
-            let number = index.contents.number(&position);
-            index.extents[number] = extent;
-            index.contents.tiles[number] = brick.contents().tile_hash(&position);
+            let (number, cells) =
+                (brick.contents().number(&position), brick.contents().tile_hash(&position));
+            self.share(&position, extent, cells, brick.stored_hashes()?[number]);
         }
 
         brick.read_ahead(copied.iter().cloned());

@@ -19,7 +19,8 @@ type Entries<T> = unsync::Cache<Digest, Entry<T>, ByWeight, BuildHasherDefault<D
 /// The library sizes its history of evicted keys by the expected number of entries.
 const EXPECTED_ENTRIES: usize = 1000;
 
-pub(crate) struct Cache<T> {
+/// Values by their keys, up to a total weight.
+pub struct Cache<T> {
     max_age: Duration,
     entries: Mutex<Entries<T>>,
 }
@@ -40,7 +41,7 @@ impl<T> Weighter<Digest, Entry<T>> for ByWeight {
 
 impl<T: Clone> Cache<T> {
     /// A cache with room for one entry that weighs `capacity`, or for many lighter ones.
-    pub fn new(consistency: Consistency, capacity: usize) -> Self {
+    pub(crate) fn new(consistency: Consistency, capacity: usize) -> Self {
         let max_age = match consistency {
             Consistency::Linearizable => panic!("a linearizable read cannot be cached"),
             Consistency::Immutable => Duration::MAX,
@@ -53,12 +54,19 @@ impl<T: Clone> Cache<T> {
         Self { max_age, entries: Mutex::new(entries) }
     }
 
+    /// A cache of values that never change, which together weigh about `capacity` at most.
+    pub fn of_immutable(capacity: usize) -> Self {
+        Self::new(Consistency::Immutable, capacity)
+    }
+
+    /// The value, unless it has been evicted or is too old.
     pub fn get(&self, key: Digest) -> Option<T> {
         let entries = self.entries.lock();
         let entry = entries.get(&key).filter(|entry| entry.received.elapsed() <= self.max_age)?;
         Some(entry.value.clone())
     }
 
+    /// Adds a value, which may evict others.
     pub fn insert(&self, key: Digest, value: T, weight: usize) {
         // The library never evicts an entry that weighs nothing.
         let entry = Entry { value, weight: weight.max(1) as u64, received: Instant::now() };

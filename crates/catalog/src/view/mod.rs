@@ -19,7 +19,7 @@ mod tokens;
 
 use std::sync::Arc;
 
-pub(crate) use cache::Cache;
+pub use cache::Cache;
 pub(crate) use coalescer::Coalescer;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halocline_core::{Digest, Error, JobId, Labels, Result, ensure, limits};

@@ -255,7 +255,7 @@ impl LocalNode {
         let reading =
             self.in_steps(account, PRODUCER_BYTES, state, at_hand, |(brick, tiles, cells)| {
                 let Some(position) = tiles.next() else { return Ok(false) };
-                brick.read_tile(&position, cells).map(|_| true)
+                brick.check_tile(&position, cells).map(|()| true)
             });
         Ok(reading.await?.0)
     }

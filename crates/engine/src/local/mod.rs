@@ -6,6 +6,7 @@ mod health;
 mod locks;
 mod peers;
 mod rims;
+mod row_heads;
 mod rows;
 mod settings;
 mod tiles;
@@ -20,6 +21,7 @@ use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
+pub use row_heads::{RowHead, RowHeads};
 pub use rows::{Row, WrittenRow};
 pub use settings::{Rims, Settings, Sharing, Striping};
 pub use tiles::*;
@@ -40,6 +42,7 @@ pub struct Services {
     pub peers: Peers,
     pub memory: Memory,
     pub shared_reading: SharedReading,
+    pub row_heads: RowHeads,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
     /// What the node has done since it started, for its metrics.
@@ -66,6 +69,7 @@ impl LocalNode {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::divide(settings.memory_bytes),
             shared_reading: SharedReading::new(settings.memory_bytes),
+            row_heads: RowHeads::default(),
             oversized: Notify::new(),
             lifetime: errand(0),
             platform,

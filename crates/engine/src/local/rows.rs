@@ -15,7 +15,7 @@ use halocline_store::{
 };
 use parking_lot::Mutex;
 
-use super::{Form, LocalNode, PRODUCER_BYTES, PollReady, Producer};
+use super::{Form, LocalNode, PollReady, Producer};
 
 /// A row that is being written.
 #[derive(Clone)]
@@ -67,27 +67,34 @@ impl LocalNode {
         Ok((WrittenRow { entry, bytes: size.stored, attestation }, fed))
     }
 
-    /// Reads and checks a stored brick, to find its imprint.
+    /// Finds the imprint of a stored brick.
     pub(crate) async fn read_imprint(
         &self,
         shard: ShardId,
         entry: Entry,
         account: &Account,
     ) -> Result<Imprint> {
-        let reader = account.clone();
-        let mut brick = self.store.blocking(move |it| it.brick(shard, entry, &reader)).await?;
-        let tiles = brick.tiles();
-        brick.read_ahead(tiles.iter().cloned());
-        let state = (Imprint::default(), entry.key, brick, tiles.into_iter(), Buffer::default());
-        let at_hand: PollReady<_> = |_, _| Poll::Ready(Ok(()));
-        let reading = self.in_steps(account, PRODUCER_BYTES, state, at_hand, |state| {
-            let (imprint, key, brick, tiles, cells) = state;
-            let Some(position) = tiles.next() else { return Ok(false) };
-            let form = StoredForm::of(brick.read_tile(&position, cells)?.1);
-            imprint.add(Imprint::of_tile(*key, brick.contents().number(&position), form));
-            Ok(true)
+        let mut imprint = Imprint::default();
+        for (number, form) in (0..).zip(self.read_forms(shard, entry, account).await?) {
+            imprint.add(Imprint::of_tile(entry.key, number, form));
+        }
+        Ok(imprint)
+    }
+
+    /// The forms in which a brick's tiles were written, by number.
+    pub(crate) async fn read_forms(
+        &self,
+        shard: ShardId,
+        entry: Entry,
+        account: &Account,
+    ) -> Result<Vec<StoredForm>> {
+        let account = account.clone();
+        let reading = self.store.blocking(move |store| {
+            let (mut brick, mut cells) = (store.brick(shard, entry, &account)?, Buffer::default());
+            let positions = brick.contents().tiling.positions();
+            positions.points().map(|position| brick.form(&position, &mut cells)).collect()
         });
-        Ok(reading.await?.0)
+        reading.await
     }
 }
 

@@ -1,17 +1,19 @@
 //! Reading a sparse grid of cells, for a picture. The replicas pick them out, so only they travel.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Located, Version};
-use halocline_core::{Choice, Region, Result, copy_cells, ensure, error, limits};
+use halocline_core::{Choice, DType, Region, Result, Tiling, copy_cells, ensure, error, limits};
 use halocline_store::{Brick, Buffer};
+use parking_lot::Mutex;
 
 use crate::{
     local::{errand, user_number},
     reader::Reader,
+    source::{Run, Source, run_length},
     timeouts,
-    wire::{EncodedCells, GetSample},
+    wire::{EncodedCells, GetSample, Named, StoredTile},
 };
 
 /// Bricks that are asked at once.
@@ -66,11 +68,37 @@ impl Reader {
         let call = GetSample { user, shard: version.cells.shard(index), manifest, brick, picks };
         let replicas = self.local.replicas(&located.placement, index);
         let replicas = replicas.choose(Choice::turn(layout.turn_of(brick)));
-        let encoded_tile =
-            self.local.peers.any(replicas, &call, timeouts::SLOW_READ, &errand(user)).await?;
+        let (local, account) = (&self.local, errand(user));
+        let rebuild = || self.rebuild_sample(version, &call).boxed();
+        let encoded_tile = match located.stripe_of(index) {
+            None => local.peers.any(replicas, &call, timeouts::SLOW_READ, &account).await?,
+            Some(_) => local.peers.any_or(replicas, &call, rebuild, &account).await?,
+        };
         let mut cells = Buffer::default();
         encoded_tile.unpack(version.schema.dtype, &part, &mut cells)?;
         Ok((part, cells))
+    }
+
+    /// Answers for a holder that cannot, from tiles that are rebuilt here.
+    async fn rebuild_sample(&self, version: &Version, call: &GetSample) -> Result<EncodedCells> {
+        let (Version { schema, layout, .. }, dtype) = (version, version.schema.dtype);
+        let GetSample { user, shard, manifest, brick, picks } = call.clone();
+        let tiling = layout.tiling(&layout.clip(brick, &schema.region).expect("it is touched"));
+        let picker = Picker::new(dtype, tiling.clone(), picks)?;
+        let number = |tile| tiling.positions().place(&picker.tile(tile).0);
+        let tiles = (0..picker.runs.count()).map(number).collect();
+        let all = Run { brick: Named::InManifest { manifest, brick }, dtype, part: tiling, tiles };
+        let (source, picker) =
+            (Source::rebuilt(&self.local, shard, &errand(user)), Arc::new(Mutex::new(picker)));
+        for run in all.split(run_length(&all.part)) {
+            let picker = picker.clone();
+            let pick = move |tile: &StoredTile, cells: &[u8]| {
+                picker.lock().pick(&tile.region, cells);
+                true
+            };
+            source.read_checked(&run, pick).await?;
+        }
+        Ok(picker.lock().packed())
     }
 
     pub(crate) async fn serve_sample(&self, call: GetSample) -> Result<EncodedCells> {
@@ -79,20 +107,22 @@ impl Reader {
         let opening = self.local.store.blocking(move |store| {
             store.brick(shard, store.manifest(shard, manifest)?.entry(brick)?, &account)
         });
-        let mut picker = Picker::new(opening.await?, picks)?;
+        let mut brick = opening.await?;
+        let contents = brick.contents();
+        let mut picker = Picker::new(contents.dtype, contents.tiling.clone(), picks)?;
         for first in (0..picker.runs.count()).step_by(STEP_TILES as usize) {
             let tiles = first..picker.runs.count().min(first + STEP_TILES);
-            let step =
-                self.local.workers().compute(share, move || picker.pick(tiles).map(|()| picker));
-            picker = step.await?;
+            let step = move || picker.read(&mut brick, tiles).map(|()| (picker, brick));
+            (picker, brick) = self.local.workers().compute(share, step).await?;
         }
-        Ok(EncodedCells::pack(picker.brick.contents().dtype, &picker.whole, &picker.cells, false))
+        Ok(picker.packed())
     }
 }
 
 /// Takes a sample out of one brick, decoding each tile that it touches once.
 struct Picker {
-    brick: Brick,
+    dtype: DType,
+    tiling: Tiling,
     picks: Vec<Vec<u64>>,
     whole: Region,
     runs: Runs,
@@ -100,27 +130,46 @@ struct Picker {
 }
 
 impl Picker {
-    fn new(brick: Brick, picks: Vec<Vec<u64>>) -> Result<Self> {
-        let tiling = &brick.contents().tiling;
+    fn new(dtype: DType, tiling: Tiling, picks: Vec<Vec<u64>>) -> Result<Self> {
         let whole = check(&picks, &tiling.region)?;
         let tile = |axis, cell| tiling.touching(&tiling.region.with(axis, cell..cell + 1));
         let runs = Runs::new(&picks, |axis, cell| tile(axis, cell).0[axis].start);
-        let cells = vec![0; whole.cells() as usize * brick.contents().dtype.size()];
-        Ok(Self { brick, picks, whole, runs, cells })
+        let cells = vec![0; whole.cells() as usize * dtype.size()];
+        Ok(Self { dtype, tiling, picks, whole, runs, cells })
     }
 
-    fn pick(&mut self, tiles: Range<u64>) -> Result<()> {
-        let (size, mut buffer) = (self.brick.contents().dtype.size(), Buffer::default());
-        for part in tiles.map(|tile| self.runs.part(tile)) {
-            let cells = hull(&self.picks, &part);
-            let position = self.brick.contents().tiling.touching(&cells).start();
-            self.brick.read_part(&position, &cells, &mut buffer)?;
-            let places = within(&self.picks, &part).zip(&cells.0).fold(vec![0], spread);
-            let cell = |place: u64| &buffer[place as usize * size..][..size];
-            let picked: Vec<u8> = places.into_iter().flat_map(cell).copied().collect();
-            copy_cells((&part, &picked), (&self.whole, &mut self.cells), size);
+    /// The position of one of the tiles that it touches, and the hull of its picks there.
+    fn tile(&self, nth: u64) -> (Vec<u64>, Region) {
+        let cells = hull(&self.picks, &self.runs.part(nth));
+        (self.tiling.touching(&cells).start(), cells)
+    }
+
+    fn read(&mut self, brick: &mut Brick, tiles: Range<u64>) -> Result<()> {
+        let mut buffer = Buffer::default();
+        for nth in tiles {
+            let (position, region) = self.tile(nth);
+            brick.read_part(&position, &region, &mut buffer)?;
+            self.pick(&region, &buffer);
         }
         Ok(())
+    }
+
+    /// Takes the picks that lie in a box of cells.
+    fn pick(&mut self, region: &Region, cells: &[u8]) {
+        let inside = |(picks, range): (&Vec<u64>, &Range<u64>)| {
+            let before = |cell| picks.partition_point(|&pick| pick < cell) as u64;
+            before(range.start)..before(range.end)
+        };
+        let part = self.picks.iter().zip(&region.0).map(inside).collect();
+        let places = within(&self.picks, &part).zip(&region.0).fold(vec![0], spread);
+        let size = self.dtype.size();
+        let cell = |place: u64| &cells[place as usize * size..][..size];
+        let picked: Vec<u8> = places.into_iter().flat_map(cell).copied().collect();
+        copy_cells((&part, &picked), (&self.whole, &mut self.cells), size);
+    }
+
+    fn packed(&self) -> EncodedCells {
+        EncodedCells::pack(self.dtype, &self.whole, &self.cells, false)
     }
 }
 

@@ -7,6 +7,7 @@
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
 mod copy;
+mod fit;
 mod garbage;
 mod inventory;
 mod refold;

@@ -10,14 +10,19 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
-use halocline_core::{Digest, Error, ErrorKind, Result, ShardId, Stripe};
+use halocline_core::{Digest, Error, ErrorKind, Result, ShardId, Stripe, ensure};
 use halocline_store::{Entry, Manifest};
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::Instant,
 };
 
-use super::{REPAIR_USER, Restorer, refold::refold, setbacks::Setbacks};
+use super::{
+    REPAIR_USER, Restorer,
+    fit::{Fit, fit},
+    refold::refold,
+    setbacks::Setbacks,
+};
 use crate::{
     local::{Budget, KeyLocks, errand},
     replicator::Replicator,
@@ -248,7 +253,11 @@ impl Queue<'_> {
     async fn refold(&self, shard: ShardId, known: Option<Manifest>) -> Result<()> {
         let (local, account) = (&self.replicator.local, errand(REPAIR_USER));
         let _room = self.budget.reserve(BUDGET_BYTES).await;
-        local.store.seal(shard, &refold(local, shard, known, &account).await?, &account).await
+        let manifest = refold(local, shard, known, &account).await;
+        if manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+            self.replicator.check_members(shard).await?;
+        }
+        local.store.seal(shard, &manifest?, &account).await
     }
 
     async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
@@ -258,7 +267,10 @@ impl Queue<'_> {
         let started = stream::unfold((entries.into_iter(), head), |(mut rest, head)| async move {
             let entry = rest.next()?;
             let room = self.budget.reserve(bytes.clamp(SMALL_BRICK_BYTES, LARGE_BRICK_BYTES)).await;
-            Some((self.restore(lacking, entry).inspect(|_| drop(room)), (rest, head)))
+            Some((
+                self.restore(lacking, entry, rest.len() == 0).inspect(|_| drop(room)),
+                (rest, head),
+            ))
         });
         // One brick that nobody has must not keep the rest from being copied.
         let results: Vec<_> = started.buffer_unordered(usize::MAX).collect().boxed().await;
@@ -277,12 +289,33 @@ impl Queue<'_> {
         Ok(())
     }
 
-    async fn restore(&self, lacking: &Lacking, entry: Entry) -> Result<u64> {
+    async fn restore(&self, lacking: &Lacking, entry: Entry, is_last: bool) -> Result<()> {
         let _line = self.locks.lock(Digest::of_value(&entry.key.lineage_key)).await;
         let _twins = self.locks.lock(entry.hash).await;
+        let (restorer, Lacking { shard, source, .. }) = (self.restorer(lacking), lacking);
         match lacking.is_suspect {
-            true => self.restorer(lacking).mend(&lacking.source, entry, lacking.shard).await,
-            false => self.restorer(lacking).restore(&lacking.source, entry, lacking.shard).await,
+            true => restorer.mend(source, entry, *shard).await?,
+            false => restorer.restore(source, entry, *shard).await?,
+        };
+        // One brick stands for all that were here already, since a restart must be quick. That finds
+        // a leftover shard that another encoder wrote, and the scrub compares the rest.
+        let is_member = lacking.is_striped && !Stripe::is_parity(shard.index);
+        if is_member && (is_last || restorer.has_checked(*shard, entry)) {
+            self.make_fit(*shard, entry).boxed().await?;
         }
+        Ok(())
+    }
+
+    /// Rebuilds a member's brick if its parity covers other bytes. While no parity answers, a brick
+    /// with the right cells is the best to be had, and folding a parity again will compare it.
+    async fn make_fit(&self, shard: ShardId, entry: Entry) -> Result<()> {
+        let local = &self.replicator.local;
+        if fit(local, shard, entry).await? == Fit::Misfit {
+            let source = Source::rebuilt(local, shard, &errand(REPAIR_USER));
+            self.restorers.of_places.restore(&source, entry, shard).await?;
+            let is_covered = fit(local, shard, entry).await? == Fit::Covered;
+            ensure!(is_covered, Corrupt, "a brick does not fit its parity");
+        }
+        Ok(())
     }
 }

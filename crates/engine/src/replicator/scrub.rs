@@ -4,14 +4,17 @@
 //! covers kept work as well as versions, reads a file once however many names it has, needs no
 //! catalog, and carries on after a restart from where it was.
 
-use std::time::Duration;
+use std::{
+    iter::{repeat, zip},
+    time::Duration,
+};
 
 use halocline_catalog::Inquiry;
-use halocline_core::{Digest, Result, ShardId};
-use halocline_store::StoredFile;
+use halocline_core::{Digest, Result, ShardId, Stripe};
+use halocline_store::{Entry, StoredFile};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{REPAIR_USER, RETRY_AFTER};
+use super::{REPAIR_USER, RETRY_AFTER, fit::find_misfits};
 use crate::{local::errand, replicator::Replicator};
 
 /// The disk is listed and the work is planned afresh in each slot. An interval has at least so many.
@@ -144,8 +147,8 @@ impl Replicator {
         self.local.store.blocking(move |store| store.end_check(&file)).await
     }
 
-    /// Looks for files that have vanished, twice in each interval. Only the catalog knows what a
-    /// node should have. A restart needs no record of this, since it makes the same check.
+    /// Looks for files that have vanished or do not fit their parity, twice in each interval. Only the
+    /// catalog knows what a node should have. A restart needs no record of this, since it looks too.
     async fn scrub_names(&self) {
         let round = self.local.settings.scrub_interval / 2;
         // The pause spreads the nodes' requests for the list.
@@ -156,22 +159,24 @@ impl Replicator {
                 sleep(RETRY_AFTER).await;
                 continue;
             };
-            let shards: Vec<_> = holdings.sets.into_iter().flat_map(|it| it.shards).collect();
-            for (place, &(shard, manifest)) in shards.iter().enumerate() {
+            let sets = holdings.sets.into_iter();
+            let shards = Vec::from_iter(sets.flat_map(|it| zip(it.shards, repeat(it.is_striped))));
+            for (place, &((shard, manifest), is_striped)) in shards.iter().enumerate() {
                 sleep_until(start + round.mul_f64(place as f64 / shards.len() as f64)).await;
-                drop(self.open_each_brick(shard, manifest).await);
+                let entries = self.open_each_brick(shard, manifest).await.unwrap_or_default();
+                if is_striped && !Stripe::is_parity(shard.index) {
+                    find_misfits(&self.local, shard, entries).await;
+                }
             }
             sleep_until(start + round).await;
         }
     }
 
     /// The store raises the alarm about whatever it cannot open.
-    async fn open_each_brick(&self, shard: ShardId, manifest: Digest) -> Result<()> {
+    async fn open_each_brick(&self, shard: ShardId, manifest: Digest) -> Result<Vec<Entry>> {
         let opening = self.local.store.blocking(move |store| {
-            for entry in store.manifest(shard, manifest)?.0.into_values() {
-                store.brick(shard, entry, &errand(REPAIR_USER))?;
-            }
-            Ok(())
+            let open = |entry| store.brick(shard, entry, &errand(REPAIR_USER)).map(|_| entry);
+            store.manifest(shard, manifest)?.0.into_values().map(open).collect()
         });
         opening.await
     }

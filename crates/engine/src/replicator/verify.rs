@@ -12,11 +12,11 @@ use futures::{
 };
 use halocline_catalog::{Holdings, Version};
 use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, ensure};
-use halocline_store::{Manifest, is_shortage};
+use halocline_store::{Entry, Manifest, is_shortage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{REPAIR_USER, RETRY_AFTER};
+use super::{REPAIR_USER, RETRY_AFTER, fit::find_misfits};
 use crate::{local::errand, replicator::Replicator, wire::Check};
 
 /// How long a live replica that gives no answer is asked again, if a brick would seem lost without it.
@@ -111,6 +111,7 @@ impl Replicator {
             let call = Check {
                 shard: version.cells.shard(index),
                 manifest: located.manifests.get(&index).copied().unwrap_or_default(),
+                is_member: located.stripe_of(index).is_some() && !Stripe::is_parity(index),
             };
             let replicas = located.placement.replicas(index);
             async move { (index, self.check_copies(call, replicas, bricks.len()).await) }
@@ -141,6 +142,25 @@ impl Replicator {
         }
         located.stripes.iter().for_each(|stripe| found.add_stripe(stripe, &all, &places));
         Ok(found)
+    }
+
+    /// Has the holders of a parity's stripe check their shards, and so mend what it does not cover.
+    pub(super) async fn check_members(&self, parity: ShardId) -> Result<()> {
+        let (catalog, peers) = (&self.local.catalog, &self.local.peers);
+        let located = catalog.locate_recent(parity.stage, &[parity.index]).await?;
+        let members = located.stripe_of(parity.index).map(|stripe| stripe.members.clone());
+        let located = catalog.locate(parity.stage, Some(members.unwrap_or_default())).await?;
+        let mut checks = Vec::new();
+        for (&index, &manifest) in &located.manifests {
+            for holder in located.placement.replicas(index) {
+                let call = Check { shard: parity.stage.shard(index), manifest, is_member: true };
+                checks.push(async move {
+                    peers.while_alive(&holder, peers.send(&holder, call, None)).await
+                });
+            }
+        }
+        join_all(checks).await;
+        Ok(())
     }
 
     /// What each of a shard's replicas finds sound, of so many bricks. It fails rather than call a
@@ -195,15 +215,22 @@ impl Replicator {
     }
 
     /// The shard's bricks that are sound here. The store raises the alarm about the others.
-    pub(crate) async fn check(&self, Check { shard, manifest }: Check) -> Result<Vec<BrickId>> {
+    pub(crate) async fn check(&self, call: Check) -> Result<Vec<BrickId>> {
+        let Check { shard, manifest, is_member } = call;
         let reading =
             self.local.store.blocking(move |store| store.manifest_uncached(shard, manifest));
-        let check = async |(brick, entry)| {
+        let check = async |(brick, entry)| -> Result<_> {
             let checked = self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await;
-            Ok(unless_damaged(checked)?.map(|_| brick))
+            Ok(unless_damaged(checked)?.map(|_| (brick, entry)))
         };
         let checks = stream::iter(unless_damaged(reading.await)?.unwrap_or_default().0).map(check);
-        checks.buffered(BRICKS_AT_ONCE).try_filter_map(future::ok).try_collect().await
+        let mut sound: BTreeMap<BrickId, Entry> =
+            checks.buffered(BRICKS_AT_ONCE).try_filter_map(future::ok).try_collect().await?;
+        if is_member {
+            let misfits = find_misfits(&self.local, shard, sound.values().copied().collect()).await;
+            sound.retain(|_, entry| !misfits.contains(entry));
+        }
+        Ok(sound.into_keys().collect())
     }
 
     /// The alarms that are true. One is also raised by a request for a brick that has yet to arrive.
@@ -232,6 +259,9 @@ impl Replicator {
             self.local.store.blocking(move |store| store.find_manifest(shard, manifest)).await;
         let Ok(Manifest(bricks)) = found else { return false };
         bricks.values().all(|&entry| self.local.store.has(shard, entry))
-            && self.check(Check { shard, manifest }).await.is_ok_and(|it| it.len() == bricks.len())
+            && self
+                .check(Check { shard, manifest, is_member: false })
+                .await
+                .is_ok_and(|it| it.len() == bricks.len())
     }
 }

@@ -61,6 +61,11 @@ impl Source {
         Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
     }
 
+    /// A member of a stripe, all of whose bytes are to come from the other places.
+    pub fn rebuilt(local: &LocalNode, shard: ShardId, account: &Account) -> Self {
+        Self::new(local, shard, &[], account).striped(true)
+    }
+
     /// Says whether this node should have the shard.
     pub fn held(self, is_held: bool) -> Self {
         Self { is_held, ..self }

@@ -11,18 +11,18 @@ use futures::{
     future::{BoxFuture, join_all, select_ok},
     stream::{self, FuturesUnordered},
 };
-use halocline_core::{BrickId, Digest, Result, ShardId, Stripe, error};
+use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, error};
 use halocline_kernels::tile;
 use halocline_platform::Account;
 use halocline_store::{
     Buffer, Contents, Manifest,
-    parity::{Member, RowIndex},
+    parity::{Member, RowIndex, StoredForm},
 };
 use tokio::{sync::Mutex, time::timeout};
 
 use super::{Run, Source};
 use crate::{
-    local::LocalNode,
+    local::{LocalNode, Peers, RowHead},
     timeouts,
     wire::{Call, EncodedCells, Named, StoredTile},
 };
@@ -43,9 +43,14 @@ pub struct Places {
 struct Row {
     places: Places,
     number: BrickId,
-    /// Of one of its parities. The other has the same tiling.
-    contents: Contents,
-    index: RowIndex,
+    head: Arc<RowHead>,
+}
+
+/// How old the catalog's word on the places may be.
+#[derive(Clone, Copy)]
+enum Age {
+    Recent,
+    Fresh,
 }
 
 /// Rebuilds one shard. Its futures are boxed, since they use other sources in turn.
@@ -55,6 +60,27 @@ pub struct Rebuilder {
     latest: Mutex<Option<Arc<Row>>>,
 }
 
+impl Peers {
+    /// What one of some peers answers, or what is found `otherwise` if they fail, are silent or are slow.
+    pub async fn any_or<'a, C: Call>(
+        &'a self,
+        peers: Vec<Peer>,
+        call: &'a C,
+        otherwise: impl FnOnce() -> BoxFuture<'a, Result<C::Reply>>,
+        account: &'a Account,
+    ) -> Result<C::Reply> {
+        let mut sent = self.any(peers.clone(), call, timeouts::SLOW_READ, account).boxed();
+        let silence = |peer| self.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
+        tokio::select! {
+            biased;
+            sent = &mut sent => if sent.is_ok() { sent } else { otherwise().await },
+            _ = timeout(timeouts::SLOW_READ, join_all(peers.iter().map(silence))) => {
+                Ok(select_ok([sent, otherwise()]).await?.0)
+            }
+        }
+    }
+}
+
 impl Source {
     /// What a peer answers, or what is rebuilt if the peers fail, are silent or are slow.
     pub(super) async fn ask_or_rebuild<'a, C: Call>(
@@ -62,26 +88,40 @@ impl Source {
         call: &'a C,
         rebuild: impl FnOnce(&'a Rebuilder) -> BoxFuture<'a, Result<C::Reply>>,
     ) -> Result<C::Reply> {
-        let mut sent = self.ask(call).boxed();
-        let Some(rebuilder) = &self.rebuilder else { return sent.await };
-        let silence = |peer| self.local.peers.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
-        tokio::select! {
-            biased;
-            sent = &mut sent => if sent.is_ok() { sent } else { rebuild(rebuilder).await },
-            _ = timeout(timeouts::SLOW_READ, join_all(self.peers.iter().map(silence))) => {
-                Ok(select_ok([sent, rebuild(rebuilder)]).await?.0)
-            }
-        }
+        let Some(rebuilder) = &self.rebuilder else { return self.ask(call).await };
+        self.local
+            .peers
+            .any_or(self.peers.clone(), call, || rebuild(rebuilder), &self.account)
+            .await
+    }
+
+    /// The forms of a member's brick's tiles that its parity covers, by number.
+    pub async fn covered_forms(&self, brick: BrickId) -> Result<Vec<StoredForm>> {
+        let row = Row::find(self, brick, Age::Recent).boxed().await?;
+        Ok(member(&row.head.index, row.places.own)?.forms.clone())
     }
 }
 
 impl Places {
     /// Asks the catalog about the stripe that a shard is in.
     pub async fn of(local: &LocalNode, shard: ShardId, account: &Account) -> Result<Self> {
+        Self::locate(local, shard, Age::Fresh, account).await
+    }
+
+    async fn locate(
+        local: &LocalNode,
+        shard: ShardId,
+        age: Age,
+        account: &Account,
+    ) -> Result<Self> {
         let located = local.catalog.locate_recent(shard.stage, &[shard.index]).await?;
         let stripe = located.stripe_of(shard.index).cloned();
         let stripe = stripe.ok_or_else(|| error!(Unavailable, "no other node has it"))?;
-        let located = local.catalog.locate(shard.stage, Some(stripe.shards().collect())).await?;
+        let shards = Vec::from_iter(stripe.shards());
+        let located = match age {
+            Age::Recent => local.catalog.locate_recent(shard.stage, &shards).await?,
+            Age::Fresh => local.catalog.locate(shard.stage, Some(shards)).await?.into(),
+        };
         let place = |index| {
             let nodes = located.placement.replicas(index);
             let source = Source::new(local, shard.stage.shard(index), &nodes, account);
@@ -89,6 +129,17 @@ impl Places {
         };
         let own = stripe.place_of(shard.index).expect("it is the shard's stripe");
         Ok(Self { shards: stripe.shards().map(place).collect(), stripe, own })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = (&[Peer], bool)> {
+        self.shards.iter().map(|(source, _)| (&source.peers[..], source.is_held))
+    }
+
+    /// The head of one of its rows, which the node fetches once for all its readers.
+    async fn head(&self, row: BrickId) -> Result<Arc<RowHead>> {
+        let (source, manifest) = self.shards.last().expect("a stripe has places");
+        let read = |parity, rows| async move { read_index(parity, &rows, row).await };
+        source.local.row_heads.get((*manifest, row), self.either_parity(read)).await
     }
 
     /// What the first parity to answer gives.
@@ -105,11 +156,7 @@ impl Places {
 }
 
 /// Reads a row's index from its first slots.
-async fn read_index(
-    parity: &Source,
-    rows: &Manifest,
-    row: BrickId,
-) -> Result<(Contents, RowIndex)> {
+async fn read_index(parity: &Source, rows: &Manifest, row: BrickId) -> Result<RowHead> {
     let entry = rows.entry(row)?;
     let contents = parity.open(entry).await?.contents().clone();
     let (mut bytes, mut cells) = (Vec::new(), Buffer::default());
@@ -118,7 +165,7 @@ async fn read_index(
         contents.decode(&[run.tiles[0], 0], &slot.cells.encoded, &mut cells)?;
         bytes.extend_from_slice(&cells);
         if let Some(index) = RowIndex::read(&bytes)? {
-            return Ok((contents, index));
+            return Ok(RowHead { contents, index });
         }
     }
     Err(error!(Corrupt, "a row of parity has no index"))
@@ -136,11 +183,12 @@ impl Rebuilder {
         {
             return Ok(row.clone());
         }
-        let places = Places::of(&source.local, source.shard, &source.account).await?;
-        let number = places.stripe.row_of(brick);
-        let read = |parity, rows| async move { read_index(parity, &rows, number).await };
-        let (contents, index) = places.either_parity(read).await?;
-        Ok(latest.insert(Arc::new(Row { places, number, contents, index })).clone())
+        let row = match Row::find(source, brick, Age::Recent).await {
+            // Its places may have moved.
+            Err(_) => Row::find(source, brick, Age::Fresh).await?,
+            Ok(row) => row,
+        };
+        Ok(latest.insert(row).clone())
     }
 
     /// The shard's manifest. The caller must check its hash.
@@ -154,7 +202,7 @@ impl Rebuilder {
                     .buffered(ROWS_AT_ONCE)
                     .boxed();
                 let mut manifest = Manifest::default();
-                while let Some((_, index)) = indexes.try_next().await? {
+                while let Some(RowHead { index, .. }) = indexes.try_next().await? {
                     let entry = member(&index, places.own).map(Member::entry);
                     manifest.0.extend(entry.map(|entry| (entry.key.brick, entry)));
                 }
@@ -170,7 +218,7 @@ impl Rebuilder {
         source: &'a Source,
         brick: BrickId,
     ) -> BoxFuture<'a, Result<Contents>> {
-        let find = |row: Arc<Row>| Ok(member(&row.index, row.places.own)?.contents.clone());
+        let find = |row: Arc<Row>| Ok(member(&row.head.index, row.places.own)?.contents.clone());
         self.row(source, brick).map(move |row| find(row?)).boxed()
     }
 
@@ -186,17 +234,20 @@ impl Rebuilder {
                 Named::InManifest { brick, .. } => brick,
             };
             let row = self.row(source, brick).await?;
-            let contents = &member(&row.index, row.places.own)?.contents;
+            let contents = &member(&row.head.index, row.places.own)?.contents;
             let touched = contents.tiling.touching(&run.part.region);
             let positions = Vec::from_iter(run.tiles.iter().map(|&number| touched.point(number)));
             let numbers = Vec::from_iter(positions.iter().map(|it| contents.number(it)));
             let tiles = (row.places.shards.len() * numbers.len()) as u64;
-            let bytes = tiles * row.contents.tiling.largest_tile();
+            let bytes = tiles * row.head.contents.tiling.largest_tile();
             let _memory = source.local.memory.rebuilds.reserve(bytes).await;
-            let rebuilt = row.rebuild(&numbers).await;
+            let mut rebuilt = row.rebuild(&numbers).await;
             if rebuilt.is_err() {
-                // Its places may have moved.
-                self.latest.lock().await.take();
+                let fresh = Row::find(source, brick, Age::Fresh).await?;
+                if !fresh.places.nodes().eq(row.places.nodes()) {
+                    *self.latest.lock().await = Some(fresh.clone());
+                    rebuilt = fresh.rebuild(&numbers).await;
+                }
             }
             let whole = |(position, encoded): (&Vec<u64>, Bytes)| StoredTile {
                 region: contents.tiling.tile(position),
@@ -211,6 +262,13 @@ impl Rebuilder {
 type Pieces = Vec<Option<Bytes>>;
 
 impl Row {
+    /// The row that covers one of a source's bricks.
+    async fn find(source: &Source, brick: BrickId, age: Age) -> Result<Arc<Self>> {
+        let places = Places::locate(&source.local, source.shard, age, &source.account).await?;
+        let number = places.stripe.row_of(brick);
+        Ok(Arc::new(Self { head: places.head(number).await?, places, number }))
+    }
+
     /// Asks all the other places, and does not wait for the last unless it has to.
     async fn rebuild(self: &Arc<Self>, numbers: &[usize]) -> Result<Vec<Bytes>> {
         let Places { shards, own, .. } = &self.places;
@@ -238,7 +296,7 @@ impl Row {
     fn decode(&self, numbers: &[usize], found: &[Pieces]) -> Result<Vec<Bytes>> {
         let rebuild = |(at, &number): (usize, &usize)| {
             let found = Vec::from_iter(found.iter().map(|pieces| pieces.get(at)?.as_deref()));
-            Ok(self.index.rebuild(self.places.own, number, &found)?.into())
+            Ok(self.head.index.rebuild(self.places.own, number, &found)?.into())
         };
         numbers.iter().enumerate().map(rebuild).collect()
     }
@@ -246,10 +304,14 @@ impl Row {
     /// A place's tiles or sums with these numbers, unchecked.
     async fn fetch(&self, place: usize, numbers: &[usize]) -> Result<Pieces> {
         let (source, manifest) = &self.places.shards[place];
-        let (brick, contents, first) = match self.index.members.get(place) {
+        let (brick, contents, first) = match self.head.index.members.get(place) {
             Some(None) => return Ok(Pieces::new()),
             Some(Some(member)) => (member.key.brick, &member.contents, 0),
-            None => (self.number, &self.contents, self.contents.tiles.len() - self.index.sums()),
+            None => (
+                self.number,
+                &self.head.contents,
+                self.head.contents.tiles.len() - self.head.index.sums(),
+            ),
         };
         let has = |number: usize| first + number < contents.tiles.len();
         let tiles = numbers.iter().filter(|&&it| has(it)).map(|it| (first + it) as u64).collect();

@@ -182,7 +182,7 @@ calls! {
     Control Perform { user: String, chore: Chore } -> Bytes;
 
     /// Has a replica read its whole copy of a shard. The reply lists the bricks that are sound.
-    Control Check { shard: ShardId, manifest: Digest } -> Vec<BrickId>;
+    Control Check { shard: ShardId, manifest: Digest, is_member: bool } -> Vec<BrickId>;
 
     /// Has a node test its hardware.
     Control RunTest { test: Test } -> Timing;

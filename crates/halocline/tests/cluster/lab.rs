@@ -187,6 +187,14 @@ impl Lab {
         files
     }
 
+    /// Whether any node keeps parity that this job made. Its shards are numbered from 2^31.
+    pub fn has_parity(&self, job: impl std::fmt::Display) -> bool {
+        let folders = format!("shards/{job}.0.214748");
+        (0..self.size())
+            .flat_map(|it| self.files(it))
+            .any(|it| it.to_string_lossy().contains(&folders))
+    }
+
     /// The size of those files on all nodes.
     pub fn stored_bytes(&self) -> u64 {
         let files = (0..self.size()).flat_map(|node| self.files(node));

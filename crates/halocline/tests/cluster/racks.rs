@@ -45,6 +45,27 @@ async fn a_cluster_in_three_racks_works_on_without_one() {
 }
 
 #[tokio::test]
+async fn parity_survives_the_erasure_of_each_rack_in_turn() {
+    let mut lab =
+        Lab::start(&format!("--nodes 9 --racks 3 --striping always {SMALL_BRICKS}")).await;
+    let mut stored = vec![lab.put("sea", sea(1)).await];
+    for rack in 0..3 {
+        lab.command("status --wait --wait-healthy").await.unwrap();
+        let total = lab.compute(&stored[rack], &cumsum(), &format!("total{rack}")).await;
+        assert!(lab.has_parity(total.job.id) && lab.status().await.racks.unwrap().survives_loss);
+        lab.erase(&[rack, rack + 3, rack + 6]).await;
+        lab.check(&total).await;
+        lab.compute(&total, &cumsum(), "meanwhile").await;
+        lab.up("").await;
+        lab.settle().await;
+        stored.push(total);
+    }
+    for stored in stored {
+        lab.check_copies(&stored).await;
+    }
+}
+
+#[tokio::test]
 async fn racks_that_are_named_later_are_used_and_too_few_are_reported() {
     let mut lab = Lab::start(&format!("--nodes 6 {SMALL_BRICKS}")).await;
     let sea = lab.put("sea", sea(1)).await;

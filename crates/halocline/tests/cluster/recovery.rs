@@ -147,6 +147,40 @@ async fn shards_that_moved_after_the_newest_surviving_log_are_found_and_old_vote
 }
 
 #[tokio::test]
+async fn places_of_stripes_that_moved_after_the_newest_surviving_log_are_found() {
+    let mut lab = Lab::start(&format!("--nodes 9 --striping always {SMALL_BRICKS}")).await;
+    lab.command("status --wait --wait-healthy").await.unwrap();
+    let heat = lab.compute(&lab.put("sea", sea(1)).await, &cumsum(), "heat").await;
+    assert!(lab.has_parity(heat.job.id));
+    let voters = lab.nodes_where(|node| node.voter).await;
+    let (others, (two, three)) = (lab.nodes_where(|node| !node.voter).await, voters.split_at(2));
+    for &node in two {
+        lab.back_up(node).await;
+    }
+    lab.up("--nodes 14").await;
+    for &node in &others {
+        lab.command(&format!("node drain {} --wait", lab.cluster.nodes[node].url)).await.unwrap();
+    }
+    lab.command("status --wait").await.unwrap();
+    eventually("they delete", async || others.iter().all(|&it| lab.files(it).is_empty())).await;
+    assert_eq!(lab.nodes_where(|node| node.voter).await, voters);
+
+    // Two of the three are lost for good, and the third comes back after the recovery.
+    lab.kill(&[two[0], two[1], three[0]]).await;
+    lab.erase(&three[1..]).await;
+    let dir = lab.cluster.nodes[0].dir.parent().unwrap().to_owned();
+    for &node in two {
+        lab.roll_back_catalog(node);
+        lab.command(&format!("up --only {node} --dir {}", dir.display())).await.unwrap();
+    }
+    lab.recover().await;
+    lab.up("").await;
+    lab.settle().await;
+    lab.check(&heat).await;
+    lab.check_copies(&heat).await;
+}
+
+#[tokio::test]
 async fn a_restore_never_accepts_what_was_revoked_after_the_backup() {
     let mut lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
     let kept = lab.put("sea", sea(1)).await;

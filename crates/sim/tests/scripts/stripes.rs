@@ -1,5 +1,7 @@
 //! Outputs that have parity in place of copies.
 
+mod damage;
+
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},

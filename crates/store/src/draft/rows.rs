@@ -6,7 +6,7 @@ use halocline_core::{DType, Digest, Tiling};
 use halocline_kernels::tile;
 
 use super::Packer;
-use crate::{Buffer, Contents, index::Extent};
+use crate::{Buffer, Contents, index::Extent, parity::StoredForm};
 
 impl Packer {
     /// A packer that belongs to no draft. It has room for one tile, until that is [taken](Self::take_latest).
@@ -33,6 +33,12 @@ impl Packer {
         (number, &self.buffer[start as usize..self.len])
     }
 
+    /// The number of that tile, and what identifies its bytes.
+    pub fn latest_form(&self) -> (usize, StoredForm) {
+        let (number, encoded) = self.latest();
+        (number, StoredForm { len: encoded.len(), hash: self.stored_hashes[number] })
+    }
+
     /// Adds the tile of bytes that starts with these and goes on with zeros. Gives them as they will
     /// go to the disk.
     pub(crate) fn add_trimmed(&mut self, number: usize, mut cells: Vec<u8>) -> &[u8] {
@@ -53,6 +59,7 @@ impl Packer {
         buffer[..self.len].copy_from_slice(&self.buffer[..self.len]);
         self.index.extents.splice(..0, repeat_n(Extent::default(), more));
         self.index.contents.tiles.splice(..0, repeat_n(Digest::default(), more));
+        self.stored_hashes.splice(..0, repeat_n(Digest::default(), more));
         (self.index.contents.tiling, self.buffer) = (tiling, buffer);
     }
 }

@@ -25,6 +25,7 @@ pub(crate) const STAMP_BYTES: usize = 8;
 #[derive(Clone, Copy)]
 pub(crate) enum FileKind {
     Brick,
+    StoredHashes,
     Row,
     Manifest,
     Totals,
@@ -35,6 +36,7 @@ impl FileKind {
     fn magic(self) -> &'static [u8; 4] {
         match self {
             Self::Brick => b"HLbr",
+            Self::StoredHashes => b"HLsh",
             Self::Row => b"HLrw",
             Self::Manifest => b"HLpg",
             Self::Totals => b"HLtt",

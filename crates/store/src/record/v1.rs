@@ -157,6 +157,25 @@ pub fn decode_index(bytes: &[u8]) -> Result<Index> {
     })
 }
 
+/// What precedes a brick's index: a stamp, and the hash of each tile's bytes by number.
+pub fn encode_stored_hashes(digests: &[Digest]) -> Vec<u8> {
+    [&FileKind::StoredHashes.stamp(), hashes(digests).as_flattened()].concat()
+}
+
+pub fn stored_hashes_bytes(tiles: usize) -> usize {
+    STAMP_BYTES + tiles * size_of::<Hash>()
+}
+
+/// Reads what [`encode_stored_hashes`] wrote for so many tiles. Mere padding gives zeros.
+pub fn decode_stored_hashes(bytes: &[u8], tiles: usize) -> Result<Vec<Digest>> {
+    if bytes.iter().all(|&byte| byte == 0) {
+        return Ok(vec![Digest::default(); tiles]);
+    }
+    let (hashes, _) = FileKind::StoredHashes.after_stamp(bytes)?.as_chunks();
+    ensure!(hashes.len() == tiles, Corrupt, "a brick lacks the hashes of some of its tiles");
+    Ok(digests(hashes.into()))
+}
+
 /// The last bytes of a brick's file: its stamp, and then these fields.
 pub struct Footer {
     pub index_bytes: u32,

@@ -12,10 +12,7 @@ use futures::FutureExt;
 use halocline_core::{Digest, Result};
 use halocline_pass::FinishedScan;
 use halocline_platform::Host;
-use halocline_store::{
-    Inheritance, Key, Packer,
-    parity::{Imprint, StoredForm},
-};
+use halocline_store::{Inheritance, Key, Packer, parity::Imprint};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -109,8 +106,8 @@ impl Producer for Output {
             self.host.computed("cells", &mut tile.cells);
             packer.add_with(position, &tile.cells, &tile.packings);
             if let Some((key, imprint)) = &self.imprint {
-                let (number, encoded) = packer.latest();
-                imprint.lock().add(Imprint::of_tile(*key, number, StoredForm::of(encoded)));
+                let (number, form) = packer.latest_form();
+                imprint.lock().add(Imprint::of_tile(*key, number, form));
             }
         })?;
         for scan in self.launched.take_finished_scans() {
