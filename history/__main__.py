@@ -49,6 +49,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument(
             "--as-if-large", action="store_true", help="share reading and store rims at any size"
         )
+        command.add_argument("--parity", action="store_true", help="use parity at any size")
     for command, options in [(recorder, Load), (faults, Load), (sweeper, Sweep)]:
         for field in fields(options):
             text = f"{_HELP[field.name]} (default {field.default})"
@@ -74,7 +75,7 @@ def main() -> int:
     path = args.dir / "history.jsonl"
     folder = args.dir / "cluster"
     with running(
-        args.binary, folder, args.nodes, args.brick_bytes, args.kinds, args.as_if_large
+        args.binary, folder, args.nodes, args.brick_bytes, args.kinds, args.as_if_large, args.parity
     ) as cluster:
         timing = Load(seconds=work.seconds, seed=work.seed, patience=work.patience)
         nemesis = Nemesis(cluster, args.kinds, timing) if args.kinds else None

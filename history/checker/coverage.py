@@ -89,6 +89,8 @@ def _jobs(ledger: Ledger, oracle: Oracle) -> Iterator[str]:
         yield f"jobs: {job['state']}{cause}"
         events = ("hedges", "stand_ins", "disagreements", *LARGE_PATHS)
         yield from (f"jobs: with {event}" for event in events if job["stats"].get(event))
+        if (job.get("protection") or "").startswith("parity"):
+            yield "jobs: with parity"
         if len({seen["coordinator"] for _, seen in ledger.sightings[number]} - {None}) > 1:
             yield "jobs: seen to change coordinator"
         starter = ledger.starters.get(number)

@@ -154,10 +154,12 @@ def running(
     bricks: str = "1KiB",
     kinds: Sequence[str] = (),
     as_if_large: bool = False,
+    parity: bool = False,
 ) -> Iterator[Cluster]:
     """With `bricks` of `auto`, the cluster chooses their size. `kinds` are the faults to come.
 
     `as_if_large` gives small arrays the shared reading, rims and loaded bricks of large ones.
+    `parity` gives it to every output that can have it.
     """
     cluster = Cluster(binary, folder.resolve())
     cluster.files.mkdir()
@@ -166,6 +168,8 @@ def running(
     settings = _SETTINGS if bricks == "auto" else [*_SETTINGS, "--brick-bytes", bricks]
     if as_if_large:
         settings = [*settings, *_AS_IF_LARGE]
+    if parity:
+        settings = [*settings, "--striping", "always"]
     if "rot" in kinds:
         settings = [*settings, "--scrub-interval", f"{SCRUB_SECONDS}s"]
     if set(kinds) & set(HALF_DEAD_KINDS):
